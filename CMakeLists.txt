@@ -1,0 +1,36 @@
+cmake_minimum_required(VERSION 3.25)
+project(rackfs VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+set(RACKFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty")
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+
+add_compile_options(-Wall -Wextra -Werror -Wthread-safety -Wno-missing-field-initializers
+                    -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld -Wl,--as-needed)
+if(RACKFS_SANITIZERS)
+  add_compile_options(-fsanitize=${RACKFS_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${RACKFS_SANITIZERS})
+endif()
+
+include(cmake/Dependencies.cmake)
+include(cmake/Modules.cmake)
+enable_testing()
+
+# Dependencies point from later directories to earlier ones.
+foreach(directory
+    proto src/common src/runtime src/rpc src/paxos src/metadata src/chunkserver src/master
+    src/client src/s3 src/fuse src/cli tests/simulation)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

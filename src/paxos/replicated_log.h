@@ -1,0 +1,83 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "common/clock.h"
+#include "common/identifiers.h"
+#include "runtime/network.h"
+#include "runtime/task.h"
+
+namespace rackfs {
+
+// Totally ordered and never reused, because `boot_id` is drawn at random at each process start.
+struct Ballot {
+  uint64_t round = 0;
+  uint64_t boot_id = 0;
+
+  auto operator<=>(const Ballot&) const = default;
+};
+
+struct Member {
+  std::string name;
+  Address address;
+  std::string rack;
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Leadership {
+  Ballot ballot;
+  // The index of the first entry that this leader appended. It exceeds the index of every entry
+  // that was chosen under an earlier ballot.
+  LogIndex first_log_index = 0;
+
+  bool operator==(const Leadership&) const = default;
+};
+
+struct MemberStatus {
+  Member member;
+  bool is_reachable = false;
+  bool is_recovered = false;
+  LogIndex durable_log_index = 0;
+};
+
+// The consensus service that a master uses. PaxosNode implements it.
+//
+// Thread ownership: call only on the event loop that also runs the StateMachine.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // Appends `command`, of at most 4 MiB, and returns the result of StateMachine::Apply(). Commands
+  // are appended in the order in which the calls start, and concurrent calls share a sync.
+  //
+  // Unavailable with ErrorReason::kNotLeader (and a leader hint, if known) or kOverloaded means
+  // that the command was not appended. After any other error it may still be chosen.
+  virtual Task<absl::StatusOr<std::string>> Propose(std::string command, TimePoint deadline) = 0;
+
+  // Returns OK once the local state machine reflects every command that was chosen before the call.
+  // Works on the leader and on followers. Concurrent calls share one quorum check.
+  virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
+
+  // Set while this master believes that it leads and has applied the entries of earlier ballots.
+  virtual std::optional<Leadership> GetLeadership() const = 0;
+
+  virtual std::optional<Member> GetLeader() const = 0;
+  virtual LogIndex GetAppliedIndex() const = 0;
+
+  // The current members. Reachability and progress are known only on the leader.
+  virtual std::vector<MemberStatus> GetMemberStatuses() const = 0;
+
+  // Replaces the member `old_name` through the log, once `new_member` has caught up. An empty
+  // `old_name` only adds, and an empty `new_member.name` only removes. Idempotent.
+  virtual Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
+                                           TimePoint deadline) = 0;
+};
+
+}  // namespace rackfs

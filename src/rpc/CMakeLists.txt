@@ -1,0 +1,1 @@
+rackfs_add_module(rpc DEPENDS rackfs_runtime)

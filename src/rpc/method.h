@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "rackfs/buffer.h"
+
+namespace rackfs {
+
+enum class MethodAccess {
+  // Any authenticated party may call the method, subject to admission control.
+  kClient,
+  // Only holders of the cluster key may call the method. It is exempt from admission control.
+  kServer,
+};
+
+// Declares an RPC method with Protobuf request and response types. `id` is part of the wire format:
+// Paxos uses 100-199, masters 200-299 and chunkservers 300-399.
+template <typename RequestType, typename ResponseType>
+struct Method {
+  using Request = RequestType;
+  using Response = ResponseType;
+
+  uint16_t id;
+  const char* name;
+  MethodAccess access;
+};
+
+// A Protobuf header and the bulk data that travels beside it. The frame checksum covers the header;
+// a method that sends a payload must carry the payload's checksums in the header.
+template <typename Header>
+struct Message {
+  Header header;
+  // A received payload of at least Buffer::kAlignment bytes is aligned for direct I/O.
+  Buffer payload;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include <absl/status/statusor.h>
+#include <google/protobuf/message_lite.h>
+
+#include "common/status.h"
+#include "rpc/method.h"
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+struct RpcClientOptions {
+  PresharedKey key;
+  bool require_encryption = true;
+  // Idle connections are closed, least recently used first, to stay within this bound.
+  size_t max_connection_count = 1024;
+};
+
+struct CallOptions {
+  // Required. The server receives the remaining time and drops the request once it has expired.
+  TimePoint deadline;
+  // Calls to one address with equal `lane` share a connection, and their handlers start in the
+  // order in which the calls started. Separate lanes keep bulk data from delaying other calls.
+  uint32_t lane = 0;
+  Buffer payload;
+  // For a server that forwards a client's request: the team to which admission control charges it.
+  uint32_t team_id = 0;
+};
+
+// Multiplexes calls over a bounded pool of authenticated connections.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class RpcClient {
+ public:
+  RpcClient(Runtime& runtime, RpcClientOptions options);
+  ~RpcClient();
+
+  // Sends `request` once and returns the reply, the handler's error with its details, or a
+  // transport error: DeadlineExceeded, Unavailable or Unauthenticated. A transport error has
+  // ErrorReason::kNotSent if the server cannot have received the request.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Message<Response>>> Call(Method<Request, Response> method, Address address,
+                                               std::type_identity_t<Request> request,
+                                               CallOptions options) {
+    Message<Response> reply;
+    CO_ASSIGN_OR_RETURN(reply.payload,
+                        co_await CallUntyped(method.id, method.name, std::move(address), request,
+                                             reply.header, std::move(options)));
+    co_return reply;
+  }
+
+ private:
+  class ConnectionPool;
+
+  // `request` and `response` must outlive the call. Returns the payload of the reply.
+  Task<absl::StatusOr<Buffer>> CallUntyped(uint16_t method_id, const char* method_name,
+                                           Address address,
+                                           const google::protobuf::MessageLite& request,
+                                           google::protobuf::MessageLite& response,
+                                           CallOptions options);
+
+  std::unique_ptr<ConnectionPool> pool_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include <absl/status/statusor.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+#include "rpc/credentials.h"
+#include "rpc/method.h"
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+struct RpcServerOptions {
+  Address address;
+  bool use_encryption = true;
+  // Bounds the request and reply bytes of kClient methods that are in memory.
+  uint64_t max_bytes_in_flight = 128 * kMiB;
+  // Bounds the concurrent handlers of kClient methods.
+  uint64_t max_requests_in_flight = 4096;
+  // A request that cannot be admitted within this time is refused with ErrorReason::kOverloaded.
+  Duration max_queue_delay = 20ms;
+  size_t max_connection_count = 8192;
+};
+
+struct RequestContext {
+  Principal principal;
+  // The team to which the request is charged: the principal's, or CallOptions::team_id of a server.
+  TeamId team_id = kAdministratorTeamId;
+  TimePoint deadline;
+};
+
+// Authenticates connections, admits requests fairly between teams and runs their handlers.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class RpcServer {
+ public:
+  template <typename Request, typename Response>
+  using Handler =
+      std::function<Task<absl::StatusOr<Message<Response>>>(RequestContext, Message<Request>)>;
+
+  // Returns the reply bytes for which admission control reserves memory.
+  template <typename Request>
+  using ReplySizeEstimator = std::function<uint64_t(const Request&)>;
+
+  RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions options);
+  ~RpcServer();
+
+  // Each request runs `handler` in its own coroutine. The server keeps `handler` alive.
+  template <typename Request, typename Response>
+  void RegisterHandler(Method<Request, Response> method,
+                       std::type_identity_t<Handler<Request, Response>> handler,
+                       std::type_identity_t<ReplySizeEstimator<Request>> estimate_reply_bytes = {});
+
+  // Starts listening. Returns an error if the address cannot be bound.
+  absl::Status Start();
+};
+
+}  // namespace rackfs

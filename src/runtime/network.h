@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "common/clock.h"
+#include "rackfs/buffer.h"
+#include "runtime/task.h"
+
+namespace rackfs {
+
+// "HOST:PORT". HOST is a name, an IPv4 address or a bracketed IPv6 address.
+using Address = std::string;
+
+// A TLS 1.3 external pre-shared key. `identity` is public and `secret` is not.
+struct PresharedKey {
+  std::string identity;
+  std::string secret;
+};
+
+// Returns the secret of `identity`, or nullopt to refuse it. Must be thread-safe.
+using KeyResolver = std::function<std::optional<std::string>(const std::string& identity)>;
+
+// A reliable byte stream whose peer has proved possession of a pre-shared key.
+//
+// At most one read and one write may be pending. Operations have no deadline: Close() completes the
+// pending ones. Every failure, including end of stream, is Unavailable and final.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Reads at least `minimum_bytes` (>= 1) into `destination` and returns the byte count.
+  virtual Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) = 0;
+
+  // Completes when the transport has accepted all of `parts`.
+  virtual Task<absl::Status> Write(std::vector<Buffer> parts) = 0;
+
+  // Idempotent. Also called on destruction.
+  virtual void Close() = 0;
+
+  // The identity of the key with which the connecting side authenticated.
+  virtual const std::string& GetIdentity() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Returns the next authenticated connection. Handshakes run concurrently, with a timeout and a
+  // bound on their number. Failed handshakes and transient accept errors are not returned.
+  virtual Task<std::shared_ptr<Stream>> Accept() = 0;
+};
+
+struct Datagram {
+  Address peer;
+  std::string bytes;
+};
+
+// Unreliable and unauthenticated datagrams of at most 8 KiB.
+class DatagramSocket {
+ public:
+  virtual ~DatagramSocket() = default;
+
+  // Never blocks: a datagram that cannot be sent is dropped.
+  virtual void Send(const Address& destination, std::string bytes) = 0;
+  virtual Task<Datagram> Receive() = 0;
+};
+
+// Thread ownership: the network and the objects that it returns belong to one runtime.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Connects and authenticates both sides with `key`. The listener decides whether the stream is
+  // encrypted; if `require_encryption` is set and it is not, the result is FailedPrecondition.
+  // Returns Unauthenticated if the listener refuses the key, DeadlineExceeded at `deadline`, and
+  // Unavailable for other failures.
+  virtual Task<absl::StatusOr<std::shared_ptr<Stream>>> Connect(Address address, PresharedKey key,
+                                                                bool require_encryption,
+                                                                TimePoint deadline) = 0;
+
+  virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address,
+                                                           KeyResolver resolve_key,
+                                                           bool use_encryption) = 0;
+
+  // Binds to `address`, or to an ephemeral port if `address` is empty.
+  virtual absl::StatusOr<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(
+      const Address& address) = 0;
+};
+
+}  // namespace rackfs
