@@ -36,6 +36,10 @@ struct Leadership {
   // The index of the first entry that this leader appended. It exceeds the index of every entry
   // that was chosen under an earlier ballot.
   LogIndex first_log_index = 0;
+  // Zero until an operator restores the group from a backup or from one surviving master. Each
+  // restore draws a larger value. Chosen commands may have been lost whenever it changes, and
+  // ballot rounds continue above those of the old group.
+  uint64_t restore_epoch = 0;
 
   bool operator==(const Leadership&) const = default;
 };

@@ -1,0 +1,1 @@
+rackfs_add_module(paxos DEPENDS rackfs_rpc)

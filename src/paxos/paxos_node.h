@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "paxos/paxos_settings.h"
+#include "paxos/replicated_log.h"
+#include "paxos/state_machine.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+struct PaxosOptions {
+  std::string name;
+  // Messages and directories of another cluster are refused.
+  std::string cluster_id;
+  // The members with which the cluster was created; used only while the disk is empty. A master
+  // whose `name` is absent is a learner until ReplaceMember() adds it.
+  std::vector<Member> initial_members;
+  PaxosSettings settings;
+};
+
+// One member of the master group. It stores its files in the directory "paxos" of `disk`.
+//
+// Thread ownership: belongs to `runtime`.
+// Lifetime: the node and the constructor's arguments must outlive Runtime::Shutdown().
+class PaxosNode : public ReplicatedLog {
+ public:
+  // Registers the Paxos methods with `rpc_server`, which the caller starts before or after Start().
+  PaxosNode(Runtime& runtime, std::shared_ptr<Disk> disk, RpcServer& rpc_server,
+            RpcClient& rpc_client, StateMachine& state_machine, PaxosOptions options);
+  ~PaxosNode() override;
+
+  // Loads the snapshot and the log, and joins the group in the background. Returns
+  // FailedPrecondition for a directory of another cluster and Unimplemented for an unknown format.
+  Task<absl::Status> Start();
+
+  Task<absl::StatusOr<std::string>> Propose(std::string command, TimePoint deadline) override;
+  Task<absl::Status> WaitForReadIndex(TimePoint deadline) override;
+  std::optional<Leadership> GetLeadership() const override;
+  std::optional<Member> GetLeader() const override;
+  LogIndex GetAppliedIndex() const override;
+  std::vector<MemberStatus> GetMemberStatuses() const override;
+  Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
+                                   TimePoint deadline) override;
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace rackfs

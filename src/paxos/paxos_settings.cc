@@ -1,0 +1,16 @@
+#include "paxos/paxos_settings.h"
+
+namespace rackfs {
+
+void PaxosSettings::Register(SettingsRegistry& registry) {
+  registry.AddDuration("paxos.election_timeout", &election_timeout,
+                       "Time without a message from the leader after which masters elect another");
+  registry.AddSize("paxos.snapshot_log_size", &snapshot_log_bytes, kKiB, 64 * kGiB,
+                   "Minimum log size between two snapshots of the master state");
+  registry.AddRate("paxos.snapshot_transfer_rate", &snapshot_transfer_rate,
+                   "Maximum rate at which a master downloads a snapshot");
+  registry.AddSize("paxos.max_pending_size", &max_pending_bytes, 8 * kMiB, kGiB,
+                   "Size of uncommitted commands above which the leader refuses mutations");
+}
+
+}  // namespace rackfs
