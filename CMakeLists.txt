@@ -28,7 +28,8 @@ enable_testing()
 
 # Dependencies point from later directories to earlier ones.
 foreach(directory
-    proto src/common src/runtime src/rpc src/paxos src/metadata src/chunkserver src/master
+    proto src/common src/runtime src/rpc src/protocol src/paxos src/metadata/cluster src/metadata
+    src/chunkserver src/master/control src/master
     src/client src/s3 src/fuse src/cli tests/simulation)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

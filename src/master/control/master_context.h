@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include <absl/status/statusor.h>
+
+#include "common/clock.h"
+#include "common/identifiers.h"
+#include "metadata/cluster/cluster_state.h"
+#include "paxos/replicated_log.h"
+#include "proto/cluster.pb.h"
+#include "runtime/task.h"
+
+namespace rackfs {
+
+// What the cluster controller needs from the master that contains it.
+class MasterContext {
+ public:
+  virtual ~MasterContext() = default;
+
+  virtual const ReplicatedLog& GetLog() const = 0;
+
+  // The applied state. Installing a snapshot replaces it, but never while this master leads; do not
+  // keep the reference across a suspension.
+  virtual const ClusterState& GetClusterState() const = 0;
+  virtual void SetClusterObserver(ClusterObserver* observer) = 0;
+
+  // Proposes `command` and returns its log index once it has been applied locally, or the error of
+  // ReplicatedLog::Propose() or of the state machine.
+  virtual Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) = 0;
+
+  // See ReplicatedLog::WaitForReadIndex().
+  virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
+};
+
+}  // namespace rackfs

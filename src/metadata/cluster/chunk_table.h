@@ -1,0 +1,125 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "common/constants.h"
+#include "common/copy_on_write.h"
+#include "common/identifiers.h"
+#include "metadata/cluster/server_table.h"
+
+namespace rackfs {
+
+// A chunk id is slot (32 bits), epoch (8 bits), generation (24 bits). The slot indexes the table
+// and is reused under a higher generation, so ids sort by slot and never repeat.
+using ChunkSlot = uint32_t;
+
+inline ChunkSlot GetChunkSlot(ChunkId chunk_id) { return static_cast<ChunkSlot>(chunk_id >> 32); }
+
+inline constexpr uint32_t kMaxEpoch = 255;
+
+enum class ReplicaState : uint8_t { kGood, kDamaged, kMissing };
+
+struct Replica {
+  DiskIndex disk_index : 24 = 0;
+  ReplicaState state : 8 = ReplicaState::kGood;
+};
+
+using ReplicaList = absl::InlinedVector<Replica, kReplicaCount + 1>;
+
+struct ChunkRecord {
+  // The total length of the extents that refer to the chunk, which serves as its reference count.
+  uint64_t referenced_bytes = 0;
+  // The low 32 bits of the id of the latest chunk in this slot.
+  uint32_t tag = 0;
+  uint32_t crc32c = 0;
+  uint32_t length : 31 = 0;
+  bool is_sealed : 1 = false;
+  // A chunk always lists at least three replicas. In a free slot all three have disk index zero.
+  std::array<Replica, kReplicaCount> first_replicas = {};
+
+  bool IsFree() const { return first_replicas[0].disk_index == first_replicas[1].disk_index; }
+};
+static_assert(sizeof(ChunkRecord) == 32);
+
+// The replicas that the table lists on one disk. Derived from the chunk records.
+struct DiskInventory {
+  absl::btree_set<ChunkSlot> slots;
+  // The subsets whose replica is damaged or missing, and whose chunk is open.
+  absl::btree_set<ChunkSlot> bad_slots;
+  absl::btree_set<ChunkSlot> open_slots;
+  // Over the sealed chunks whose replica is not missing: the XOR of HashReplica(), and the bytes.
+  uint64_t digest = 0;
+  uint64_t sealed_bytes = 0;
+};
+
+// The length, checksum, reference count and replica locations of every chunk, with an index by
+// disk. It enforces no policy; ClusterState does.
+class ChunkTable {
+ public:
+  using Records = CopyOnWriteArray<ChunkRecord, 4096>;
+  // The fourth and later replicas, sharded by slot.
+  using ExtraReplicaShard = absl::btree_map<ChunkSlot, absl::InlinedVector<Replica, 2>>;
+  using ExtraReplicas = CopyOnWritePages<ExtraReplicaShard>;
+
+  uint64_t GetChunkCount() const { return records_.GetSize() - unused_slot_count_; }
+
+  // Returns null if the chunk does not exist. Any change of the table invalidates the pointer.
+  const ChunkRecord* FindChunk(ChunkId chunk_id) const;
+
+  // `slot` must hold a chunk.
+  ChunkId GetChunkId(ChunkSlot slot) const { return ChunkId{slot} << 32 | records_[slot].tag; }
+
+  // In chain order for an original placement. The chunk must exist.
+  ReplicaList GetReplicas(ChunkId chunk_id) const;
+  std::optional<ReplicaState> FindReplica(ChunkId chunk_id, DiskIndex disk_index) const;
+
+  const DiskInventory& GetInventory(DiskIndex disk_index) const;
+
+  // The chunks that list more than three replicas. Each has an entry in one shard.
+  const ExtraReplicas& GetExtraReplicas() const { return extra_replicas_; }
+
+  // True if the table has issued `chunk_id` in `epoch`, whether or not the chunk still exists.
+  bool WasIssued(ChunkId chunk_id, uint32_t epoch) const;
+
+  // Creates an open, empty chunk on three distinct disks.
+  ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch);
+  void RemoveChunk(ChunkId chunk_id);
+  void SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c);
+  void SealChunk(ChunkId chunk_id);
+
+  // Adds `byte_delta` to the referenced bytes and returns the new value.
+  uint64_t ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta);
+
+  // `replicas` must name at least three distinct disks.
+  void SetReplicas(ChunkId chunk_id, const ReplicaList& replicas);
+
+  Records::Capture CaptureRecords() { return records_.CaptureElements(); }
+  ExtraReplicas::Capture CaptureExtraReplicas() { return extra_replicas_.CapturePages(); }
+
+  // Appends the next slot of a snapshot. RebuildIndexes() must follow the last one.
+  void LoadRecord(const ChunkRecord& record);
+  void RebuildIndexes(size_t disk_count);
+
+ private:
+  static constexpr size_t kExtraReplicaShardCount = 256;
+
+  // Adds the replicas of a chunk to the inventories of their disks, or removes them.
+  void IndexReplicas(ChunkSlot slot, bool is_addition);
+
+  Records records_;
+  ExtraReplicas extra_replicas_{kExtraReplicaShardCount};
+  std::vector<DiskInventory> inventories_;
+  // Excludes slots whose generation is exhausted.
+  absl::btree_set<ChunkSlot> reusable_slots_;
+  uint64_t unused_slot_count_ = 0;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,180 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/status/statusor.h>
+
+#include "common/copy_on_write.h"
+#include "metadata/cluster/chunk_table.h"
+#include "metadata/cluster/server_table.h"
+#include "paxos/state_machine.h"
+#include "proto/cluster.pb.h"
+#include "proto/master.pb.h"
+
+namespace rackfs {
+
+struct PendingDeletion {
+  // The command that scheduled the deletion.
+  LogIndex log_index = 0;
+  // The length under which the disk's digest includes the replica, or zero if it should not.
+  uint32_t length = 0;
+};
+
+using PendingDeletions = absl::btree_map<ChunkId, PendingDeletion>;
+
+// Receives changes while a command is being applied. Implementations only take note: they must not
+// read or change the state during the call.
+class ClusterObserver {
+ public:
+  virtual ~ClusterObserver() = default;
+
+  // The chunk was sealed or removed, or its replicas changed.
+  virtual void OnChunkChanged(ChunkId chunk_id) = 0;
+
+  // The record of the server or of one of its disks changed, other than in scrub progress.
+  virtual void OnServerChanged(ServerIndex server_index) = 0;
+
+  virtual void OnDeletionScheduled(DiskIndex disk_index) = 0;
+};
+
+// The replicated state below the namespace: servers, chunks, repair tasks and pending deletions. It
+// is deterministic and I/O-free, and enforces the rules under which a replica may be deleted.
+//
+// A sealed chunk without references is removed at the end of the command, and the deletion of its
+// replicas is scheduled.
+class ClusterState {
+ public:
+  // Bracket every command of the log, including those of clients.
+  void BeginCommand(LogIndex log_index, int64_t time_unix_ms);
+  void EndCommand();
+
+  // proto/cluster.proto describes each operation.
+  absl::Status ApplyCommand(const proto::ClusterCommand& command);
+
+  // Creates one open chunk for each placement whose disks are still writable and in three racks.
+  // Returns Unavailable if there is none, or if the session has too many open chunks.
+  absl::Status AllocateChunks(SessionId session_id, const proto::AllocateChunks& request,
+                              proto::MutationResponse& response);
+
+  // Checks that the chunks of `commit` are open chunks of the session, that their lengths do not
+  // shrink, and that the extents are not empty, have a CRC and lie within those lengths.
+  absl::Status ValidateCommit(SessionId session_id, const proto::Commit& commit) const;
+
+  // Records the lengths of a validated commit and seals its full chunks. Adds no reference.
+  void ApplyCommit(SessionId session_id, const proto::Commit& commit);
+
+  // Ignores a chunk that is not an open chunk of the session.
+  void ReleaseChunk(SessionId session_id, ChunkId chunk_id);
+  void ReleaseSessionChunks(SessionId session_id);
+
+  // References are counted in bytes, so splitting or merging extents changes nothing.
+  void AddReference(ChunkId chunk_id, uint64_t byte_count);
+  void RemoveReference(ChunkId chunk_id, uint64_t byte_count);
+
+  const ServerTable& GetServers() const { return servers_; }
+  const ChunkTable& GetChunks() const { return chunks_; }
+
+  // Zero until InitializeCluster has been applied.
+  uint64_t GetHistoryId() const { return history_id_; }
+  uint32_t GetEpoch() const { return epoch_; }
+
+  // Empty unless the cluster is frozen.
+  const std::string& GetFreezeReason() const { return freeze_reason_; }
+  const proto::BackgroundPolicy& GetBackgroundPolicy() const { return background_policy_; }
+
+  const absl::btree_map<ChunkId, SessionId>& GetOpenChunks() const { return open_chunks_; }
+
+  // Sealed chunks whose replicas have not all confirmed the seal.
+  const absl::btree_set<ChunkId>& GetUnconfirmedChunks() const { return unconfirmed_chunks_; }
+
+  // Running tasks by id. Each lists only the chunks that StartRepair accepted.
+  const absl::btree_map<LogIndex, proto::StartRepair>& GetRepairTasks() const {
+    return repair_tasks_;
+  }
+  bool IsRepairRunning(ChunkId chunk_id, DiskIndex destination) const {
+    return repair_targets_.contains({chunk_id, destination});
+  }
+
+  const PendingDeletions& GetPendingDeletions(DiskIndex disk_index) const {
+    return pending_deletions_.GetPage(disk_index);
+  }
+
+  // `observer` may be null. It is not part of a snapshot, and is lost when one is installed.
+  void SetObserver(ClusterObserver* observer) { observer_ = observer; }
+
+  // To load a snapshot, pass its records in order to an empty ClusterState and call
+  // FinishLoading().
+  std::unique_ptr<SnapshotReader> CreateSnapshotReader();
+  absl::Status LoadSnapshotRecord(std::string_view record);
+  absl::Status FinishLoading();
+
+ private:
+  class Reader;
+
+  absl::Status StartEpoch(const proto::StartEpoch& command);
+  absl::Status RegisterServer(const proto::RegisterServer& command);
+  absl::Status ValidateRegistration(const proto::RegisterServer& command) const;
+  absl::Status DeclareServerDead(const proto::DeclareServerDead& command);
+  absl::Status MarkDiskReconciled(const proto::MarkDiskReconciled& command);
+  absl::Status SetDraining(const proto::SetDraining& command);
+  absl::Status SetMaintenance(const proto::SetMaintenance& command);
+  absl::Status RemoveServer(const proto::RemoveServer& command);
+  absl::Status AdvanceScrub(const proto::AdvanceScrub& command);
+
+  absl::Status MarkReplicas(const proto::MarkReplicas& command);
+  absl::Status StartRepair(const proto::StartRepair& command);
+  absl::Status FinishRepair(const proto::FinishRepair& command);
+  absl::Status TrimReplicas(const proto::TrimReplicas& command);
+  absl::Status DeleteOrphans(const proto::DeleteOrphans& command);
+  absl::Status CompleteDeletions(const proto::CompleteDeletions& command);
+
+  absl::StatusOr<DiskIndex> ResolveDisk(DiskId disk_id) const;
+  absl::StatusOr<ServerIndex> ResolveServer(const std::string& name) const;
+  absl::Status CheckNotFrozen() const;
+
+  // Returns the indexes of `disk_ids` if they are three available, reconciled, non-draining disks
+  // in three racks.
+  std::optional<std::array<DiskIndex, kReplicaCount>> ResolveSafeDisks(
+      const google::protobuf::RepeatedField<uint64_t>& disk_ids) const;
+
+  void SealChunk(ChunkId chunk_id);
+  void SealChunksOnDisk(DiskIndex disk_index);
+  void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
+  void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length);
+  void AddRepairTask(LogIndex task_id, DiskIndex destination, proto::StartRepair task);
+  void UpdateServer(ServerIndex server_index, ServerRecord server);
+  void UpdateDisk(DiskIndex disk_index, DiskRecord disk);
+  void NotifyChunkChanged(ChunkId chunk_id);
+
+  uint64_t history_id_ = 0;
+  uint32_t epoch_ = 0;
+  std::string freeze_reason_;
+  proto::BackgroundPolicy background_policy_;
+  ServerTable servers_;
+  ChunkTable chunks_;
+  absl::btree_map<ChunkId, SessionId> open_chunks_;
+  absl::btree_set<ChunkId> unconfirmed_chunks_;
+  absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;
+  // One page for each disk.
+  CopyOnWritePages<PendingDeletions> pending_deletions_;
+
+  // Derived from open_chunks_ and repair_tasks_.
+  absl::btree_map<SessionId, absl::btree_set<ChunkId>> session_chunks_;
+  absl::btree_set<std::pair<ChunkId, DiskIndex>> repair_targets_;
+
+  // Valid during one command.
+  LogIndex log_index_ = 0;
+  int64_t time_unix_ms_ = 0;
+  std::vector<ChunkId> collection_candidates_;
+
+  ClusterObserver* observer_ = nullptr;
+};
+
+}  // namespace rackfs

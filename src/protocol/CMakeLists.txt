@@ -1,0 +1,1 @@
+rackfs_add_module(protocol DEPENDS rackfs_rpc)

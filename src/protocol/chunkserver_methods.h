@@ -1,0 +1,32 @@
+#pragma once
+
+#include "proto/chunkserver.pb.h"
+#include "rpc/method.h"
+
+namespace rackfs {
+
+inline constexpr Method<proto::WriteChunkRequest, proto::WriteChunkResponse> kWriteChunkMethod{
+    300, "WriteChunk", MethodAccess::kClient};
+inline constexpr Method<proto::ReadChunkRequest, proto::ReadChunkResponse> kReadChunkMethod{
+    301, "ReadChunk", MethodAccess::kClient};
+inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCheckRangeMethod{
+    302, "CheckRange", MethodAccess::kClient};
+
+inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
+    kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};
+inline constexpr Method<proto::ListReplicasRequest, proto::ListReplicasResponse>
+    kListReplicasMethod{311, "ListReplicas", MethodAccess::kServer};
+inline constexpr Method<proto::SealReplicasRequest, proto::ReplicaOutcomes> kSealReplicasMethod{
+    312, "SealReplicas", MethodAccess::kServer};
+inline constexpr Method<proto::VerifyReplicasRequest, proto::ReplicaOutcomes> kVerifyReplicasMethod{
+    313, "VerifyReplicas", MethodAccess::kServer};
+inline constexpr Method<proto::DeleteReplicasRequest, proto::ReplicaOutcomes> kDeleteReplicasMethod{
+    314, "DeleteReplicas", MethodAccess::kServer};
+inline constexpr Method<proto::RepairReplicasRequest, proto::ReplicaOutcomes> kRepairReplicasMethod{
+    315, "RepairReplicas", MethodAccess::kServer};
+inline constexpr Method<proto::FetchReplicaRequest, proto::ReadChunkResponse> kFetchReplicaMethod{
+    316, "FetchReplica", MethodAccess::kServer};
+inline constexpr Method<proto::CollectFindingsRequest, proto::CollectFindingsResponse>
+    kCollectFindingsMethod{317, "CollectFindings", MethodAccess::kServer};
+
+}  // namespace rackfs

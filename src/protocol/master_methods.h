@@ -1,0 +1,24 @@
+#pragma once
+
+#include "proto/administration.pb.h"
+#include "proto/master.pb.h"
+#include "rpc/method.h"
+
+namespace rackfs {
+
+// A refusal with ErrorReason::kNotLeader, kOverloaded or kTooFewRacks means that this attempt was
+// not logged.
+inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutateMethod{
+    200, "Mutate", MethodAccess::kClient};
+inline constexpr Method<proto::QueryRequest, proto::QueryResponse> kQueryMethod{
+    201, "Query", MethodAccess::kClient};
+inline constexpr Method<proto::KeepAliveRequest, proto::KeepAliveResponse> kKeepAliveMethod{
+    202, "KeepAlive", MethodAccess::kClient};
+inline constexpr Method<proto::GetClusterStatusRequest, proto::ClusterStatus>
+    kGetClusterStatusMethod{203, "GetClusterStatus", MethodAccess::kClient};
+inline constexpr Method<proto::DrainRequest, proto::DrainResponse> kDrainMethod{
+    204, "Drain", MethodAccess::kClient};
+inline constexpr Method<proto::AdministrationRequest, proto::AdministrationResponse>
+    kAdministerMethod{205, "Administer", MethodAccess::kClient};
+
+}  // namespace rackfs
