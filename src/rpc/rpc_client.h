@@ -24,8 +24,9 @@ struct RpcClientOptions {
 struct CallOptions {
   // Required. The server receives the remaining time and drops the request once it has expired.
   TimePoint deadline;
-  // Calls to one address with equal `lane` share a connection, and their handlers start in the
-  // order in which the calls started. Separate lanes keep bulk data from delaying other calls.
+  // Calls to one address with equal `lane` share a connection. Their handlers start in the order in
+  // which the calls started, among the kClient calls of one team and among the kServer calls, until
+  // a transport error replaces the connection. Separate lanes keep bulk data from delaying others.
   uint32_t lane = 0;
   Buffer payload;
   // For a server that forwards a client's request: the team to which admission control charges it.
@@ -42,7 +43,7 @@ class RpcClient {
 
   // Sends `request` once and returns the reply, the handler's error with its details, or a
   // transport error: DeadlineExceeded, Unavailable or Unauthenticated. A transport error has
-  // ErrorReason::kNotSent if the server cannot have received the request.
+  // ErrorReason::kNotSent if the server cannot have executed the request.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Message<Response>>> Call(Method<Request, Response> method, Address address,
                                                std::type_identity_t<Request> request,
@@ -64,6 +65,7 @@ class RpcClient {
                                            google::protobuf::MessageLite& response,
                                            CallOptions options);
 
+  Runtime& runtime_;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

@@ -3,12 +3,15 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "rpc/admission_controller.h"
 #include "rpc/credentials.h"
+#include "rpc/invocation.h"
 #include "rpc/method.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
@@ -25,13 +28,6 @@ struct RpcServerOptions {
   // A request that cannot be admitted within this time is refused with ErrorReason::kOverloaded.
   Duration max_queue_delay = 20ms;
   size_t max_connection_count = 8192;
-};
-
-struct RequestContext {
-  Principal principal;
-  // The team to which the request is charged: the principal's, or CallOptions::team_id of a server.
-  TeamId team_id = kAdministratorTeamId;
-  TimePoint deadline;
 };
 
 // Authenticates connections, admits requests fairly between teams and runs their handlers.
@@ -52,12 +48,27 @@ class RpcServer {
 
   // Each request runs `handler` in its own coroutine. The server keeps `handler` alive.
   template <typename Request, typename Response>
-  void RegisterHandler(Method<Request, Response> method,
-                       std::type_identity_t<Handler<Request, Response>> handler,
-                       std::type_identity_t<ReplySizeEstimator<Request>> estimate_reply_bytes = {});
+  void RegisterHandler(
+      Method<Request, Response> method, std::type_identity_t<Handler<Request, Response>> handler,
+      std::type_identity_t<ReplySizeEstimator<Request>> estimate_reply_bytes = {}) {
+    AddMethod(method.id, std::make_unique<TypedMethodHandler<Request, Response>>(
+                             method, std::move(handler), std::move(estimate_reply_bytes)));
+  }
 
   // Starts listening. Returns an error if the address cannot be bound.
   absl::Status Start();
+
+  // Returns the cumulative counters of each team that has called a kClient method, by team id.
+  std::vector<TeamTraffic> GetTeamTraffic() const;
+
+ private:
+  class ConnectionSet;
+
+  void AddMethod(uint16_t method_id, std::unique_ptr<MethodHandler> handler);
+
+  MethodTable methods_;
+  AdmissionController admission_;
+  std::unique_ptr<ConnectionSet> connections_;
 };
 
 }  // namespace rackfs

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/any_invocable.h>
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Cumulative counters of one team at one server.
+struct TeamTraffic {
+  TeamId team_id = kAdministratorTeamId;
+  uint64_t admitted_request_count = 0;
+  uint64_t refused_request_count = 0;
+  // The request and reply bytes of the admitted requests.
+  uint64_t transferred_bytes = 0;
+};
+
+// Shares the memory and the handlers of a server between teams. A request passes two steps:
+// Reserve() before its bytes are buffered, and Schedule() before its handler starts.
+//
+// A team may hold a fixed multiple of what remains free of each resource. The busiest teams
+// therefore converge to equal shares, the others get all that they request, and a remainder stays
+// free for a team that arrives. journal/admission-control.md has the alternatives.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown() and tickets.
+class AdmissionController {
+  struct Usage {
+    uint64_t bytes = 0;
+    // Requests between Reserve() and the start of their handler.
+    uint64_t waiting_count = 0;
+    uint64_t running_count = 0;
+  };
+
+  struct Team {
+    Usage usage;
+    TeamTraffic traffic;
+  };
+
+ public:
+  struct Limits {
+    uint64_t max_bytes = 0;
+    uint64_t max_running_count = 0;
+    Duration max_queue_delay{};
+  };
+
+  // The resources of one request, which are released on destruction.
+  class Ticket {
+   public:
+    Ticket() = default;
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    // Releases the handler slot and the request. `reply_bytes` stay charged until destruction.
+    void FinishHandler(uint64_t reply_bytes);
+
+   private:
+    friend class AdmissionController;
+
+    AdmissionController* controller_ = nullptr;
+    Team* team_ = nullptr;
+    Usage usage_;
+    uint64_t request_bytes_ = 0;
+    bool is_forwarded_ = false;
+  };
+
+  // Receives OK when the handler may start, or an error with ErrorReason::kOverloaded.
+  using Callback = absl::AnyInvocable<void(absl::Status)>;
+
+  AdmissionController(Runtime& runtime, Limits limits);
+
+  // Charges `request_bytes` to the unused `ticket`, or returns an error with kOverloaded.
+  // `is_forwarded` marks a request that another server has admitted. It is refused later than
+  // others, because a refusal wastes the work of that server.
+  absl::Status Reserve(TeamId team_id, uint64_t request_bytes, bool is_forwarded, Ticket& ticket);
+
+  // Runs `callback` now or within max_queue_delay, in the order of the calls of each team.
+  // `ticket` must stay alive until then.
+  void Schedule(Ticket& ticket, uint64_t reply_bytes, Callback callback);
+
+  // Returns the counters of each team, sorted by team id.
+  std::vector<TeamTraffic> GetTeamTraffic() const;
+
+  uint64_t GetBytesInFlight() const { return total_usage_.bytes; }
+
+ private:
+  struct QueuedRequest {
+    Ticket* ticket;
+    uint64_t reply_bytes;
+    TimePoint expiry;
+    Callback callback;
+  };
+  using Queue = std::deque<QueuedRequest>;
+
+  bool HasCapacity(uint64_t Usage::* resource, const Ticket& ticket, uint64_t amount) const;
+  bool CanStart(const Ticket& ticket, uint64_t reply_bytes) const;
+  void StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback);
+  absl::Status RefuseRequest(Team& team);
+  void SetUsage(Ticket& ticket, Usage usage);
+
+  // Runs while requests are queued.
+  Task<> RunDispatcher();
+  void StartQueuedRequests();
+  // Returns the next expiry, or kNoDeadline if no request remains queued.
+  TimePoint RefuseExpiredRequests();
+  double GetDominantShare(const Team& team) const;
+
+  Runtime& runtime_;
+  Duration max_queue_delay_;
+  Usage capacity_;
+  Usage total_usage_;
+  absl::node_hash_map<TeamId, Team> teams_;
+  bool is_dispatcher_running_ = false;
+  ConditionVariable dispatcher_wakeup_;
+  // Declared last: its callbacks own tickets, whose destructors use the other members.
+  absl::btree_map<TeamId, Queue> queues_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,206 @@
+#include "rpc/client_connection.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <spdlog/spdlog.h>
+
+#include "common/error_proto.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kMinConnectTimeout = 1s;
+constexpr Duration kMaxConnectTimeout = 5s;
+// Shorter than the idle timeout of servers, so that the side that knows of new calls closes first.
+constexpr Duration kIdleTimeout = 60s;
+// A call that expires after the server has been silent this long retires the connection.
+constexpr Duration kSilenceTimeout = 1s;
+
+constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
+// Charged to each queued call, which bounds their number too.
+constexpr uint64_t kCallOverheadBytes = 1 * kKiB;
+
+uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
+  if (deadline == kNoDeadline) return std::numeric_limits<uint32_t>::max();
+  return std::min<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count(),
+                           std::numeric_limits<uint32_t>::max());
+}
+
+}  // namespace
+
+void ClientConnection::Start(Address address, const RpcClientOptions& options, TimePoint deadline) {
+  address_ = std::move(address);
+  const TimePoint now = runtime_.GetTime();
+  runtime_.Spawn(
+      RunWriter(shared_from_this(), options,
+                std::clamp(deadline, now + kMinConnectTimeout, now + kMaxConnectTimeout)));
+}
+
+void ClientConnection::SubmitCall(ClientCall& call) {
+  if (unsent_bytes_ >= kMaxUnsentBytes) {
+    call.result = absl::UnavailableError(
+        absl::StrFormat("send queue is full: unsent_bytes=%d", unsent_bytes_));
+    return;
+  }
+  call.call_id = ++last_call_id_;
+  unsent_bytes_ += call.request_bytes + kCallOverheadBytes;
+  unsent_calls_.push_back(call);
+  writer_wakeup_.NotifyOne();
+}
+
+void ClientConnection::ExpireCall(ClientCall& call) {
+  const char* phase = "waiting for the reply";
+  if (!call.is_sent) phase = stream_ ? "waiting in the send queue" : "connecting";
+  CompleteCall(call, absl::DeadlineExceededError(absl::StrFormat("timed out while %s", phase)));
+  // Closing the connection instead would make other calls ambiguous if the server is only slow.
+  if (silence_start_ && runtime_.GetTime() - *silence_start_ >= kSilenceTimeout) {
+    Retire(absl::UnavailableError("the server does not reply"));
+  }
+  CloseIfDrained();
+}
+
+void ClientConnection::Close(const absl::Status& cause) {
+  if (std::exchange(is_closed_, true)) return;
+  Retire(cause);
+  while (!sent_calls_.empty()) CompleteCall(*sent_calls_.begin(), cause);
+  if (stream_) stream_->Close();
+  writer_wakeup_.NotifyOne();
+}
+
+Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcClientOptions options,
+                                   TimePoint connect_deadline) {
+  absl::StatusOr<std::shared_ptr<Stream>> stream = co_await runtime_.GetNetwork().Connect(
+      address_, std::move(options.key), options.require_encryption, connect_deadline);
+  if (!stream.ok()) {
+    // The deadline of the connection attempt is not that of the waiting calls.
+    const absl::Status& error = stream.status();
+    Close(absl::IsDeadlineExceeded(error) ? absl::UnavailableError(error.message()) : error);
+  }
+  if (is_closed_) co_return;
+  stream_ = *std::move(stream);
+  runtime_.Spawn(RunReader(self));
+
+  while (!is_closed_) {
+    if (std::vector<Buffer> parts = EncodeUnsentCalls(); !parts.empty()) {
+      const absl::Status status = co_await stream_->Write(std::move(parts));
+      if (!status.ok()) Close(status);
+    } else if (!co_await writer_wakeup_.Wait(runtime_.GetTime() + kIdleTimeout) && IsIdle()) {
+      Close(absl::UnavailableError("the connection is idle"));
+    }
+  }
+}
+
+std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
+  FrameBatch batch;
+  const TimePoint now = runtime_.GetTime();
+  while (!unsent_calls_.empty() && !batch.IsFull()) {
+    ClientCall& call = *unsent_calls_.begin();
+    if (call.options.deadline <= now) {
+      ExpireCall(call);
+      continue;
+    }
+    batch.AppendFrame({.kind = FrameKind::kRequest,
+                       .method_id = call.method_id,
+                       .team_id = call.options.team_id,
+                       .call_id = call.call_id,
+                       .timeout_ms = GetTimeoutMs(now, call.options.deadline)},
+                      &call.request, std::exchange(call.options.payload, {}));
+    call.unlink();
+    unsent_bytes_ -= call.request_bytes + kCallOverheadBytes;
+    call.is_sent = true;
+    sent_calls_.push_back(call);
+    if (!silence_start_) silence_start_ = now;
+  }
+  return batch.TakeParts();
+}
+
+Task<> ClientConnection::RunReader([[maybe_unused]] std::shared_ptr<ClientConnection> self) {
+  FrameReader reader(runtime_, stream_);
+  while (!is_closed_) {
+    const absl::Status status = co_await ReceiveReply(reader);
+    if (status.ok()) {
+      CloseIfDrained();
+      continue;
+    }
+    if (!absl::IsUnavailable(status)) {
+      spdlog::warn("closing connection: address={} cause={}", address_, status.ToString());
+    }
+    // A corrupt frame says nothing about stored data, so DataLoss must not reach the callers.
+    Close(absl::UnavailableError(status.message()));
+  }
+}
+
+Task<absl::Status> ClientConnection::ReceiveReply(FrameReader& reader) {
+  CO_ASSIGN_OR_RETURN(const FramePrefix prefix, co_await reader.ReadPrefix());
+  silence_start_.reset();
+  if (prefix.kind == FrameKind::kRequest) {
+    co_return absl::InvalidArgumentError("the server sent a request frame");
+  }
+  if (prefix.kind == FrameKind::kClosing) {
+    HandleClosingFrame(prefix.call_id);
+    co_return absl::OkStatus();
+  }
+  CO_ASSIGN_OR_RETURN(const std::string_view header, co_await reader.ReadHeader(prefix));
+  ClientCall* call = FindSentCall(prefix.call_id);
+  if (call == nullptr) co_return co_await reader.SkipBytes(prefix.payload_bytes);
+
+  absl::StatusOr<Buffer> result = Buffer();
+  const absl::Status reply_status = DecodeReply(prefix.kind, header, *call);
+  if (prefix.payload_bytes > 0) {
+    CO_ASSIGN_OR_RETURN(result, co_await reader.ReadPayload(prefix.payload_bytes));
+    // The call can expire while its payload arrives.
+    call = FindSentCall(prefix.call_id);
+    if (call == nullptr) co_return absl::OkStatus();
+  }
+  if (!reply_status.ok()) result = reply_status;
+  call->has_reply = true;
+  CompleteCall(*call, std::move(result));
+  co_return absl::OkStatus();
+}
+
+absl::Status ClientConnection::DecodeReply(FrameKind kind, std::string_view header,
+                                           ClientCall& call) {
+  const int header_bytes = static_cast<int>(header.size());
+  if (kind == FrameKind::kReply) {
+    if (call.response.ParseFromArray(header.data(), header_bytes)) return absl::OkStatus();
+  } else if (proto::Error error;
+             error.ParseFromArray(header.data(), header_bytes) && error.code() != 0) {
+    return DecodeError(error);
+  }
+  return absl::InternalError(
+      absl::StrFormat("malformed reply: address=%s method_id=%d", address_, call.method_id));
+}
+
+void ClientConnection::HandleClosingFrame(uint64_t last_call_id) {
+  const absl::Status cause = absl::UnavailableError("the server closed the connection");
+  while (!sent_calls_.empty() && sent_calls_.rbegin()->call_id > last_call_id) {
+    ClientCall& call = *sent_calls_.rbegin();
+    CompleteCall(call, cause);
+    call.is_sent = false;
+  }
+  Close(cause);
+}
+
+ClientCall* ClientConnection::FindSentCall(uint64_t call_id) {
+  const auto position = sent_calls_.find(call_id);
+  return position == sent_calls_.end() ? nullptr : &*position;
+}
+
+void ClientConnection::CompleteCall(ClientCall& call, absl::StatusOr<Buffer> result) {
+  if (!call.is_sent) unsent_bytes_ -= call.request_bytes + kCallOverheadBytes;
+  call.unlink();
+  call.result = std::move(result);
+  call.completion.NotifyOne();
+}
+
+void ClientConnection::Retire(const absl::Status& cause) {
+  while (!unsent_calls_.empty()) CompleteCall(*unsent_calls_.begin(), cause);
+  if (on_retired_) std::exchange(on_retired_, nullptr)();
+}
+
+void ClientConnection::CloseIfDrained() {
+  if (!on_retired_ && IsIdle()) Close(absl::UnavailableError("the connection is retired"));
+}
+
+}  // namespace rackfs

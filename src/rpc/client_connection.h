@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include <boost/intrusive/set.hpp>
+#include <google/protobuf/message_lite.h>
+
+#include "rpc/frame_reader.h"
+#include "rpc/rpc_client.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// The state of one call, which lives in the frame of the calling coroutine.
+struct ClientCall
+    : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  ClientCall(Runtime& runtime, uint16_t id, const google::protobuf::MessageLite& request_header,
+             google::protobuf::MessageLite& response_header, CallOptions call_options)
+      : method_id(id),
+        request(request_header),
+        response(response_header),
+        options(std::move(call_options)),
+        completion(runtime) {}
+
+  uint16_t method_id;
+  const google::protobuf::MessageLite& request;
+  google::protobuf::MessageLite& response;
+  CallOptions options;
+  uint64_t request_bytes = 0;
+  uint64_t call_id = 0;
+  bool is_sent = false;
+
+  // The payload of the reply, or an error. Empty while the call is pending.
+  std::optional<absl::StatusOr<Buffer>> result;
+  // Distinguishes an error of the server from a transport error.
+  bool has_reply = false;
+  ConditionVariable completion;
+};
+
+// The client side of one connection. It accepts calls until it fails, stays idle or stops replying.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: its coroutines hold a shared_ptr to it.
+class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
+ public:
+  // `on_retired` runs once, when the connection stops accepting calls.
+  ClientConnection(Runtime& runtime, std::function<void()> on_retired)
+      : runtime_(runtime), on_retired_(std::move(on_retired)), writer_wakeup_(runtime) {}
+
+  // Starts connecting. `deadline` is that of the first call.
+  void Start(Address address, const RpcClientOptions& options, TimePoint deadline);
+
+  // Queues `call`, or completes it with an error if the send queue is full.
+  void SubmitCall(ClientCall& call);
+
+  // Completes the pending `call` with DeadlineExceeded.
+  void ExpireCall(ClientCall& call);
+
+  bool IsIdle() const { return unsent_calls_.empty() && sent_calls_.empty(); }
+
+  // Completes all calls with `cause`. Idempotent.
+  void Close(const absl::Status& cause);
+
+ private:
+  struct CallIdKey {
+    using type = uint64_t;
+    uint64_t operator()(const ClientCall& call) const { return call.call_id; }
+  };
+  using CallSet = boost::intrusive::set<ClientCall, boost::intrusive::key_of_value<CallIdKey>,
+                                        boost::intrusive::constant_time_size<false>>;
+
+  // `self` keeps the connection alive.
+  Task<> RunWriter(std::shared_ptr<ClientConnection> self, RpcClientOptions options,
+                   TimePoint connect_deadline);
+  Task<> RunReader(std::shared_ptr<ClientConnection> self);
+
+  std::vector<Buffer> EncodeUnsentCalls();
+  Task<absl::Status> ReceiveReply(FrameReader& reader);
+  absl::Status DecodeReply(FrameKind kind, std::string_view header, ClientCall& call);
+  void HandleClosingFrame(uint64_t last_call_id);
+  ClientCall* FindSentCall(uint64_t call_id);
+  void CompleteCall(ClientCall& call, absl::StatusOr<Buffer> result);
+
+  // Stops accepting calls and fails the unsent ones. Sent calls can still get their replies.
+  void Retire(const absl::Status& cause);
+  void CloseIfDrained();
+
+  Runtime& runtime_;
+  Address address_;
+  // Null once the connection is retired.
+  std::function<void()> on_retired_;
+  std::shared_ptr<Stream> stream_;
+  bool is_closed_ = false;
+  ConditionVariable writer_wakeup_;
+  CallSet unsent_calls_;
+  CallSet sent_calls_;
+  uint64_t unsent_bytes_ = 0;
+  uint64_t last_call_id_ = 0;
+  // When the first request after the last received frame was sent.
+  std::optional<TimePoint> silence_start_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include <absl/container/flat_hash_map.h>
+#include <google/protobuf/message_lite.h>
+
+#include "common/clock.h"
+#include "common/status.h"
+#include "rpc/credentials.h"
+#include "rpc/method.h"
+#include "runtime/task.h"
+
+// The type erasure between RpcServer::RegisterHandler() and the connections of the server.
+
+namespace rackfs {
+
+struct RequestContext {
+  Principal principal;
+  // The team to which the request is charged: the principal's, or CallOptions::team_id of a server.
+  TeamId team_id = kAdministratorTeamId;
+  TimePoint deadline;
+};
+
+// The request and response headers of one call, and the handler that maps one to the other.
+class Invocation {
+ public:
+  virtual ~Invocation() = default;
+
+  virtual google::protobuf::MessageLite& GetRequest() = 0;
+  virtual const google::protobuf::MessageLite& GetResponse() const = 0;
+  virtual uint64_t EstimateReplyBytes() const = 0;
+
+  // Consumes the request, sets the response and returns the payload of the reply.
+  virtual Task<absl::StatusOr<Buffer>> RunHandler(RequestContext context, Buffer payload) = 0;
+};
+
+class MethodHandler {
+ public:
+  virtual ~MethodHandler() = default;
+
+  virtual const char* GetName() const = 0;
+  virtual MethodAccess GetAccess() const = 0;
+
+  // The handler must outlive the result.
+  virtual std::unique_ptr<Invocation> CreateInvocation() const = 0;
+};
+
+using MethodTable = absl::flat_hash_map<uint16_t, std::unique_ptr<MethodHandler>>;
+
+template <typename Request, typename Response>
+class TypedMethodHandler : public MethodHandler {
+ public:
+  using Handler =
+      std::function<Task<absl::StatusOr<Message<Response>>>(RequestContext, Message<Request>)>;
+  using Estimator = std::function<uint64_t(const Request&)>;
+
+  TypedMethodHandler(Method<Request, Response> method, Handler handler, Estimator estimator)
+      : method_(method), handler_(std::move(handler)), estimator_(std::move(estimator)) {}
+
+  const char* GetName() const override { return method_.name; }
+  MethodAccess GetAccess() const override { return method_.access; }
+  std::unique_ptr<Invocation> CreateInvocation() const override {
+    return std::make_unique<TypedInvocation>(*this);
+  }
+
+ private:
+  class TypedInvocation : public Invocation {
+   public:
+    explicit TypedInvocation(const TypedMethodHandler& owner) : owner_(owner) {}
+
+    google::protobuf::MessageLite& GetRequest() override { return request_; }
+    const google::protobuf::MessageLite& GetResponse() const override { return response_; }
+    uint64_t EstimateReplyBytes() const override {
+      return owner_.estimator_ ? owner_.estimator_(request_) : 0;
+    }
+
+    Task<absl::StatusOr<Buffer>> RunHandler(RequestContext context, Buffer payload) override {
+      CO_ASSIGN_OR_RETURN(
+          Message<Response> reply,
+          co_await owner_.handler_(context, {std::move(request_), std::move(payload)}));
+      response_ = std::move(reply.header);
+      co_return std::move(reply.payload);
+    }
+
+   private:
+    const TypedMethodHandler& owner_;
+    Request request_;
+    Response response_;
+  };
+
+  Method<Request, Response> method_;
+  Handler handler_;
+  Estimator estimator_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,108 @@
+#include "rpc/rpc_server.h"
+
+#include <algorithm>
+#include <list>
+
+#include "common/check.h"
+#include "rpc/server_connection.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 2s;
+// Connections above the limit that are still being told to close.
+constexpr size_t kMaxClosingConnectionCount = 256;
+
+}  // namespace
+
+// Accepts connections, bounds their number and enforces their timeouts.
+class RpcServer::ConnectionSet {
+ public:
+  ConnectionSet(Runtime& runtime, ClusterKeys keys, RpcServerOptions options,
+                const MethodTable& methods, AdmissionController& admission)
+      : runtime_(runtime),
+        keys_(std::move(keys)),
+        options_(std::move(options)),
+        methods_(methods),
+        admission_(admission) {}
+
+  absl::Status StartListening() {
+    const auto resolve_key = [keys = keys_](const std::string& identity) {
+      return keys.FindSecret(identity);
+    };
+    ASSIGN_OR_RETURN(listener_, runtime_.GetNetwork().Listen(options_.address, resolve_key,
+                                                             options_.use_encryption));
+    runtime_.Spawn(AcceptConnections());
+    return absl::OkStatus();
+  }
+
+ private:
+  using ConnectionList = std::list<std::shared_ptr<ServerConnection>>;
+
+  Task<> AcceptConnections() {
+    while (true) AddConnection(co_await listener_->Accept());
+  }
+
+  void AddConnection(std::shared_ptr<Stream> stream) {
+    const std::optional<Principal> principal = ParseIdentity(stream->GetIdentity());
+    if (!principal ||
+        connections_.size() >= options_.max_connection_count + kMaxClosingConnectionCount) {
+      return;
+    }
+    const auto position = connections_.insert(
+        connections_.end(), std::make_shared<ServerConnection>(runtime_, methods_, admission_,
+                                                               std::move(stream), *principal));
+    if (connections_.size() > options_.max_connection_count) CloseLongestIdleConnection();
+    runtime_.Spawn(ServeConnection(position));
+    if (!std::exchange(is_checking_timeouts_, true)) runtime_.Spawn(CheckTimeouts());
+  }
+
+  // If all other connections are busy, this closes the newest one.
+  void CloseLongestIdleConnection() {
+    const auto get_idle_start = [](const std::shared_ptr<ServerConnection>& connection) {
+      return connection->GetIdleStart().value_or(kNoDeadline);
+    };
+    (*std::ranges::min_element(connections_, {}, get_idle_start))->StartClosing();
+  }
+
+  Task<> ServeConnection(ConnectionList::iterator position) {
+    co_await (*position)->ServeRequests();
+    connections_.erase(position);
+  }
+
+  Task<> CheckTimeouts() {
+    while (!connections_.empty()) {
+      co_await runtime_.Sleep(kTimeoutCheckInterval);
+      for (const auto& connection : connections_) connection->EnforceTimeouts();
+    }
+    is_checking_timeouts_ = false;
+  }
+
+  Runtime& runtime_;
+  ClusterKeys keys_;
+  RpcServerOptions options_;
+  const MethodTable& methods_;
+  AdmissionController& admission_;
+  std::unique_ptr<Listener> listener_;
+  ConnectionList connections_;
+  bool is_checking_timeouts_ = false;
+};
+
+RpcServer::RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions options)
+    : admission_(runtime, {.max_bytes = options.max_bytes_in_flight,
+                           .max_running_count = options.max_requests_in_flight,
+                           .max_queue_delay = options.max_queue_delay}),
+      connections_(std::make_unique<ConnectionSet>(runtime, std::move(keys), std::move(options),
+                                                   methods_, admission_)) {}
+
+RpcServer::~RpcServer() = default;
+
+absl::Status RpcServer::Start() { return connections_->StartListening(); }
+
+std::vector<TeamTraffic> RpcServer::GetTeamTraffic() const { return admission_.GetTeamTraffic(); }
+
+void RpcServer::AddMethod(uint16_t method_id, std::unique_ptr<MethodHandler> handler) {
+  RACKFS_CHECK(methods_.emplace(method_id, std::move(handler)).second);
+}
+
+}  // namespace rackfs
