@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include <absl/status/statusor.h>
+
+#include "common/constants.h"
+#include "common/identifiers.h"
+#include "common/settings.h"
+#include "master/control/control_settings.h"
+#include "master/control/master_context.h"
+#include "proto/administration.pb.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+class LeaderTerm;
+class LivenessMonitor;
+
+// Manages the chunkservers while this master leads: membership, inventory, placement, repair,
+// deletion and scrubbing. At other times every method returns Unavailable with kNotLeader.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: it and the arguments of its constructor must
+// outlive Runtime::Shutdown().
+class ClusterController {
+ public:
+  ClusterController(Runtime& runtime, RpcClient& rpc_client, MasterContext& master,
+                    LivenessMonitor& liveness, BandwidthSettings bandwidths,
+                    ControlSettings settings);
+  ~ClusterController();
+
+  // Starts following ReplicatedLog::GetLeadership().
+  void Start();
+
+  // Returns three writable disks in three racks, in chain order, in constant time. It uses
+  // `avoided_disk_ids` only if there is no placement without them. Returns Unavailable with
+  // kTooFewRacks, or ResourceExhausted with kNoSpace if full disks are the cause.
+  absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
+      std::span<const DiskId> avoided_disk_ids);
+
+  // Sets every field except `leader`, `masters` and `busiest_teams`. Returns Unavailable with a
+  // retry delay while a new leader does not know the state of the chunkservers yet.
+  absl::Status FillStatus(const proto::GetClusterStatusRequest& request,
+                          proto::ClusterStatus& status);
+
+  // Starts or cancels a drain, or reports its progress. Returns NotFound for an unknown target, and
+  // FailedPrecondition if fewer than three racks would remain.
+  Task<absl::StatusOr<proto::DrainResponse>> Drain(proto::DrainRequest request);
+
+  // Postpones the death of the target's servers. Returns NotFound for an unknown target.
+  Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
+
+  // Ends a freeze by starting an epoch above every one that a chunkserver has seen.
+  Task<absl::Status> AcceptRestore();
+
+ private:
+  Task<> FollowLeadership();
+
+  // Starts or stops `term_` if the leadership has changed, and returns it.
+  absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
+
+  Runtime& runtime_;
+  RpcClient& rpc_client_;
+  MasterContext& master_;
+  LivenessMonitor& liveness_;
+  const BandwidthSettings bandwidths_;
+  const ControlSettings settings_;
+  std::shared_ptr<LeaderTerm> term_;
+};
+
+}  // namespace rackfs
