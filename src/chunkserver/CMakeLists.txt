@@ -1,0 +1,1 @@
+rackfs_add_module(chunkserver DEPENDS rackfs_protocol)

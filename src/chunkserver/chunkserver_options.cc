@@ -1,0 +1,21 @@
+#include "chunkserver/chunkserver_options.h"
+
+namespace rackfs {
+
+void ChunkserverSettings::Register(SettingsRegistry& registry) {
+  registry.AddDuration("chunkserver.heartbeat_interval", &heartbeat_interval,
+                       "Time between the heartbeats that a chunkserver sends to every master.");
+  registry.AddDuration("chunkserver.stall_timeout", &stall_timeout,
+                       "Time without progress after which a disk or an event loop is reported as "
+                       "stalled and receives no new chunks.");
+  registry.AddSize("chunkserver.memory_limit", &memory_limit_bytes, 64 * kMiB, 1024 * kGiB,
+                   "Bound on the buffers and caches of one chunkserver.");
+  registry.AddSize("chunkserver.disk_reserve", &disk_reserve_bytes, 0, 1024 * kGiB,
+                   "Free space below which a disk refuses new data, so that seals, deletions and "
+                   "restarts still work. At most 2% of the disk is reserved.");
+  registry.AddFlag("chunkserver.enable_pacing", &enable_pacing,
+                   "Enforces the rates of repair and scrub requests and the 25% cap. Disable it "
+                   "only as the control of a test.");
+}
+
+}  // namespace rackfs

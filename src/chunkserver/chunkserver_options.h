@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/constants.h"
+#include "common/settings.h"
+#include "runtime/network.h"
+
+namespace rackfs {
+
+// Register() describes each field.
+struct ChunkserverSettings {
+  Duration heartbeat_interval = 250ms;
+  Duration stall_timeout = 5s;
+  uint64_t memory_limit_bytes = 256 * kMiB;
+  uint64_t disk_reserve_bytes = 256 * kMiB;
+  // Disabling this removes the bound on repair traffic; do so only as the control of a test.
+  bool enable_pacing = true;
+
+  void Register(SettingsRegistry& registry);
+};
+
+struct ChunkserverOptions {
+  std::string name;
+  std::string rack;
+  std::string host;
+  // The address that the masters give to clients and to other chunkservers.
+  Address address;
+  // Defaults to `address`.
+  Address listen_address;
+  std::string cluster_id;
+  std::vector<Address> master_addresses;
+  // One existing directory for each disk.
+  std::vector<std::string> disk_directories;
+  bool use_encryption = true;
+  // Formats a directory that has no identity file. Otherwise such a disk counts as failed, because
+  // its mount may be missing.
+  bool format_empty_disks = false;
+  BandwidthSettings bandwidth;
+  ChunkserverSettings settings;
+};
+
+}  // namespace rackfs
