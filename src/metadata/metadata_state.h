@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+#include "metadata/cluster/cluster_state.h"
+#include "paxos/state_machine.h"
+#include "proto/command.pb.h"
+#include "proto/master.pb.h"
+#include "rpc/credentials.h"
+
+namespace rackfs {
+
+struct MetadataTables;
+
+// The replicated state of the masters: namespace, teams, sessions and the ClusterState. It applies
+// serialized proto::Command messages, and is deterministic and I/O-free.
+//
+// Thread ownership: the event loop of the PaxosNode.
+// Lifetime: must outlive its snapshot loaders. Snapshot readers are independent of it.
+class MetadataState : public StateMachine {
+ public:
+  MetadataState();
+  ~MetadataState() override;
+
+  // Returns a serialized MutationResponse for a ClientCommand, otherwise a CommandResult.
+  std::string Apply(LogIndex log_index, std::string_view command) override;
+  std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
+  std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;
+
+  // Returns Unauthenticated unless the access key of `principal` exists and is not revoked. A
+  // server has no access key; it passes, and has the rights of the administrator.
+  absl::Status Authenticate(const Principal& principal) const;
+
+  // Authenticates `principal` and answers `request`. The caller adds replica locations, tokens,
+  // secrets, capacity and verification time. For GetAccessKey and GetCapacity this only checks the
+  // rights of `principal`: the caller parses the requested key and passes it to Authenticate().
+  absl::StatusOr<proto::QueryResponse> Query(const Principal& principal,
+                                             const proto::QueryRequest& request) const;
+
+  // Installing a snapshot invalidates the reference.
+  const ClusterState& GetClusterState() const;
+
+  // `observer` may be null. It stays registered when a snapshot is installed.
+  void SetClusterObserver(ClusterObserver* observer);
+
+  bool HasSession(SessionId session_id) const { return FindSessionTeam(session_id).has_value(); }
+  std::optional<TeamId> FindSessionTeam(SessionId session_id) const;
+
+  // In ascending order.
+  std::vector<SessionId> ListSessionIds() const;
+
+  // Returns an empty string for an unknown team.
+  std::string GetTeamName(TeamId team_id) const;
+
+  // Calls `visitor` for the extents of a file, holes included, from `file_offset` on and until it
+  // returns false. The first extent is cut at `file_offset`. Checks no access rights. Returns false
+  // if `file_id` is not a file.
+  bool VisitExtents(
+      FileId file_id, uint64_t file_offset,
+      absl::FunctionRef<bool(uint64_t file_offset, const proto::Extent&)> visitor) const;
+
+  // True if `command` would do work at `time_unix_ms`. The leader polls this and, while it is true,
+  // proposes one MaintainNamespace after another without delay.
+  bool NeedsMaintenance(int64_t time_unix_ms, const proto::MaintainNamespace& command) const;
+
+ private:
+  std::unique_ptr<MetadataTables> tables_;
+  ClusterObserver* cluster_observer_ = nullptr;
+};
+
+}  // namespace rackfs
