@@ -13,7 +13,8 @@
 namespace rackfs {
 
 // Maps dotted keys such as "liveness.dead_timeout" to the fields of settings structs. Each
-// component declares its own struct, whose Register() method adds its fields.
+// component declares its own struct, whose Register() method adds its fields. If several fields are
+// registered under one key, SetValue() sets all of them.
 //
 // Lifetime: the registered fields must outlive the registry.
 class SettingsRegistry {
@@ -40,6 +41,8 @@ class SettingsRegistry {
   const std::map<std::string, Setting>& GetSettings() const { return settings_; }
 
  private:
+  void AddSetting(const std::string& key, Setting setting);
+
   std::map<std::string, Setting> settings_;
 };
 

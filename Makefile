@@ -1,0 +1,30 @@
+# PRESET is release, asan or tsan. PYTEST_FLAGS selects tests, such as PYTEST_FLAGS="-m large".
+PRESET ?= release
+JOBS ?= $(shell nproc)
+PYTEST_FLAGS ?= -m "not large"
+
+BUILD_DIRECTORY := build/$(PRESET)
+# Each worker runs a cluster of at least six processes.
+PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+
+.PHONY: all configure test demo clean
+
+all: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
+
+configure:
+	@scripts/install_dependencies.sh
+	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
+
+test: configure
+	@scripts/install_dependencies.sh test
+	cmake --build --preset $(PRESET) --parallel $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
+	RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest tests \
+		--numprocesses $(PYTEST_WORKERS) $(PYTEST_FLAGS)
+
+demo: all
+	scripts/demo.sh $(BUILD_DIRECTORY)/rackfs
+
+clean:
+	rm -rf build

@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages for the binary, or with "test" also those for the tests.
+set -euo pipefail
+
+packages=(
+  clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
+  libabsl-dev libboost1.81-dev libcli11-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev
+  libprotobuf-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev
+  liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
+)
+if [[ ${1:-} == test ]]; then
+  packages+=(e2fsprogs python3-pytest python3-pytest-xdist)
+fi
+
+installed_packages=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n')
+missing_packages=()
+for package in "${packages[@]}"; do
+  grep --quiet --line-regexp --fixed-strings "installed $package" <<<"$installed_packages" ||
+    missing_packages+=("$package")
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+echo "Installing ${missing_packages[*]}"
+apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet)
+((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+"${apt_get[@]}" update
+"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
