@@ -1,1 +1,4 @@
 rackfs_add_module(rpc DEPENDS rackfs_runtime)
+
+add_executable(rpc_benchmark rpc_benchmark_main.cc)
+target_link_libraries(rpc_benchmark PRIVATE rackfs_rpc rackfs_linux_runtime)

@@ -40,6 +40,10 @@ class LinuxRuntime : public Runtime {
     }
   }
 
+  // Like OpenDisk(), but ignores and takes no lock, for inspecting the disk of a running server.
+  // The caller must only read.
+  absl::StatusOr<std::shared_ptr<Disk>> OpenDiskWithoutLock(const std::string& root_directory);
+
   TimePoint GetTime() const override;
   int64_t GetUnixTimeMs() const override;
   uint64_t GetRandom() override;

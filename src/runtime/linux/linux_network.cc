@@ -1,0 +1,91 @@
+#include "runtime/linux/linux_network.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "common/status.h"
+#include "runtime/linux/tcp_listener.h"
+#include "runtime/linux/udp_socket.h"
+
+namespace rackfs {
+
+Task<absl::StatusOr<std::shared_ptr<Stream>>> LinuxNetwork::Connect(Address address,
+                                                                    PresharedKey key,
+                                                                    bool require_encryption,
+                                                                    TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
+                      co_await resolver_.ResolveAddress(std::move(address), deadline));
+  absl::StatusOr<std::shared_ptr<Socket>> socket;
+  for (const Endpoint& endpoint : endpoints) {
+    socket = co_await ConnectSocket(endpoint, deadline);
+    if (!absl::IsUnavailable(socket.status())) break;
+  }
+  CO_RETURN_IF_ERROR(socket.status());
+  co_return co_await EstablishStream(workers_, *std::move(socket), {.key = std::move(key)},
+                                     require_encryption, deadline);
+}
+
+absl::StatusOr<std::unique_ptr<Listener>> LinuxNetwork::Listen(const Address& address,
+                                                               KeyResolver resolve_key,
+                                                               bool use_encryption) {
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveAddressBlocking(address));
+  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, BindSocket(endpoints.front(), SOCK_STREAM));
+  if (listen(socket->GetHandle(), SOMAXCONN) < 0) return MakeSocketError("listen on", address);
+  return StartTcpListener(loop_, workers_, std::move(socket), std::move(resolve_key),
+                          use_encryption);
+}
+
+absl::StatusOr<std::unique_ptr<DatagramSocket>> LinuxNetwork::OpenDatagramSocket(
+    const Address& address) {
+  // An IPv6 wildcard socket reaches both families. IPv4 remains for kernels without IPv6.
+  std::vector<Endpoint> endpoints = {Endpoint(boost::asio::ip::tcp::v6(), 0), Endpoint()};
+  if (!address.empty()) {
+    ASSIGN_OR_RETURN(endpoints, ResolveAddressBlocking(address));
+    endpoints.resize(1);
+  }
+  absl::Status error;
+  for (const Endpoint& endpoint : endpoints) {
+    absl::StatusOr<std::shared_ptr<Socket>> socket = BindSocket(endpoint, SOCK_DGRAM);
+    if (socket.ok()) {
+      return std::make_unique<UdpSocket>(loop_.runtime, resolver_, *std::move(socket),
+                                         endpoint.protocol().family());
+    }
+    error = socket.status();
+  }
+  return error;
+}
+
+Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectSocket(Endpoint endpoint,
+                                                                          TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, OpenSocket(endpoint, SOCK_STREAM));
+  const Address address = FormatEndpoint(endpoint);
+  // Repeating connect() reports the outcome of the attempt, and tolerates spurious readiness.
+  while (connect(socket->GetHandle(), endpoint.data(), endpoint.size()) < 0 && errno != EISCONN) {
+    if (errno != EINPROGRESS && errno != EALREADY) co_return MakeSocketError("connect to", address);
+    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(IoDirection::kWrite, deadline));
+  }
+  co_return socket;
+}
+
+absl::StatusOr<std::shared_ptr<Socket>> LinuxNetwork::OpenSocket(const Endpoint& endpoint,
+                                                                 int type) {
+  const int family = endpoint.protocol().family();
+  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, Socket::Open(loop_, family, type));
+  if (family == AF_INET6) socket->SetOption(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // On a connecting socket, this lets a restarting server bind a port that the socket occupies.
+  if (type == SOCK_STREAM) socket->SetOption(SOL_SOCKET, SO_REUSEADDR, 1);
+  return socket;
+}
+
+absl::StatusOr<std::shared_ptr<Socket>> LinuxNetwork::BindSocket(const Endpoint& endpoint,
+                                                                 int type) {
+  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, OpenSocket(endpoint, type));
+  const Address address = FormatEndpoint(endpoint);
+  if (bind(socket->GetHandle(), endpoint.data(), endpoint.size()) < 0) {
+    return MakeSocketError("bind to", address);
+  }
+  return socket;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "runtime/linux/resolver.h"
+#include "runtime/linux/tcp_stream.h"
+#include "runtime/network.h"
+
+namespace rackfs {
+
+// TCP streams that TLS authenticates, and UDP datagrams.
+//
+// Thread ownership: belongs to its loop. Lifetime: must outlive the objects that it returns.
+class LinuxNetwork : public Network {
+ public:
+  explicit LinuxNetwork(const EventLoop& loop) : loop_(loop), resolver_(loop), workers_(loop) {}
+
+  // Returns InvalidArgument if `address` is malformed.
+  Task<absl::StatusOr<std::shared_ptr<Stream>>> Connect(Address address, PresharedKey key,
+                                                        bool require_encryption,
+                                                        TimePoint deadline) override;
+
+  // These two block while they resolve a host name.
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address, KeyResolver resolve_key,
+                                                   bool use_encryption) override;
+  absl::StatusOr<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(
+      const Address& address) override;
+
+ private:
+  Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectSocket(Endpoint endpoint,
+                                                              TimePoint deadline);
+  absl::StatusOr<std::shared_ptr<Socket>> OpenSocket(const Endpoint& endpoint, int type);
+  absl::StatusOr<std::shared_ptr<Socket>> BindSocket(const Endpoint& endpoint, int type);
+
+  EventLoop loop_;
+  Resolver resolver_;
+  StreamWorkers workers_;
+};
+
+}  // namespace rackfs

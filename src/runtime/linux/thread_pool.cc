@@ -1,0 +1,74 @@
+#include "runtime/linux/thread_pool.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <deque>
+
+namespace rackfs {
+
+class ThreadPool::WorkQueue {
+ public:
+  // Returns false if no idle thread is available for `work`.
+  bool PushWork(absl::AnyInvocable<void()> work) {
+    bool has_idle_thread = false;
+    {
+      const MutexLock lock(mutex_);
+      items_.push_back(std::move(work));
+      has_idle_thread = items_.size() <= idle_thread_count_;
+    }
+    condition_.notify_one();
+    return has_idle_thread;
+  }
+
+  // Blocks until work is available. Returns null once the queue is closed and empty.
+  absl::AnyInvocable<void()> PopWork() {
+    MutexLock lock(mutex_);
+    ++idle_thread_count_;
+    while (items_.empty() && !is_closed_) condition_.wait(lock);
+    --idle_thread_count_;
+    if (items_.empty()) return nullptr;
+    absl::AnyInvocable<void()> work = std::move(items_.front());
+    items_.pop_front();
+    return work;
+  }
+
+  void Close() {
+    const MutexLock lock(mutex_);
+    is_closed_ = true;
+    condition_.notify_all();
+  }
+
+ private:
+  Mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<absl::AnyInvocable<void()>> items_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+ThreadPool::ThreadPool(EventLoop loop, const char* thread_name, size_t max_thread_count)
+    : loop_(std::move(loop)),
+      thread_name_(thread_name),
+      max_thread_count_(max_thread_count),
+      queue_(std::make_shared<WorkQueue>()) {}
+
+ThreadPool::~ThreadPool() {
+  queue_->Close();
+  for (std::thread& thread : threads_) thread.detach();
+}
+
+void ThreadPool::Submit(absl::AnyInvocable<void()> work) {
+  if (queue_->PushWork(std::move(work)) || threads_.size() >= max_thread_count_) return;
+  threads_.emplace_back([queue = queue_, name = thread_name_] {
+    pthread_setname_np(pthread_self(), name);
+    while (absl::AnyInvocable<void()> next_work = queue->PopWork()) next_work();
+  });
+}
+
+void ThreadPool::JoinThreads() {
+  queue_->Close();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+}
+
+}  // namespace rackfs

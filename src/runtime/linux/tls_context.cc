@@ -1,0 +1,81 @@
+#include "runtime/linux/tls_context.h"
+
+#include <array>
+
+#include <openssl/sha.h>
+
+#include "common/check.h"
+
+namespace rackfs {
+namespace {
+
+constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
+
+TlsCredentials& GetCredentials(const SSL* ssl) {
+  return *static_cast<TlsCredentials*>(SSL_get_app_data(ssl));
+}
+
+SSL_SESSION* CreateKeySession(SSL* ssl, const std::string& secret) {
+  // OpenSSL limits the length of the key, and secrets have any length.
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> key{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), key.data());
+  SSL_SESSION* session = SSL_SESSION_new();
+  RACKFS_CHECK(session != nullptr &&
+               SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
+               SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kCipherSuiteId.data())) == 1 &&
+               SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+int OfferClientKey(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
+                   size_t* identity_bytes, SSL_SESSION** session) {
+  const PresharedKey& key = GetCredentials(ssl).key;
+  *identity = reinterpret_cast<const unsigned char*>(key.identity.data());
+  *identity_bytes = key.identity.size();
+  *session = CreateKeySession(ssl, key.secret);
+  return 1;
+}
+
+// OpenSSL stops at the first identity for which this returns a session, and verifies its binder.
+int FindServerKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes,
+                  SSL_SESSION** session) {
+  TlsCredentials& credentials = GetCredentials(ssl);
+  credentials.key.identity.assign(reinterpret_cast<const char*>(identity), identity_bytes);
+  const std::optional<std::string> secret = credentials.resolve_key(credentials.key.identity);
+  *session = secret ? CreateKeySession(ssl, *secret) : nullptr;
+  return 1;
+}
+
+SSL_CTX* CreateContext() {
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  RACKFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+               SSL_CTX_set_ciphersuites(context, kCipherSuiteName) == 1 &&
+               SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+               SSL_CTX_set_num_tickets(context, 0) == 1);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_psk_use_session_callback(context, OfferClientKey);
+  SSL_CTX_set_psk_find_session_callback(context, FindServerKey);
+  return context;
+}
+
+}  // namespace
+
+SslPointer CreateTlsConnection(TlsCredentials& credentials) {
+  static SSL_CTX* const context = CreateContext();
+  SslPointer ssl(SSL_new(context), SSL_free);
+  RACKFS_CHECK(ssl && SSL_set_app_data(ssl.get(), &credentials) == 1);
+  if (credentials.resolve_key) {
+    SSL_set_accept_state(ssl.get());
+  } else {
+    SSL_set_connect_state(ssl.get());
+    // No certificate authority is loaded, so this rejects a server that answers with a certificate.
+    SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);
+  }
+  return ssl;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include <openssl/ssl.h>
+
+#include "runtime/network.h"
+
+namespace rackfs {
+
+using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
+
+// The keys of one handshake. A server sets `resolve_key`, and the handshake sets `key.identity` to
+// the identity that the client offered last. A client sets `key`.
+struct TlsCredentials {
+  PresharedKey key;
+  KeyResolver resolve_key;
+};
+
+// Returns a TLS 1.3 connection that authenticates only with external pre-shared keys, with an
+// ephemeral key exchange and AES-128-GCM. `credentials` must outlive it. Thread-safe.
+SslPointer CreateTlsConnection(TlsCredentials& credentials);
+
+}  // namespace rackfs

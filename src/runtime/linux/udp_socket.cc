@@ -1,0 +1,58 @@
+#include "runtime/linux/udp_socket.h"
+
+#include <sys/socket.h>
+
+#include "common/constants.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxDatagramBytes = 8 * kKiB;
+// Holds a burst of heartbeats. The kernel reduces it to net.core.rmem_max.
+constexpr int kSocketBufferBytes = 8 * kMiB;
+// A socket that always has data would otherwise never suspend its reader.
+constexpr uint64_t kReceivesPerYield = 64;
+
+}  // namespace
+
+UdpSocket::UdpSocket(Runtime& runtime, Resolver& resolver, std::shared_ptr<Socket> socket,
+                     int family)
+    : runtime_(runtime),
+      resolver_(resolver),
+      socket_(std::move(socket)),
+      family_(family),
+      receive_buffer_(Buffer::Allocate(kMaxDatagramBytes)) {
+  socket_->SetOption(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+}
+
+void UdpSocket::Send(const Address& destination, std::string bytes) {
+  namespace ip = boost::asio::ip;
+  if (bytes.size() > kMaxDatagramBytes) return;
+  for (Endpoint endpoint : resolver_.GetCachedEndpoints(destination)) {
+    if (family_ == AF_INET6 && endpoint.address().is_v4()) {
+      endpoint.address(ip::make_address_v6(ip::v4_mapped, endpoint.address().to_v4()));
+    }
+    if (sendto(socket_->GetHandle(), bytes.data(), bytes.size(), 0, endpoint.data(),
+               endpoint.size()) >= 0) {
+      return;
+    }
+  }
+}
+
+Task<Datagram> UdpSocket::Receive() {
+  while (true) {
+    if (++receive_count_ % kReceivesPerYield == 0) co_await runtime_.Yield();
+    Endpoint peer;
+    auto peer_bytes = static_cast<socklen_t>(peer.capacity());
+    const ssize_t length = recvfrom(socket_->GetHandle(), receive_buffer_.data(), kMaxDatagramBytes,
+                                    MSG_TRUNC, peer.data(), &peer_bytes);
+    if (length < 0) {
+      (co_await socket_->WaitUntilReady(IoDirection::kRead)).IgnoreError();
+    } else if (static_cast<size_t>(length) <= kMaxDatagramBytes) {
+      co_return Datagram{.peer = FormatEndpoint(peer),
+                         .bytes = std::string(receive_buffer_.data(), length)};
+    }
+  }
+}
+
+}  // namespace rackfs
