@@ -74,6 +74,10 @@ class ChunkTable {
   // Returns null if the chunk does not exist. Any change of the table invalidates the pointer.
   const ChunkRecord* FindChunk(ChunkId chunk_id) const;
 
+  bool IsSlotUsed(ChunkSlot slot) const {
+    return slot < records_.GetSize() && !records_[slot].IsFree();
+  }
+
   // `slot` must hold a chunk.
   ChunkId GetChunkId(ChunkSlot slot) const { return ChunkId{slot} << 32 | records_[slot].tag; }
 
@@ -104,12 +108,14 @@ class ChunkTable {
   Records::Capture CaptureRecords() { return records_.CaptureElements(); }
   ExtraReplicas::Capture CaptureExtraReplicas() { return extra_replicas_.CapturePages(); }
 
-  // Appends the next slot of a snapshot. RebuildIndexes() must follow the last one.
+  // Appends the next slot of a snapshot.
   void LoadRecord(const ChunkRecord& record);
-  void RebuildIndexes(size_t disk_count);
 
  private:
   static constexpr size_t kExtraReplicaShardCount = 256;
+
+  void ReleaseSlot(ChunkSlot slot);
+  void SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas);
 
   // Adds the replicas of a chunk to the inventories of their disks, or removes them.
   void IndexReplicas(ChunkSlot slot, bool is_addition);

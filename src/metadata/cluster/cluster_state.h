@@ -112,12 +112,10 @@ class ClusterState {
   // To load a snapshot, pass its records in order to an empty ClusterState and call
   // FinishLoading().
   std::unique_ptr<SnapshotReader> CreateSnapshotReader();
-  absl::Status LoadSnapshotRecord(std::string_view record);
+  absl::Status LoadSnapshotRecord(std::string_view bytes);
   absl::Status FinishLoading();
 
  private:
-  class Reader;
-
   absl::Status StartEpoch(const proto::StartEpoch& command);
   absl::Status RegisterServer(const proto::RegisterServer& command);
   absl::Status ValidateRegistration(const proto::RegisterServer& command) const;
@@ -144,11 +142,11 @@ class ClusterState {
   std::optional<std::array<DiskIndex, kReplicaCount>> ResolveSafeDisks(
       const google::protobuf::RepeatedField<uint64_t>& disk_ids) const;
 
+  bool IsOpenChunkOfSession(SessionId session_id, ChunkId chunk_id) const;
   void SealChunk(ChunkId chunk_id);
   void SealChunksOnDisk(DiskIndex disk_index);
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
   void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length);
-  void AddRepairTask(LogIndex task_id, DiskIndex destination, proto::StartRepair task);
   void UpdateServer(ServerIndex server_index, ServerRecord server);
   void UpdateDisk(DiskIndex disk_index, DiskRecord disk);
   void NotifyChunkChanged(ChunkId chunk_id);

@@ -13,7 +13,8 @@
 
 namespace rackfs {
 
-// Dense indexes, assigned in order of first registration and never reused.
+// Dense indexes, assigned in order of first registration and never reused. Server and disk indexes
+// are replicated; rack and host indexes are local to one ServerTable.
 using ServerIndex = uint32_t;
 using DiskIndex = uint32_t;
 using RackIndex = uint32_t;

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include "common/mutex.h"
+#include "proto/heartbeat.pb.h"
+#include "rpc/credentials.h"
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+// Receives and answers heartbeats on its own runtime, so that a busy master does not miss them.
+//
+// Arrivals are dated by the listening time: the time for which that runtime has been making
+// progress. It does not advance while the process is paused.
+//
+// Thread ownership: Start() belongs to the heartbeat runtime; the other methods are thread-safe.
+class HeartbeatReceiver {
+ public:
+  struct Arrival {
+    std::shared_ptr<const proto::Heartbeat> heartbeat;
+    Duration listening_time{};
+  };
+
+  struct Arrivals {
+    // The latest heartbeat of each server that has sent one since the previous call.
+    absl::btree_map<std::string, Arrival> by_name;
+    Duration listening_time{};
+  };
+
+  struct ReplyContent {
+    // Added to the monotonic time to get the cluster time.
+    int64_t clock_offset_ms = 0;
+    std::vector<Address> master_addresses;
+  };
+
+  HeartbeatReceiver(Runtime& heartbeat_runtime, ClusterKeys keys, std::string master_name);
+
+  // Binds `address` and starts receiving.
+  absl::Status Start(const Address& address);
+
+  Arrivals TakeArrivals();
+  void SetReplyContent(ReplyContent content);
+  void SetHostServerCounts(absl::flat_hash_map<std::string, uint32_t> counts_by_server_name);
+
+ private:
+  struct Sender {
+    uint64_t boot_id = 0;
+    uint64_t sequence = 0;
+  };
+
+  Task<> ReceiveHeartbeats();
+  Task<> AdvanceListeningTime();
+  void HandleDatagram(const Datagram& datagram);
+
+  Runtime& runtime_;
+  const ClusterKeys keys_;
+  const std::string master_name_;
+  std::unique_ptr<DatagramSocket> socket_;
+  absl::flat_hash_map<std::string, Sender> senders_;
+  TimePoint next_warning_time_ = TimePoint::min();
+
+  Mutex mutex_;
+  Arrivals arrivals_ ABSL_GUARDED_BY(mutex_);
+  ReplyContent reply_content_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, uint32_t> host_server_counts_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

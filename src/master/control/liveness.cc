@@ -1,0 +1,207 @@
+#include "master/control/liveness.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Method<proto::GetLivenessViewRequest, proto::LivenessView> kGetLivenessViewMethod{
+    250, "GetLivenessView", MethodAccess::kServer};
+
+constexpr Duration kRefreshInterval = 100ms;
+constexpr int kRefreshesPerExchange = 2;
+constexpr int kRefreshesPerHostCount = 100;
+constexpr Duration kMinReportedSilence = 500ms;
+constexpr Duration kMaxViewAge = 1s;
+constexpr Duration kMaxUnregisteredAge = 5s;
+
+}  // namespace
+
+LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
+                                 RpcServer& rpc_server, RpcClient& rpc_client, ClusterKeys keys,
+                                 MasterContext& context, std::string master_name)
+    : runtime_(runtime),
+      heartbeat_runtime_(heartbeat_runtime),
+      rpc_client_(rpc_client),
+      context_(context),
+      master_name_(std::move(master_name)),
+      receiver_(heartbeat_runtime, std::move(keys), master_name_),
+      clock_offset_ms_(runtime.GetUnixTimeMs() - GetMonotonicMs()) {
+  receiver_.SetReplyContent({.clock_offset_ms = clock_offset_ms_});
+  rpc_server.RegisterHandler(
+      kGetLivenessViewMethod,
+      [this](auto /*context*/,
+             auto /*request*/) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
+        CollectArrivals();
+        co_return Message<proto::LivenessView>{BuildLocalView()};
+      });
+}
+
+Task<absl::Status> LivenessMonitor::Start(Address address) {
+  const Promise<absl::Status> result(runtime_);
+  // The promise is touched only on this runtime.
+  heartbeat_runtime_.Post([this, address = std::move(address), &result] {
+    runtime_.Post([status = receiver_.Start(address), &result] { result.SetValue(status); });
+  });
+  CO_RETURN_IF_ERROR((co_await result.TakeValue()).value_or(absl::CancelledError()));
+  runtime_.Spawn(RefreshPeriodically());
+  co_return absl::OkStatus();
+}
+
+std::shared_ptr<const proto::Heartbeat> LivenessMonitor::GetHeartbeat(
+    ServerIndex server_index) const {
+  return server_index < arrivals_.size() ? arrivals_[server_index].heartbeat : nullptr;
+}
+
+std::vector<std::shared_ptr<const proto::Heartbeat>> LivenessMonitor::GetUnregisteredHeartbeats()
+    const {
+  std::vector<std::shared_ptr<const proto::Heartbeat>> heartbeats;
+  for (const auto& [name, arrival] : unregistered_arrivals_) {
+    if (!context_.GetClusterState().GetServers().FindServer(name)) {
+      heartbeats.push_back(arrival.heartbeat);
+    }
+  }
+  return heartbeats;
+}
+
+Duration LivenessMonitor::GetLocalSilence(ServerIndex server_index) const {
+  if (server_index >= arrivals_.size()) return {};
+  return listening_time_ - arrivals_[server_index].listening_time;
+}
+
+Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
+  const auto silence = majority_silences_.find(server_index);
+  return silence == majority_silences_.end() ? Duration() : silence->second;
+}
+
+int64_t LivenessMonitor::GetClusterTimeMs() const { return GetMonotonicMs() + clock_offset_ms_; }
+
+int64_t LivenessMonitor::GetMonotonicMs() const {
+  return ToMilliseconds(runtime_.GetTime().time_since_epoch());
+}
+
+Task<> LivenessMonitor::RefreshPeriodically() {
+  for (uint64_t refresh_count = 0;; ++refresh_count) {
+    const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
+    CollectArrivals();
+    CombineViews(members);
+    if (refresh_count % kRefreshesPerExchange == 0) RequestPeerViews(members);
+    if (refresh_count % kRefreshesPerHostCount == 0 ||
+        published_server_count_ != arrivals_.size()) {
+      PublishHostServerCounts();
+    }
+    co_await runtime_.Sleep(kRefreshInterval);
+  }
+}
+
+void LivenessMonitor::CollectArrivals() {
+  const ServerTable& servers = context_.GetClusterState().GetServers();
+  HeartbeatReceiver::Arrivals arrivals = receiver_.TakeArrivals();
+  listening_time_ = arrivals.listening_time;
+  // The silence of a server starts when this master learns of it.
+  arrivals_.resize(servers.GetServerCount(), {.listening_time = listening_time_});
+
+  // merge() keeps the newer arrival of a name.
+  arrivals.by_name.merge(unregistered_arrivals_);
+  unregistered_arrivals_.clear();
+  for (auto& [name, arrival] : arrivals.by_name) {
+    if (const std::optional<ServerIndex> server_index = servers.FindServer(name)) {
+      arrivals_[*server_index] = std::move(arrival);
+    } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
+      unregistered_arrivals_.emplace(name, std::move(arrival));
+    }
+  }
+}
+
+void LivenessMonitor::PublishHostServerCounts() {
+  const ServerTable& servers = context_.GetClusterState().GetServers();
+  published_server_count_ = servers.GetServerCount();
+  std::vector<uint32_t> counts_by_host(servers.GetHostCount());
+  for (ServerIndex index = 0; index < published_server_count_; ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (!server.is_removed) ++counts_by_host[server.host_index];
+  }
+  absl::flat_hash_map<std::string, uint32_t> counts_by_name(published_server_count_);
+  for (ServerIndex index = 0; index < published_server_count_; ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (!server.is_removed) counts_by_name[server.name] = counts_by_host[server.host_index];
+  }
+  receiver_.SetHostServerCounts(std::move(counts_by_name));
+}
+
+void LivenessMonitor::RequestPeerViews(const std::vector<MemberStatus>& members) {
+  for (const MemberStatus& status : members) {
+    if (status.member.name == master_name_) continue;
+    if (!std::exchange(peer_views_[status.member.name].is_request_pending, true)) {
+      runtime_.Spawn(FetchPeerView(status.member));
+    }
+  }
+}
+
+Task<> LivenessMonitor::FetchPeerView(Member member) {
+  // Dating the view by its request keeps a reply that was delayed from appearing fresh.
+  const TimePoint request_time = runtime_.GetTime();
+  const auto reply = co_await rpc_client_.Call(kGetLivenessViewMethod, member.address, {},
+                                               {.deadline = request_time + kMaxViewAge});
+  PeerView& view = peer_views_[member.name];
+  view.is_request_pending = false;
+  if (!reply.ok() || reply->header.server_indexes_size() != reply->header.silences_ms_size()) {
+    co_return;
+  }
+  view.request_time = request_time;
+  view.clock_offset_ms = reply->header.wall_clock_unix_ms() - GetMonotonicMs();
+  view.silences.clear();
+  for (int index = 0; index < reply->header.server_indexes_size(); ++index) {
+    view.silences[reply->header.server_indexes(index)] =
+        std::chrono::milliseconds(reply->header.silences_ms(index));
+  }
+}
+
+void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
+  absl::btree_map<ServerIndex, absl::InlinedVector<Duration, 5>> votes;
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (GetLocalSilence(index) >= kMinReportedSilence)
+      votes[index].push_back(GetLocalSilence(index));
+  }
+  std::vector<int64_t> clock_offsets_ms = {runtime_.GetUnixTimeMs() - GetMonotonicMs()};
+  HeartbeatReceiver::ReplyContent reply_content;
+  for (const MemberStatus& status : members) {
+    reply_content.master_addresses.push_back(status.member.address);
+    const auto view = peer_views_.find(status.member.name);
+    if (view == peer_views_.end() || view->second.request_time == TimePoint::min()) continue;
+    // The clock of an unreachable master is extrapolated.
+    clock_offsets_ms.push_back(view->second.clock_offset_ms);
+    if (view->second.request_time + kMaxViewAge < runtime_.GetTime()) continue;
+    for (const auto& [index, silence] : view->second.silences) votes[index].push_back(silence);
+  }
+
+  const size_t majority = members.size() / 2 + 1;
+  majority_silences_.clear();
+  for (auto& [index, silences] : votes) {
+    if (silences.size() < majority) continue;
+    std::ranges::sort(silences, std::greater());
+    majority_silences_[index] = silences[majority - 1];
+  }
+
+  // The lower median errs toward keeping trash and retention locks longer.
+  std::ranges::sort(clock_offsets_ms);
+  clock_offset_ms_ = clock_offsets_ms[(clock_offsets_ms.size() - 1) / 2];
+  reply_content.clock_offset_ms = clock_offset_ms_;
+  receiver_.SetReplyContent(std::move(reply_content));
+}
+
+proto::LivenessView LivenessMonitor::BuildLocalView() const {
+  proto::LivenessView view;
+  view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (GetLocalSilence(index) < kMinReportedSilence) continue;
+    view.add_server_indexes(index);
+    view.add_silences_ms(ToMilliseconds(GetLocalSilence(index)));
+  }
+  return view;
+}
+
+}  // namespace rackfs

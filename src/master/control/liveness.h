@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "master/control/heartbeat_receiver.h"
+#include "master/control/master_context.h"
+#include "proto/liveness.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Tracks, on every master, the latest heartbeat of each chunkserver and how long the masters have
+// been without one. It reports observations, refreshed every 100 ms; the controller draws the
+// conclusions. Silence never includes time during which a master was stalled or not running.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Shutdown() of both runtimes.
+class LivenessMonitor {
+ public:
+  LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime, RpcServer& rpc_server,
+                  RpcClient& rpc_client, ClusterKeys keys, MasterContext& context,
+                  std::string master_name);
+
+  // Binds the heartbeat socket to `address` and starts exchanging views with the other masters.
+  Task<absl::Status> Start(Address address);
+
+  // The latest heartbeat under the name of a registered server, or null if this master has received
+  // none. It may be old: see GetLocalSilence().
+  std::shared_ptr<const proto::Heartbeat> GetHeartbeat(ServerIndex server_index) const;
+
+  // Recent heartbeats whose name is not in the server table, in name order.
+  std::vector<std::shared_ptr<const proto::Heartbeat>> GetUnregisteredHeartbeats() const;
+
+  // The time since this master received a heartbeat of the server.
+  Duration GetLocalSilence(ServerIndex server_index) const;
+
+  // The longest time for which a majority of the masters has been without a heartbeat of the
+  // server. An unreachable master does not count as having lost it. Values below 500 ms may read as
+  // zero.
+  Duration GetMajoritySilence(ServerIndex server_index) const;
+
+  // The median of the masters' wall clocks, which one wrong clock cannot move.
+  int64_t GetClusterTimeMs() const;
+
+ private:
+  struct PeerView {
+    TimePoint request_time = TimePoint::min();
+    int64_t clock_offset_ms = 0;
+    absl::btree_map<ServerIndex, Duration> silences;
+    bool is_request_pending = false;
+  };
+
+  Task<> RefreshPeriodically();
+  void CollectArrivals();
+  void PublishHostServerCounts();
+  void RequestPeerViews(const std::vector<MemberStatus>& members);
+  Task<> FetchPeerView(Member member);
+  void CombineViews(const std::vector<MemberStatus>& members);
+  proto::LivenessView BuildLocalView() const;
+  int64_t GetMonotonicMs() const;
+
+  Runtime& runtime_;
+  Runtime& heartbeat_runtime_;
+  RpcClient& rpc_client_;
+  MasterContext& context_;
+  const std::string master_name_;
+  HeartbeatReceiver receiver_;
+
+  Duration listening_time_{};
+  // Indexed by ServerIndex.
+  std::vector<HeartbeatReceiver::Arrival> arrivals_;
+  absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
+  absl::btree_map<std::string, PeerView> peer_views_;
+  absl::btree_map<ServerIndex, Duration> majority_silences_;
+  int64_t clock_offset_ms_ = 0;
+  size_t published_server_count_ = 0;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,1 @@
+rackfs_add_module(cluster_state DEPENDS rackfs_common)

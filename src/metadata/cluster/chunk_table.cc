@@ -1,0 +1,164 @@
+#include "metadata/cluster/chunk_table.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/replica_digest.h"
+
+namespace rackfs {
+namespace {
+
+constexpr int kGenerationBits = 24;
+constexpr uint32_t kMaxGeneration = (1U << kGenerationBits) - 1;
+
+uint32_t GetGeneration(uint32_t tag) { return tag & kMaxGeneration; }
+uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
+
+void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_member) {
+  if (is_member) {
+    // Slots mostly arrive in ascending order, for which the hint makes insertion O(1).
+    slots.insert(slots.end(), slot);
+  } else {
+    slots.erase(slot);
+  }
+}
+
+}  // namespace
+
+const ChunkRecord* ChunkTable::FindChunk(ChunkId chunk_id) const {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  if (slot >= records_.GetSize()) return nullptr;
+  const ChunkRecord& record = records_[slot];
+  return record.tag == static_cast<uint32_t>(chunk_id) && !record.IsFree() ? &record : nullptr;
+}
+
+ReplicaList ChunkTable::GetReplicas(ChunkId chunk_id) const {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  const ChunkRecord& record = records_[slot];
+  ReplicaList replicas(record.first_replicas.begin(), record.first_replicas.end());
+  const ExtraReplicaShard& shard = extra_replicas_.GetPage(slot % kExtraReplicaShardCount);
+  if (const auto extra = shard.find(slot); extra != shard.end()) {
+    replicas.insert(replicas.end(), extra->second.begin(), extra->second.end());
+  }
+  return replicas;
+}
+
+std::optional<ReplicaState> ChunkTable::FindReplica(ChunkId chunk_id, DiskIndex disk_index) const {
+  if (FindChunk(chunk_id) == nullptr) return std::nullopt;
+  for (const Replica& replica : GetReplicas(chunk_id)) {
+    if (replica.disk_index == disk_index) return ReplicaState{replica.state};
+  }
+  return std::nullopt;
+}
+
+const DiskInventory& ChunkTable::GetInventory(DiskIndex disk_index) const {
+  static const auto* empty_inventory = new DiskInventory;
+  return disk_index < inventories_.size() ? inventories_[disk_index] : *empty_inventory;
+}
+
+bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  const auto tag = static_cast<uint32_t>(chunk_id);
+  return slot < records_.GetSize() && GetTagEpoch(tag) == epoch && tag <= records_[slot].tag;
+}
+
+ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch) {
+  RACKFS_CHECK(disks.size() == kReplicaCount);
+  ChunkSlot slot = 0;
+  if (reusable_slots_.empty()) {
+    slot = records_.AddElement();
+  } else {
+    slot = *reusable_slots_.begin();
+    reusable_slots_.erase(reusable_slots_.begin());
+    --unused_slot_count_;
+  }
+  ChunkRecord& record = records_.GetMutable(slot);
+  record.tag = epoch << kGenerationBits | (GetGeneration(record.tag) + 1);
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    record.first_replicas[index] = {.disk_index = disks[index]};
+  }
+  IndexReplicas(slot, /*is_addition=*/true);
+  return GetChunkId(slot);
+}
+
+void ChunkTable::RemoveChunk(ChunkId chunk_id) {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  IndexReplicas(slot, /*is_addition=*/false);
+  SetExtraReplicas(slot, {});
+  records_.GetMutable(slot) = {.tag = static_cast<uint32_t>(chunk_id)};
+  ReleaseSlot(slot);
+}
+
+void ChunkTable::SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c) {
+  ChunkRecord& record = records_.GetMutable(GetChunkSlot(chunk_id));
+  RACKFS_CHECK(!record.is_sealed);
+  record.length = length;
+  record.crc32c = crc32c;
+}
+
+void ChunkTable::SealChunk(ChunkId chunk_id) {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  IndexReplicas(slot, /*is_addition=*/false);
+  records_.GetMutable(slot).is_sealed = true;
+  IndexReplicas(slot, /*is_addition=*/true);
+}
+
+uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta) {
+  RACKFS_CHECK(FindChunk(chunk_id) != nullptr);
+  uint64_t& referenced_bytes = records_.GetMutable(GetChunkSlot(chunk_id)).referenced_bytes;
+  RACKFS_CHECK(byte_delta >= 0 || referenced_bytes >= static_cast<uint64_t>(-byte_delta));
+  return referenced_bytes += byte_delta;
+}
+
+void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
+  RACKFS_CHECK(replicas.size() >= kReplicaCount);
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  IndexReplicas(slot, /*is_addition=*/false);
+  std::copy_n(replicas.begin(), kReplicaCount, records_.GetMutable(slot).first_replicas.begin());
+  SetExtraReplicas(slot, std::span(replicas).subspan(kReplicaCount));
+  IndexReplicas(slot, /*is_addition=*/true);
+}
+
+void ChunkTable::LoadRecord(const ChunkRecord& record) {
+  const ChunkSlot slot = records_.AddElement();
+  records_.GetMutable(slot) = record;
+  if (record.IsFree()) {
+    ReleaseSlot(slot);
+  } else {
+    IndexReplicas(slot, /*is_addition=*/true);
+  }
+}
+
+void ChunkTable::ReleaseSlot(ChunkSlot slot) {
+  ++unused_slot_count_;
+  if (GetGeneration(records_[slot].tag) < kMaxGeneration) reusable_slots_.insert(slot);
+}
+
+void ChunkTable::SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas) {
+  const size_t shard_index = slot % kExtraReplicaShardCount;
+  if (!replicas.empty()) {
+    extra_replicas_.GetMutablePage(shard_index)[slot].assign(replicas.begin(), replicas.end());
+  } else if (extra_replicas_.GetPage(shard_index).contains(slot)) {
+    extra_replicas_.GetMutablePage(shard_index).erase(slot);
+  }
+}
+
+void ChunkTable::IndexReplicas(ChunkSlot slot, bool is_addition) {
+  const ChunkRecord& record = records_[slot];
+  const ChunkId chunk_id = GetChunkId(slot);
+  const uint64_t hash = HashReplica(chunk_id, record.length);
+  for (const Replica& replica : GetReplicas(chunk_id)) {
+    if (replica.disk_index >= inventories_.size()) inventories_.resize(replica.disk_index + 1);
+    DiskInventory& inventory = inventories_[replica.disk_index];
+    SetMembership(inventory.slots, slot, is_addition);
+    if (replica.state != ReplicaState::kGood) SetMembership(inventory.bad_slots, slot, is_addition);
+    if (!record.is_sealed) {
+      SetMembership(inventory.open_slots, slot, is_addition);
+    } else if (replica.state != ReplicaState::kMissing) {
+      inventory.digest ^= hash;
+      inventory.sealed_bytes += is_addition ? record.length : -uint64_t{record.length};
+    }
+  }
+}
+
+}  // namespace rackfs

@@ -1,0 +1,238 @@
+// Command dispatch and the life cycle of a chunk: allocation, commit, seal and collection.
+#include "metadata/cluster/cluster_state.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxOpenChunksPerSession = 4096;
+
+}  // namespace
+
+void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms) {
+  log_index_ = log_index;
+  time_unix_ms_ = time_unix_ms;
+}
+
+void ClusterState::EndCommand() {
+  for (const ChunkId chunk_id : collection_candidates_) {
+    const ChunkRecord* record = chunks_.FindChunk(chunk_id);
+    if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0) continue;
+    for (const Replica& replica : chunks_.GetReplicas(chunk_id)) {
+      const bool is_stored = replica.state != ReplicaState::kMissing;
+      ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? record->length : 0);
+    }
+    unconfirmed_chunks_.erase(chunk_id);
+    chunks_.RemoveChunk(chunk_id);
+    NotifyChunkChanged(chunk_id);
+  }
+  collection_candidates_.clear();
+}
+
+absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
+  switch (command.operation_case()) {
+    case proto::ClusterCommand::kInitializeCluster:
+      if (history_id_ == 0) history_id_ = command.initialize_cluster().history_id();
+      return absl::OkStatus();
+    case proto::ClusterCommand::kFreezeCluster:
+      freeze_reason_ = command.freeze_cluster().reason();
+      return absl::OkStatus();
+    case proto::ClusterCommand::kStartEpoch:
+      return StartEpoch(command.start_epoch());
+    case proto::ClusterCommand::kRegisterServer:
+      return RegisterServer(command.register_server());
+    case proto::ClusterCommand::kDeclareServerDead:
+      return DeclareServerDead(command.declare_server_dead());
+    case proto::ClusterCommand::kMarkDiskReconciled:
+      return MarkDiskReconciled(command.mark_disk_reconciled());
+    case proto::ClusterCommand::kSetDraining:
+      return SetDraining(command.set_draining());
+    case proto::ClusterCommand::kSetMaintenance:
+      return SetMaintenance(command.set_maintenance());
+    case proto::ClusterCommand::kRemoveServer:
+      return RemoveServer(command.remove_server());
+    case proto::ClusterCommand::kSealChunks:
+      for (const ChunkId chunk_id : command.seal_chunks().chunk_ids()) SealChunk(chunk_id);
+      return absl::OkStatus();
+    case proto::ClusterCommand::kConfirmSeals:
+      for (const ChunkId chunk_id : command.confirm_seals().chunk_ids()) {
+        unconfirmed_chunks_.erase(chunk_id);
+      }
+      return absl::OkStatus();
+    case proto::ClusterCommand::kMarkReplicas:
+      return MarkReplicas(command.mark_replicas());
+    case proto::ClusterCommand::kStartRepair:
+      return StartRepair(command.start_repair());
+    case proto::ClusterCommand::kFinishRepair:
+      return FinishRepair(command.finish_repair());
+    case proto::ClusterCommand::kTrimReplicas:
+      return TrimReplicas(command.trim_replicas());
+    case proto::ClusterCommand::kDeleteOrphans:
+      return DeleteOrphans(command.delete_orphans());
+    case proto::ClusterCommand::kCompleteDeletions:
+      return CompleteDeletions(command.complete_deletions());
+    case proto::ClusterCommand::kAdvanceScrub:
+      return AdvanceScrub(command.advance_scrub());
+    case proto::ClusterCommand::kUpdateBackgroundPolicy:
+      background_policy_.MergeFrom(command.update_background_policy());
+      return absl::OkStatus();
+    case proto::ClusterCommand::OPERATION_NOT_SET:
+      break;
+  }
+  return absl::UnimplementedError("cluster command has no known operation");
+}
+
+absl::Status ClusterState::AllocateChunks(SessionId session_id,
+                                          const proto::AllocateChunks& request,
+                                          proto::MutationResponse& response) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  for (const proto::AllocateChunks::Placement& placement : request.placements()) {
+    const auto disks = ResolveSafeDisks(placement.disk_ids());
+    if (!disks) continue;
+    absl::btree_set<ChunkId>& session_chunks = session_chunks_[session_id];
+    if (session_chunks.size() >= kMaxOpenChunksPerSession) {
+      if (response.chunks_size() > 0) break;
+      return absl::UnavailableError(
+          absl::StrFormat("session has too many open chunks: limit=%d", kMaxOpenChunksPerSession));
+    }
+    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_);
+    session_chunks.insert(chunk_id);
+    open_chunks_[chunk_id] = session_id;
+    proto::AllocatedChunk& chunk = *response.add_chunks();
+    chunk.set_chunk_id(chunk_id);
+    for (const DiskId disk_id : placement.disk_ids()) chunk.add_replicas()->set_disk_id(disk_id);
+  }
+  if (response.chunks_size() > 0) return absl::OkStatus();
+  return absl::UnavailableError("the disks chosen for the allocation are no longer writable");
+}
+
+absl::Status ClusterState::ValidateCommit(SessionId session_id, const proto::Commit& commit) const {
+  // Masters that were rolled back must not acknowledge more data.
+  RETURN_IF_ERROR(CheckNotFrozen());
+  absl::btree_map<ChunkId, uint64_t> lengths;
+  for (const proto::ChunkSummary& chunk : commit.chunks()) {
+    if (!IsOpenChunkOfSession(session_id, chunk.chunk_id())) {
+      const absl::Status error = absl::FailedPreconditionError(absl::StrFormat(
+          "commit to a chunk that is not open in this session: chunk_id=%016x", chunk.chunk_id()));
+      return WithDetail(WithReason(error, ErrorReason::kChunkSealed), ErrorDetail::kChunkId,
+                        chunk.chunk_id());
+    }
+    const ChunkRecord& record = *chunks_.FindChunk(chunk.chunk_id());
+    if (chunk.length() < record.length || chunk.length() > kMaxChunkBytes ||
+        (chunk.length() == record.length && chunk.crc32c() != record.crc32c) ||
+        !lengths.emplace(chunk.chunk_id(), chunk.length()).second) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "commit repeats a chunk or contradicts its committed prefix: chunk_id=%016x length=%d "
+          "committed_length=%d",
+          chunk.chunk_id(), chunk.length(), record.length));
+    }
+  }
+  for (const proto::Extent& extent : commit.extents()) {
+    const auto length = lengths.find(extent.chunk_id());
+    if (length == lengths.end() || extent.length() == 0 || !extent.has_crc32c() ||
+        extent.length() > length->second ||
+        extent.chunk_offset() > length->second - extent.length()) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "extent is empty, has no CRC or lies outside the committed chunks: chunk_id=%016x "
+          "chunk_offset=%d length=%d",
+          extent.chunk_id(), extent.chunk_offset(), extent.length()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void ClusterState::ApplyCommit(SessionId session_id, const proto::Commit& commit) {
+  for (const proto::ChunkSummary& chunk : commit.chunks()) {
+    chunks_.SetCommittedPrefix(chunk.chunk_id(), chunk.length(), chunk.crc32c());
+  }
+  for (const ChunkId chunk_id : commit.full_chunk_ids()) ReleaseChunk(session_id, chunk_id);
+}
+
+void ClusterState::ReleaseChunk(SessionId session_id, ChunkId chunk_id) {
+  if (IsOpenChunkOfSession(session_id, chunk_id)) SealChunk(chunk_id);
+}
+
+void ClusterState::ReleaseSessionChunks(SessionId session_id) {
+  const auto session = session_chunks_.find(session_id);
+  if (session == session_chunks_.end()) return;
+  for (const ChunkId chunk_id : std::vector(session->second.begin(), session->second.end())) {
+    SealChunk(chunk_id);
+  }
+}
+
+void ClusterState::AddReference(ChunkId chunk_id, uint64_t byte_count) {
+  chunks_.ChangeReferencedBytes(chunk_id, static_cast<int64_t>(byte_count));
+}
+
+void ClusterState::RemoveReference(ChunkId chunk_id, uint64_t byte_count) {
+  if (chunks_.ChangeReferencedBytes(chunk_id, -static_cast<int64_t>(byte_count)) == 0) {
+    collection_candidates_.push_back(chunk_id);
+  }
+}
+
+absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
+  if (command.epoch() <= epoch_ || command.epoch() > kMaxEpoch) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("epoch is out of range: epoch=%d current_epoch=%d max_epoch=%d",
+                        command.epoch(), epoch_, kMaxEpoch));
+  }
+  epoch_ = command.epoch();
+  freeze_reason_.clear();
+  while (!open_chunks_.empty()) SealChunk(open_chunks_.begin()->first);
+  // The lost history may have committed more of these chunks and may have repaired replicas onto
+  // these disks, so none of their replicas is deleted.
+  for (const ChunkId chunk_id : std::exchange(collection_candidates_, {})) {
+    if (chunks_.FindChunk(chunk_id)->referenced_bytes != 0) continue;
+    unconfirmed_chunks_.erase(chunk_id);
+    chunks_.RemoveChunk(chunk_id);
+  }
+  repair_tasks_.clear();
+  repair_targets_.clear();
+  pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());
+  for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
+    DiskRecord disk = servers_.GetDisk(index);
+    disk.is_reconciled = false;
+    UpdateDisk(index, std::move(disk));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::CheckNotFrozen() const {
+  if (freeze_reason_.empty()) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrFormat("the cluster is frozen: %s", freeze_reason_));
+}
+
+bool ClusterState::IsOpenChunkOfSession(SessionId session_id, ChunkId chunk_id) const {
+  const auto chunk = open_chunks_.find(chunk_id);
+  return chunk != open_chunks_.end() && chunk->second == session_id;
+}
+
+void ClusterState::SealChunk(ChunkId chunk_id) {
+  const auto chunk = open_chunks_.find(chunk_id);
+  if (chunk == open_chunks_.end()) return;
+  const auto session = session_chunks_.find(chunk->second);
+  session->second.erase(chunk_id);
+  if (session->second.empty()) session_chunks_.erase(session);
+  open_chunks_.erase(chunk);
+
+  chunks_.SealChunk(chunk_id);
+  unconfirmed_chunks_.insert(chunk_id);
+  collection_candidates_.push_back(chunk_id);
+  NotifyChunkChanged(chunk_id);
+}
+
+void ClusterState::SealChunksOnDisk(DiskIndex disk_index) {
+  const absl::btree_set<ChunkSlot>& open_slots = chunks_.GetInventory(disk_index).open_slots;
+  for (const ChunkSlot slot : std::vector(open_slots.begin(), open_slots.end())) {
+    SealChunk(chunks_.GetChunkId(slot));
+  }
+}
+
+void ClusterState::NotifyChunkChanged(ChunkId chunk_id) {
+  if (observer_ != nullptr) observer_->OnChunkChanged(chunk_id);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,137 @@
+// The commands of ClusterState that add, mark and delete replicas.
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/cluster/cluster_state.h"
+
+namespace rackfs {
+
+absl::Status ClusterState::MarkReplicas(const proto::MarkReplicas& command) {
+  ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  const auto mark_replica = [&](ChunkId chunk_id, ReplicaState state) {
+    if (!chunks_.FindReplica(chunk_id, disk_index)) return;
+    SealChunk(chunk_id);
+    SetReplicaState(chunk_id, disk_index, state);
+  };
+  for (const ChunkId id : command.damaged_chunk_ids()) mark_replica(id, ReplicaState::kDamaged);
+  for (const ChunkId id : command.missing_chunk_ids()) mark_replica(id, ReplicaState::kMissing);
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::StartRepair(const proto::StartRepair& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  ASSIGN_OR_RETURN(const DiskIndex destination, ResolveDisk(command.disk_id()));
+  if (!servers_.IsDiskAvailable(destination)) {
+    return absl::UnavailableError(
+        absl::StrFormat("repair destination is unavailable: disk_id=%016x", command.disk_id()));
+  }
+  proto::StartRepair task = command;
+  task.clear_chunk_ids();
+  for (const ChunkId chunk_id : command.chunk_ids()) {
+    const ChunkRecord* record = chunks_.FindChunk(chunk_id);
+    if (record == nullptr || !record->is_sealed) continue;
+    if (!repair_targets_.emplace(chunk_id, destination).second) continue;
+    task.add_chunk_ids(chunk_id);
+    // A deletion that is already under way cannot remove the new replica, whose placement index is
+    // higher.
+    if (GetPendingDeletions(destination).contains(chunk_id)) {
+      pending_deletions_.GetMutablePage(destination).erase(chunk_id);
+    }
+  }
+  repair_tasks_[log_index_] = std::move(task);
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::FinishRepair(const proto::FinishRepair& command) {
+  const auto entry = repair_tasks_.find(command.task_id());
+  if (entry == repair_tasks_.end()) return absl::OkStatus();
+  const proto::StartRepair& task = entry->second;
+  ASSIGN_OR_RETURN(const DiskIndex destination, ResolveDisk(task.disk_id()));
+
+  // A restart of the destination may have rolled its disk back to before the copy, and the
+  // reconciliation that followed did not look for it.
+  const bool has_restarted =
+      servers_.GetServerOfDisk(destination).registration_log_index > command.task_id();
+  const absl::btree_set<ChunkId> repaired_chunk_ids(command.repaired_chunk_ids().begin(),
+                                                    command.repaired_chunk_ids().end());
+  for (const ChunkId chunk_id : task.chunk_ids()) {
+    repair_targets_.erase({chunk_id, destination});
+    if (!has_restarted && repaired_chunk_ids.contains(chunk_id) &&
+        chunks_.FindChunk(chunk_id) != nullptr) {
+      SetReplicaState(chunk_id, destination, ReplicaState::kGood);
+      continue;
+    }
+    if (!chunks_.FindReplica(chunk_id, destination)) ScheduleDeletion(chunk_id, destination, 0);
+    NotifyChunkChanged(chunk_id);
+  }
+  repair_tasks_.erase(entry);
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::TrimReplicas(const proto::TrimReplicas& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  for (const proto::TrimReplicas::Item& item : command.items()) {
+    const ChunkId chunk_id = item.chunk_id();
+    const std::optional<DiskIndex> disk_index = servers_.FindDisk(item.disk_id());
+    const auto verified_disks = ResolveSafeDisks(item.verified_disk_ids());
+    if (!disk_index || !verified_disks || IsRepairRunning(chunk_id, *disk_index)) continue;
+    const std::optional<ReplicaState> state = chunks_.FindReplica(chunk_id, *disk_index);
+    const bool is_redundant = std::ranges::all_of(*verified_disks, [&](DiskIndex verified_disk) {
+      return verified_disk != *disk_index &&
+             chunks_.FindReplica(chunk_id, verified_disk) == ReplicaState::kGood;
+    });
+    if (!state || !is_redundant) continue;
+
+    ReplicaList replicas = chunks_.GetReplicas(chunk_id);
+    replicas.erase(std::ranges::find_if(
+        replicas, [&](const Replica& replica) { return replica.disk_index == *disk_index; }));
+    chunks_.SetReplicas(chunk_id, replicas);
+    ScheduleDeletion(chunk_id, *disk_index,
+                     state == ReplicaState::kMissing ? 0 : chunks_.FindChunk(chunk_id)->length);
+    NotifyChunkChanged(chunk_id);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  for (const ChunkId chunk_id : command.chunk_ids()) {
+    if (!chunks_.WasIssued(chunk_id, epoch_) || chunks_.FindReplica(chunk_id, disk_index) ||
+        IsRepairRunning(chunk_id, disk_index) ||
+        GetPendingDeletions(disk_index).contains(chunk_id)) {
+      continue;
+    }
+    ScheduleDeletion(chunk_id, disk_index, 0);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::CompleteDeletions(const proto::CompleteDeletions& command) {
+  ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  PendingDeletions& deletions = pending_deletions_.GetMutablePage(disk_index);
+  for (const ChunkId chunk_id : command.chunk_ids()) {
+    const auto deletion = deletions.find(chunk_id);
+    if (deletion != deletions.end() && deletion->second.log_index <= command.through_log_index()) {
+      deletions.erase(deletion);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void ClusterState::SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state) {
+  ReplicaList replicas = chunks_.GetReplicas(chunk_id);
+  auto* replica = std::ranges::find_if(
+      replicas, [&](const Replica& candidate) { return candidate.disk_index == disk_index; });
+  if (replica == replicas.end()) replica = &replicas.emplace_back();
+  *replica = {.disk_index = disk_index, .state = state};
+  chunks_.SetReplicas(chunk_id, replicas);
+  NotifyChunkChanged(chunk_id);
+}
+
+void ClusterState::ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length) {
+  pending_deletions_.GetMutablePage(disk_index)[chunk_id] = {log_index_, length};
+  if (observer_ != nullptr) observer_->OnDeletionScheduled(disk_index);
+}
+
+}  // namespace rackfs

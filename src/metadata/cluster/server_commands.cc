@@ -1,0 +1,214 @@
+// The commands of ClusterState that change servers and disks.
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/cluster/cluster_state.h"
+
+namespace rackfs {
+namespace {
+
+// Replica::disk_index has 24 bits.
+constexpr size_t kMaxDiskCount = size_t{1} << 24;
+
+}  // namespace
+
+absl::Status ClusterState::ValidateRegistration(const proto::RegisterServer& command) const {
+  if (command.name().empty() || command.rack().empty() ||
+      servers_.GetDiskCount() + command.disks_size() > kMaxDiskCount) {
+    return absl::InvalidArgumentError("registration has no name, no rack or too many disks");
+  }
+  const std::optional<ServerIndex> server_index = servers_.FindServer(command.name());
+  std::vector<DiskIndex> affected_disks;
+  if (server_index) affected_disks = servers_.GetServer(*server_index).disks;
+
+  absl::btree_set<DiskId> disk_ids;
+  for (const proto::RegisterServer::Disk& disk : command.disks()) {
+    const std::optional<DiskIndex> disk_index = servers_.FindDisk(disk.disk_id());
+    if (disk_index) affected_disks.push_back(*disk_index);
+    const bool is_used_elsewhere = disk_index && servers_.IsDiskAvailable(*disk_index) &&
+                                   servers_.GetDisk(*disk_index).server_index != server_index;
+    if (!disk_ids.insert(disk.disk_id()).second || is_used_elsewhere) {
+      return absl::AlreadyExistsError(
+          absl::StrFormat("disk is a clone of one in use: server=%s path=%s disk_id=%016x",
+                          command.name(), disk.path(), disk.disk_id()));
+    }
+  }
+  for (const DiskIndex disk_index : affected_disks) {
+    const std::string& rack = servers_.GetServerOfDisk(disk_index).rack;
+    if (rack != command.rack() && !chunks_.GetInventory(disk_index).slots.empty()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "a disk with replicas must be drained before it changes rack: server=%s path=%s "
+          "registered_rack=%s new_rack=%s",
+          command.name(), servers_.GetDisk(disk_index).path, rack, command.rack()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::RegisterServer(const proto::RegisterServer& command) {
+  RETURN_IF_ERROR(ValidateRegistration(command));
+  const std::optional<ServerIndex> known_index = servers_.FindServer(command.name());
+  const ServerIndex server_index = known_index.value_or(servers_.GetServerCount());
+  UpdateServer(server_index,
+               {.name = command.name(),
+                .rack = command.rack(),
+                .host = command.host(),
+                .address = command.address(),
+                .boot_id = command.boot_id(),
+                .registration_log_index = log_index_,
+                .maintenance_until_unix_ms =
+                    known_index ? servers_.GetServer(server_index).maintenance_until_unix_ms : 0});
+
+  for (const DiskIndex disk_index : std::vector(servers_.GetServer(server_index).disks)) {
+    SealChunksOnDisk(disk_index);
+    DiskRecord disk = servers_.GetDisk(disk_index);
+    disk.is_failed = true;
+    disk.is_reconciled = false;
+    UpdateDisk(disk_index, std::move(disk));
+  }
+
+  for (const proto::RegisterServer::Disk& listed_disk : command.disks()) {
+    const std::optional<DiskIndex> disk_index = servers_.FindDisk(listed_disk.disk_id());
+    DiskRecord disk = {.disk_id = listed_disk.disk_id(),
+                       .scrub = {.pass_start_unix_ms = time_unix_ms_,
+                                 .previous_pass_start_unix_ms = time_unix_ms_}};
+    if (disk_index) {
+      disk = servers_.GetDisk(*disk_index);
+      // A disk that was drained to be moved is writable again on its new server.
+      disk.is_draining &= disk.server_index == server_index;
+    } else {
+      pending_deletions_.AddPage();
+    }
+    disk.server_index = server_index;
+    disk.path = listed_disk.path();
+    disk.is_failed = false;
+    disk.is_reconciled = false;
+    UpdateDisk(disk_index.value_or(servers_.GetDiskCount()), std::move(disk));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::DeclareServerDead(const proto::DeclareServerDead& command) {
+  ASSIGN_OR_RETURN(const ServerIndex server_index, ResolveServer(command.name()));
+  ServerRecord server = servers_.GetServer(server_index);
+  for (const DiskIndex disk_index : server.disks) SealChunksOnDisk(disk_index);
+  server.is_dead = true;
+  UpdateServer(server_index, std::move(server));
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::MarkDiskReconciled(const proto::MarkDiskReconciled& command) {
+  ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  if (servers_.GetServerOfDisk(disk_index).registration_log_index ==
+      command.registration_log_index()) {
+    DiskRecord disk = servers_.GetDisk(disk_index);
+    disk.is_reconciled = true;
+    UpdateDisk(disk_index, std::move(disk));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::SetDraining(const proto::SetDraining& command) {
+  std::vector<DiskIndex> disk_indexes;
+  for (const DiskId disk_id : command.disk_ids()) {
+    ASSIGN_OR_RETURN(disk_indexes.emplace_back(), ResolveDisk(disk_id));
+  }
+  for (const DiskIndex disk_index : disk_indexes) {
+    if (command.is_draining()) SealChunksOnDisk(disk_index);
+    DiskRecord disk = servers_.GetDisk(disk_index);
+    disk.is_draining = command.is_draining();
+    UpdateDisk(disk_index, std::move(disk));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::SetMaintenance(const proto::SetMaintenance& command) {
+  std::vector<ServerIndex> server_indexes;
+  for (const std::string& name : command.server_names()) {
+    ASSIGN_OR_RETURN(server_indexes.emplace_back(), ResolveServer(name));
+  }
+  for (const ServerIndex server_index : server_indexes) {
+    ServerRecord server = servers_.GetServer(server_index);
+    server.maintenance_until_unix_ms = command.until_unix_ms();
+    UpdateServer(server_index, std::move(server));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::RemoveServer(const proto::RemoveServer& command) {
+  ASSIGN_OR_RETURN(const ServerIndex server_index, ResolveServer(command.name()));
+  ServerRecord server = servers_.GetServer(server_index);
+  for (const DiskIndex disk_index : server.disks) {
+    const size_t replica_count = chunks_.GetInventory(disk_index).slots.size();
+    const bool is_repair_target = std::ranges::any_of(repair_tasks_, [&](const auto& task) {
+      return task.second.disk_id() == servers_.GetDisk(disk_index).disk_id;
+    });
+    if (replica_count != 0 || is_repair_target) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "server holds or is receiving replicas; drain it first: server=%s replica_count=%d",
+          server.name, replica_count));
+    }
+  }
+  for (const DiskIndex disk_index : server.disks) {
+    pending_deletions_.GetMutablePage(disk_index).clear();
+  }
+  server.is_dead = true;
+  server.is_removed = true;
+  UpdateServer(server_index, std::move(server));
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::AdvanceScrub(const proto::AdvanceScrub& command) {
+  ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  DiskRecord disk = servers_.GetDisk(disk_index);
+  if (command.is_pass_complete()) {
+    disk.scrub = {.pass_start_unix_ms = time_unix_ms_,
+                  .previous_pass_start_unix_ms = disk.scrub.pass_start_unix_ms};
+  } else {
+    disk.scrub.cursor_chunk_id = command.cursor_chunk_id();
+  }
+  servers_.PutDisk(disk_index, std::move(disk));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<DiskIndex> ClusterState::ResolveDisk(DiskId disk_id) const {
+  if (const std::optional<DiskIndex> index = servers_.FindDisk(disk_id)) return *index;
+  return absl::NotFoundError(absl::StrFormat("unknown disk: disk_id=%016x", disk_id));
+}
+
+absl::StatusOr<ServerIndex> ClusterState::ResolveServer(const std::string& name) const {
+  if (const std::optional<ServerIndex> index = servers_.FindServer(name)) return *index;
+  return absl::NotFoundError(absl::StrFormat("unknown chunkserver: name=%s", name));
+}
+
+std::optional<std::array<DiskIndex, kReplicaCount>> ClusterState::ResolveSafeDisks(
+    const google::protobuf::RepeatedField<uint64_t>& disk_ids) const {
+  if (disk_ids.size() != kReplicaCount) return std::nullopt;
+  std::array<DiskIndex, kReplicaCount> disks = {};
+  absl::InlinedVector<RackIndex, kReplicaCount> racks;
+  for (const DiskId disk_id : disk_ids) {
+    const std::optional<DiskIndex> index = servers_.FindDisk(disk_id);
+    if (!index || !servers_.IsDiskAvailable(*index)) return std::nullopt;
+    const DiskRecord& disk = servers_.GetDisk(*index);
+    const RackIndex rack = servers_.GetServer(disk.server_index).rack_index;
+    if (!disk.is_reconciled || disk.is_draining || std::ranges::count(racks, rack) != 0) {
+      return std::nullopt;
+    }
+    disks[racks.size()] = *index;
+    racks.push_back(rack);
+  }
+  return disks;
+}
+
+void ClusterState::UpdateServer(ServerIndex server_index, ServerRecord server) {
+  servers_.PutServer(server_index, std::move(server));
+  if (observer_ != nullptr) observer_->OnServerChanged(server_index);
+}
+
+void ClusterState::UpdateDisk(DiskIndex disk_index, DiskRecord disk) {
+  const ServerIndex server_index = disk.server_index;
+  servers_.PutDisk(disk_index, std::move(disk));
+  if (observer_ != nullptr) observer_->OnServerChanged(server_index);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,146 @@
+// Rebuilds ClusterState from snapshot records, and validates every index in them.
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/cluster/cluster_state.h"
+#include "proto/cluster_snapshot.pb.h"
+
+namespace rackfs {
+namespace {
+
+using Record = proto::ClusterSnapshotRecord;
+
+constexpr int kWordsPerChunk = 8;
+
+absl::Status MakeMalformedError(const char* element) {
+  return absl::DataLossError(absl::StrFormat("snapshot has a malformed %s", element));
+}
+
+Replica DecodeReplica(uint32_t word) {
+  return {.disk_index = word & 0xffffff, .state = static_cast<ReplicaState>(word >> 24)};
+}
+
+bool AreReplicasValid(std::span<const Replica> replicas, size_t disk_count) {
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    const Replica replica = replicas[index];
+    const auto is_same_disk = [&](Replica other) { return other.disk_index == replica.disk_index; };
+    if (replica.disk_index >= disk_count || replica.state > ReplicaState::kMissing ||
+        std::ranges::any_of(replicas.first(index), is_same_disk)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+absl::Status LoadServersAndDisks(const Record& record, ServerTable& servers) {
+  for (const Record::Server& server : record.servers()) {
+    servers.PutServer(servers.GetServerCount(),
+                      {.name = server.name(),
+                       .rack = server.rack(),
+                       .host = server.host(),
+                       .address = server.address(),
+                       .boot_id = server.boot_id(),
+                       .registration_log_index = server.registration_log_index(),
+                       .maintenance_until_unix_ms = server.maintenance_until_unix_ms(),
+                       .is_dead = server.is_dead(),
+                       .is_removed = server.is_removed()});
+  }
+  for (const Record::Disk& disk : record.disks()) {
+    if (disk.server_index() >= servers.GetServerCount() || servers.FindDisk(disk.disk_id())) {
+      return MakeMalformedError("disk");
+    }
+    servers.PutDisk(servers.GetDiskCount(),
+                    {.disk_id = disk.disk_id(),
+                     .server_index = disk.server_index(),
+                     .path = disk.path(),
+                     .is_failed = disk.is_failed(),
+                     .is_reconciled = disk.is_reconciled(),
+                     .is_draining = disk.is_draining(),
+                     .scrub = {disk.scrub_cursor_chunk_id(), disk.scrub_pass_start_unix_ms(),
+                               disk.previous_scrub_pass_start_unix_ms()}});
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chunks) {
+  if (record.chunk_words_size() % kWordsPerChunk != 0) return MakeMalformedError("chunk array");
+  for (int index = 0; index < record.chunk_words_size(); index += kWordsPerChunk) {
+    const uint32_t* words = record.chunk_words().data() + index;
+    const ChunkRecord chunk = {.referenced_bytes = uint64_t{words[1]} << 32 | words[0],
+                               .tag = words[2],
+                               .crc32c = words[3],
+                               .length = words[4] & 0x7fffffff,
+                               .is_sealed = words[4] >> 31 != 0,
+                               .first_replicas = {DecodeReplica(words[5]), DecodeReplica(words[6]),
+                                                  DecodeReplica(words[7])}};
+    if (!chunk.IsFree() &&
+        (chunk.tag == 0 || !AreReplicasValid(chunk.first_replicas, disk_count))) {
+      return MakeMalformedError("chunk");
+    }
+    chunks.LoadRecord(chunk.IsFree() ? ChunkRecord{.tag = chunk.tag} : chunk);
+  }
+  for (const Record::ExtraReplicas& extra : record.extra_replicas()) {
+    if (!chunks.IsSlotUsed(extra.slot())) return MakeMalformedError("replica list");
+    const ChunkId chunk_id = chunks.GetChunkId(extra.slot());
+    ReplicaList replicas = chunks.GetReplicas(chunk_id);
+    for (const uint32_t word : extra.replicas()) replicas.push_back(DecodeReplica(word));
+    if (!AreReplicasValid(replicas, disk_count)) return MakeMalformedError("replica list");
+    chunks.SetReplicas(chunk_id, replicas);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
+  Record record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return MakeMalformedError("cluster record");
+  }
+  if (record.has_header()) {
+    history_id_ = record.header().history_id();
+    epoch_ = record.header().epoch();
+    freeze_reason_ = record.header().freeze_reason();
+    background_policy_ = record.header().background_policy();
+    if (epoch_ > kMaxEpoch) return MakeMalformedError("epoch");
+  }
+  RETURN_IF_ERROR(LoadServersAndDisks(record, servers_));
+  while (pending_deletions_.GetPageCount() < servers_.GetDiskCount()) pending_deletions_.AddPage();
+  RETURN_IF_ERROR(LoadChunks(record, servers_.GetDiskCount(), chunks_));
+
+  for (const Record::OpenChunk& open_chunk : record.open_chunks()) {
+    const ChunkRecord* chunk = chunks_.FindChunk(open_chunk.chunk_id());
+    if (chunk == nullptr || chunk->is_sealed ||
+        !open_chunks_.emplace(open_chunk.chunk_id(), open_chunk.session_id()).second) {
+      return MakeMalformedError("open chunk");
+    }
+    session_chunks_[open_chunk.session_id()].insert(open_chunk.chunk_id());
+  }
+  for (const ChunkId chunk_id : record.unconfirmed_chunk_ids()) {
+    if (chunks_.FindChunk(chunk_id) == nullptr) return MakeMalformedError("unconfirmed chunk");
+    unconfirmed_chunks_.insert(chunk_id);
+  }
+  for (const Record::RepairTask& task : record.repair_tasks()) {
+    const std::optional<DiskIndex> destination = servers_.FindDisk(task.task().disk_id());
+    if (!destination) return MakeMalformedError("repair task");
+    for (const ChunkId id : task.task().chunk_ids()) repair_targets_.emplace(id, *destination);
+    repair_tasks_[task.task_id()] = task.task();
+  }
+  for (const Record::PendingDeletion& deletion : record.pending_deletions()) {
+    if (deletion.disk_index() >= servers_.GetDiskCount()) return MakeMalformedError("deletion");
+    pending_deletions_.GetMutablePage(deletion.disk_index())[deletion.chunk_id()] = {
+        deletion.log_index(), deletion.length()};
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::FinishLoading() {
+  size_t open_replica_count = 0;
+  for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
+    open_replica_count += chunks_.GetInventory(index).open_slots.size();
+  }
+  if (open_replica_count == open_chunks_.size() * kReplicaCount) return absl::OkStatus();
+  return MakeMalformedError("list of open chunks");
+}
+
+}  // namespace rackfs
