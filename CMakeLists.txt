@@ -16,6 +16,8 @@ endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wthread-safety -Wno-missing-field-initializers
                     -fno-omit-frame-pointer)
+# Clang 18 changed the mangling of some templates that Debian's Abseil libraries export.
+add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fclang-abi-compat=17>)
 add_link_options(-fuse-ld=lld -Wl,--as-needed)
 if(RACKFS_SANITIZERS)
   add_compile_options(-fsanitize=${RACKFS_SANITIZERS} -fno-sanitize-recover=all)
