@@ -1,0 +1,163 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "rackfs/buffer.h"
+#include "rackfs/client_config.h"
+#include "rackfs/errors.h"
+#include "rackfs/file_reader.h"
+#include "rackfs/file_writer.h"
+#include "rackfs/future.h"
+#include "rackfs/transfer.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+// A connection to one cluster with one access key. Each method starts an operation and returns its
+// Future. Operations retry by themselves until ClientConfig::timeout passes without progress.
+//
+// Namespace operations are linearizable and applied exactly once. After an error for which
+// IsRetryable() is true the operation had no effect; after ErrorReason::kOutcomeUnknown, it may
+// have been or may yet be applied.
+//
+// Thread ownership: thread-safe. It runs one event loop thread, and buffers a bounded amount of
+// data however many streams are open.
+class Client {
+ public:
+  // Validates `config`. The first operation connects.
+  static absl::StatusOr<std::unique_ptr<Client>> Create(ClientConfig config);
+
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Ends pending operations with Cancelled, and waits up to a second for the session to close.
+  ~Client();
+
+  // Namespace.
+
+  Future<absl::StatusOr<FileInfo>> GetFileInfo(FileReference file, FileInfoOptions options = {});
+  Future<absl::StatusOr<ListPage>> ListDirectory(std::string path, ListOptions options = {});
+  Future<absl::StatusOr<FileInfo>> CreateDirectory(std::string path,
+                                                   CreateDirectoryOptions options = {});
+  // Returns the file at `path`, which is created empty if it is missing.
+  Future<absl::StatusOr<FileInfo>> OpenOrCreateFile(std::string path);
+  Future<absl::Status> Rename(std::string source, std::string destination,
+                              RenameOptions options = {});
+  // Moves a file or directory to the trash.
+  Future<absl::Status> Remove(std::string path, RemoveOptions options = {});
+  Future<absl::StatusOr<FileInfo>> UpdateFile(FileReference file, FileUpdate update);
+  // Shrinks a file, or extends it with a hole.
+  Future<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size);
+  // Copies a file or directory tree as of one instant, without copying data.
+  Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
+  // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
+  // `discarded_file_ids` in the same step.
+  Future<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
+                                               PublishOptions target,
+                                               std::vector<uint64_t> discarded_file_ids = {});
+  Future<absl::StatusOr<Capacity>> GetCapacity();
+
+  // Trash. `path` selects the entries that were deleted at or below it.
+
+  Future<absl::StatusOr<TrashPage>> ListTrash(std::string path, std::string page_token = {});
+  Future<absl::StatusOr<FileInfo>> Undelete(std::string path, UndeleteOptions options = {});
+  // Returns the number of entries that were permanently removed.
+  Future<absl::StatusOr<uint64_t>> PurgeTrash(std::string path);
+
+  // Reading. Each read sees every write that was acknowledged before the call.
+
+  // Returns the whole range in one buffer. Returns InvalidArgument if that exceeds 1 GiB.
+  Future<absl::StatusOr<Buffer>> ReadFile(FileReference file, FileRange range = {});
+  Future<absl::StatusOr<FileReader>> OpenReader(FileReference file);
+  Future<absl::StatusOr<ReadStream>> OpenReadStream(FileReference file, FileRange range = {});
+
+  // Writing. A result of OK is the acknowledgement. `data` must not be modified afterwards.
+
+  // Returns the writer of a new file, which Close() publishes.
+  FileWriter CreateFile(PublishOptions target);
+  // Creates a file with the content `data`.
+  Future<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
+  // Returns a writer that appends to `file`. A missing path is created. The writer fails with
+  // ErrorReason::kFileChanged if another writer changes the file.
+  Future<absl::StatusOr<FileWriter>> OpenAppender(FileReference file);
+  // Returns a writer that replaces the bytes of an existing or staging file from `offset` on, in
+  // several steps that are each atomic.
+  FileWriter OpenWriterAt(FileReference file, uint64_t offset);
+  // Appends `record` (1 byte to 64 MiB) atomically and exactly once, and returns its offset. Any
+  // number of clients may append to one existing file concurrently.
+  Future<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);
+  // Atomically replaces the range at `offset` with `data` (at most 64 MiB). A gap after the end of
+  // the file becomes a hole.
+  Future<absl::StatusOr<FileInfo>> WriteAt(FileReference file, uint64_t offset, Buffer data);
+
+  // Local files. Each transfer runs on threads of its own. None leaves a partial file under the
+  // final name. A descriptor may be a pipe, and stays open.
+
+  // Fails with ErrorReason::kFileChanged if a regular source file changes during the upload. The
+  // modification time defaults to that of a regular source file.
+  Future<absl::StatusOr<FileInfo>> UploadFile(std::string local_path, PublishOptions target,
+                                              TransferOptions options = {});
+  Future<absl::StatusOr<FileInfo>> UploadFile(int descriptor, PublishOptions target,
+                                              TransferOptions options = {});
+  // Writes everything that `descriptor` supplies to `writer`, and closes `writer`.
+  Future<absl::StatusOr<FileInfo>> UploadFile(int descriptor, FileWriter writer,
+                                              TransferOptions options = {});
+  // Syncs the local file, sets its modification time and renames it to `local_path`.
+  Future<absl::StatusOr<FileInfo>> DownloadFile(FileReference file, std::string local_path,
+                                                DownloadOptions options = {});
+  // Writes the range in order. After an error, a correct prefix has been written.
+  Future<absl::StatusOr<FileInfo>> DownloadFile(FileReference file, int descriptor,
+                                                FileRange range = {}, TransferOptions options = {});
+
+  // Staging files are hidden files that are named by id. They hold the parts of an upload.
+
+  // If `options.key` exists, returns that file unchanged.
+  Future<absl::StatusOr<FileInfo>> CreateStagingFile(StagingOptions options);
+  // Lists the team's staging files that have a key, in key order.
+  Future<absl::StatusOr<ListPage>> ListStagingFiles(ListOptions options = {});
+  // Like Concatenate(), but replaces the content of the staging file `file_id`.
+  Future<absl::StatusOr<FileInfo>> ConcatenateIntoStagingFile(
+      std::vector<ConcatenationSource> sources, uint64_t file_id,
+      std::vector<uint64_t> discarded_file_ids = {});
+  // Refused unless the staging file has `expected_size` and no holes.
+  Future<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
+                                                      PublishOptions target);
+  Future<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
+
+  // Inspection.
+
+  // Computes the CRC32C from committed and stored checksums, without transferring the data.
+  Future<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
+  Future<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
+  Future<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
+
+  // Teams. CreateTeam(), SetQuota() and GetAccessKey() need the administrator's key; the others
+  // also accept a key of `team`.
+
+  // Creates the team, its directory /`name` and its first access key.
+  Future<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
+  // Returns the teams that the caller may administer in name order, or only `team`.
+  Future<absl::StatusOr<std::vector<TeamInfo>>> ListTeams(std::string team = {});
+  Future<absl::Status> SetQuota(std::string team, QuotaUpdate quota);
+  // Gives the team `grantee` access to the directory of `team`.
+  Future<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
+  Future<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  Future<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
+  // Returns the secret of a valid access key, for gateways that check signatures.
+  Future<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);
+
+ private:
+  friend class ClientLoop;
+  Client(std::shared_ptr<ClientLoop> loop, bool owns_loop)
+      : loop_(std::move(loop)), owns_loop_(owns_loop) {}
+
+  std::shared_ptr<ClientLoop> loop_;
+  bool owns_loop_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+namespace rackfs {
+
+struct ClientConfig {
+  // "HOST:PORT" of the masters. One reachable master is enough to find the leader.
+  std::vector<std::string> masters;
+  std::string access_key;
+  std::string secret_key;
+  // Refuses servers that do not encrypt.
+  bool encryption = true;
+  // The rack of this machine, if it is in one. Reads prefer replicas in that rack.
+  std::string rack;
+  // An operation fails after this long without progress.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(60);
+};
+
+// Reads a TOML file with the keys `masters`, `access_key`, `secret_key`, and optionally
+// `encryption` and `rack`. Returns InvalidArgument for an unknown key or an invalid value.
+absl::StatusOr<ClientConfig> LoadClientConfig(const std::string& path);
+
+}  // namespace rackfs

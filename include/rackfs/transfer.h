@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <stop_token>
+
+namespace rackfs {
+
+struct TransferProgress {
+  // Includes `resumed_bytes`, which an earlier, interrupted transfer supplied.
+  uint64_t completed_bytes = 0;
+  uint64_t resumed_bytes = 0;
+  // Unknown for a pipe.
+  std::optional<uint64_t> total_bytes;
+};
+
+struct TransferOptions {
+  // Called on threads of the transfer, one call at a time, about once per MiB.
+  std::function<void(const TransferProgress&)> report_progress;
+  // A stop request ends the transfer with Cancelled.
+  std::stop_token stop_token;
+  // A failed transfer between paths of at least this size keeps its partial result, from which the
+  // same call continues. If the source has changed by then, that call discards the partial result
+  // and fails with ErrorReason::kFileChanged.
+  uint64_t min_resumable_bytes = uint64_t{256} << 20;
+};
+
+struct DownloadOptions {
+  // Replaces an existing local file. Otherwise that is AlreadyExists.
+  bool overwrite = false;
+  TransferOptions transfer;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,248 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+// The arguments and results of Client. Paths are absolute and valid UTF-8.
+
+namespace rackfs {
+
+using Attributes = std::map<std::string, std::string>;
+
+// Names a file by path or by id. An id stays valid while the file is renamed, staged or in the
+// trash.
+struct FileReference {
+  FileReference() = default;
+  // NOLINTBEGIN(google-explicit-constructor): a path converts implicitly.
+  FileReference(std::string file_path) : path(std::move(file_path)) {}
+  FileReference(const char* file_path) : path(file_path) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  static FileReference FromId(uint64_t file_id) {
+    FileReference reference;
+    reference.file_id = file_id;
+    return reference;
+  }
+
+  auto operator<=>(const FileReference&) const = default;
+
+  std::string path;
+  // Takes precedence if nonzero.
+  uint64_t file_id = 0;
+};
+
+inline constexpr uint64_t kToEndOfFile = std::numeric_limits<uint64_t>::max();
+
+// As an argument, it is cut at the end of the file. The default is the whole file.
+struct FileRange {
+  bool operator==(const FileRange&) const = default;
+
+  uint64_t offset = 0;
+  uint64_t length = kToEndOfFile;
+};
+
+struct FileInfo {
+  // The last path component, or the key of a staging file.
+  std::string name;
+  uint64_t file_id = 0;
+  bool is_directory = false;
+  // For a directory, the total size and number of the files below it.
+  uint64_t size = 0;
+  uint64_t file_count = 0;
+  // Changes with every change of content.
+  uint64_t version = 0;
+  // Changes when existing bytes are replaced or removed, but not on append.
+  uint64_t rewrite_version = 0;
+  int64_t modification_time_unix_ns = 0;
+  Attributes attributes;
+  int64_t retain_until_unix_ms = 0;
+  uint64_t extent_count = 0;
+  // Every replica has been written or scrubbed since this time. Zero unless requested.
+  int64_t verified_since_unix_ms = 0;
+};
+
+struct FileInfoOptions {
+  // Costs the master time in proportion to the number of extents.
+  bool include_verification_time = false;
+};
+
+// How a new file gets its name. The file appears atomically, with all of its content.
+struct PublishOptions {
+  std::string path;
+  // Moves an existing file to the trash. Otherwise an existing path is AlreadyExists.
+  bool overwrite = false;
+  bool create_parents = false;
+  // If set, `path` must name this file at the time of publication.
+  std::optional<uint64_t> expected_file_id;
+  Attributes attributes;
+  // Defaults to the time of publication.
+  std::optional<int64_t> modification_time_unix_ns;
+};
+
+// Entries are in byte order of their sort key: the name, plus "/" for a directory.
+struct ListOptions {
+  // Only sort keys above `start_after` that begin with `prefix` are returned.
+  std::string start_after;
+  std::string prefix;
+  // Zero and values above 1000 mean 1000.
+  uint32_t limit = 0;
+};
+
+struct ListPage {
+  std::vector<FileInfo> entries;
+  // If the listing continues, the ListOptions::start_after of the next page.
+  std::optional<std::string> next_start_after;
+};
+
+struct CreateDirectoryOptions {
+  // Also accepts an existing directory.
+  bool create_parents = false;
+};
+
+struct RenameOptions {
+  // Moves an existing file, or an empty directory, at the destination to the trash.
+  bool overwrite = false;
+};
+
+enum class EntryKind { kAny, kFile, kDirectory };
+
+struct RemoveOptions {
+  bool recursive = false;
+  // Bypasses the trash.
+  bool purge = false;
+  EntryKind expected_kind = EntryKind::kAny;
+};
+
+struct UndeleteOptions {
+  // Zero selects the newest entry that was deleted at the path.
+  uint64_t trash_id = 0;
+  // Defaults to the original path. Missing parents are created, and nothing is replaced.
+  std::string destination;
+};
+
+struct TrashEntry {
+  uint64_t trash_id = 0;
+  std::string path;
+  int64_t deletion_time_unix_ms = 0;
+  FileInfo file;
+};
+
+struct TrashPage {
+  std::vector<TrashEntry> entries;
+  // Set if the listing continues.
+  std::optional<std::string> next_page_token;
+};
+
+struct FileUpdate {
+  Attributes set_attributes;
+  std::vector<std::string> removed_attribute_keys;
+  std::optional<int64_t> modification_time_unix_ns;
+  // Nobody can change or delete the file before this time, which can only be extended.
+  std::optional<int64_t> retain_until_unix_ms;
+};
+
+struct ConcatenationSource {
+  FileReference file;
+  FileRange range;
+  std::optional<uint64_t> expected_version;
+};
+
+struct StagingOptions {
+  // The intended name. Access, an existing file and quota are checked early against it.
+  PublishOptions target;
+  // Without a key, the file is discarded when this client ends. With one, which is unique within
+  // the team, it stays until it has been idle for the staging lifetime of the cluster.
+  std::string key;
+  Attributes attributes;
+};
+
+struct FileChecksum {
+  // The standard CRC32C (Castagnoli) of the requested range of `file`.
+  uint32_t crc32c = 0;
+  FileInfo file;
+};
+
+struct ReplicaInfo {
+  uint64_t disk_id = 0;
+  std::string server_name;
+  std::string address;
+  std::string rack;
+  std::string disk_path;
+  // "good", "damaged", "missing", "suspect", "dead" or "disk_failed".
+  std::string state;
+};
+
+struct ExtentInfo {
+  uint64_t file_offset = 0;
+  uint64_t length = 0;
+  // Zero for a hole, which reads as zeros and has no replicas.
+  uint64_t chunk_id = 0;
+  uint64_t chunk_offset = 0;
+  std::vector<ReplicaInfo> replicas;
+};
+
+struct FileLayout {
+  FileInfo file;
+  std::vector<ExtentInfo> extents;
+};
+
+struct CheckOptions {
+  // Makes every replica read and verify its data now. Otherwise the masters' knowledge is reported.
+  bool verify_data = false;
+};
+
+struct ReplicaProblem {
+  // In file offsets.
+  FileRange range;
+  uint64_t chunk_id = 0;
+  ReplicaInfo replica;
+  std::string description;
+};
+
+struct FileCheck {
+  FileInfo file;
+  std::vector<ReplicaProblem> problems;
+  // Ranges whose good replicas are in one or two racks, and ranges that have no good replica.
+  std::vector<FileRange> under_replicated_ranges;
+  std::vector<FileRange> lost_ranges;
+};
+
+// In file bytes, which is a third of the raw space.
+struct Capacity {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+enum class AccessLevel { kNone, kRead, kWrite };
+
+struct AccessKey {
+  uint32_t team_id = 0;
+  uint64_t key_id = 0;
+  std::string access_key;
+  std::string secret_key;
+};
+
+// An unset limit is left unchanged. Zero means unlimited.
+struct QuotaUpdate {
+  std::optional<uint64_t> max_bytes;
+  std::optional<uint64_t> max_files;
+};
+
+struct TeamInfo {
+  std::string name;
+  uint32_t team_id = 0;
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+  uint64_t used_bytes = 0;
+  uint64_t used_files = 0;
+  // By the name of the grantee.
+  std::map<std::string, AccessLevel> grants;
+  std::vector<uint64_t> key_ids;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "proto/administration.pb.h"
+#include "rackfs/client.h"
+
+// The administration RPCs, for the command line. They need the administrator's key.
+
+namespace rackfs {
+
+Future<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
+    Client& client, proto::GetClusterStatusRequest request);
+Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
+                                                         proto::DrainRequest request);
+Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
+    Client& client, proto::AdministrationRequest request);
+
+}  // namespace rackfs

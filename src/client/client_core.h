@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "proto/administration.pb.h"
+#include "rackfs/buffer.h"
+#include "rackfs/client_config.h"
+#include "rackfs/types.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+struct ClientContext;
+class RecordAppender;
+
+// The coroutine counterparts of FileReader, ReadStream and FileWriter.
+//
+// Lifetime: each must outlive its pending calls, and be destroyed before its ClientCore.
+
+class RangeReader {
+ public:
+  virtual ~RangeReader() = default;
+  virtual const FileInfo& GetFileInfo() const = 0;
+  virtual Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) = 0;
+};
+
+class StreamReader {
+ public:
+  virtual ~StreamReader() = default;
+  virtual const FileInfo& GetFileInfo() const = 0;
+  virtual Task<absl::StatusOr<Buffer>> ReadNext() = 0;
+};
+
+class StreamWriter {
+ public:
+  virtual ~StreamWriter() = default;
+  virtual Task<absl::Status> Write(Buffer data) = 0;
+  virtual Task<absl::StatusOr<FileInfo>> Flush() = 0;
+  virtual Task<absl::StatusOr<FileInfo>> Close(Attributes attributes) = 0;
+};
+
+// The client as coroutines on any Runtime. include/rackfs/client.h documents the operations.
+//
+// Thread ownership: belongs to `runtime`, but any thread may create (not start) a method's Task.
+// Lifetime: must outlive Runtime::Shutdown().
+class ClientCore {
+ public:
+  // `config` must have at least one master.
+  ClientCore(Runtime& runtime, ClientConfig config);
+  ~ClientCore();
+
+  // Closes the session, waiting one second at most. Later mutations fail with Cancelled.
+  Task<absl::Status> Close();
+
+  Task<absl::StatusOr<FileInfo>> GetFileInfo(FileReference file, FileInfoOptions options = {});
+  Task<absl::StatusOr<ListPage>> ListDirectory(std::string path, ListOptions options = {});
+  Task<absl::StatusOr<FileInfo>> CreateDirectory(std::string path,
+                                                 CreateDirectoryOptions options = {});
+  Task<absl::StatusOr<FileInfo>> OpenOrCreateFile(std::string path);
+  Task<absl::Status> Rename(std::string source, std::string destination,
+                            RenameOptions options = {});
+  Task<absl::Status> Remove(std::string path, RemoveOptions options = {});
+  Task<absl::StatusOr<FileInfo>> UpdateFile(FileReference file, FileUpdate update);
+  Task<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size);
+  Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
+  Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
+                                             PublishOptions target,
+                                             std::vector<uint64_t> discarded_file_ids = {});
+  Task<absl::StatusOr<Capacity>> GetCapacity();
+
+  Task<absl::StatusOr<TrashPage>> ListTrash(std::string path, std::string page_token = {});
+  Task<absl::StatusOr<FileInfo>> Undelete(std::string path, UndeleteOptions options = {});
+  Task<absl::StatusOr<uint64_t>> PurgeTrash(std::string path);
+
+  Task<absl::StatusOr<Buffer>> ReadFile(FileReference file, FileRange range = {});
+  Task<absl::StatusOr<std::shared_ptr<RangeReader>>> OpenReader(FileReference file);
+  Task<absl::StatusOr<std::shared_ptr<StreamReader>>> OpenReadStream(FileReference file,
+                                                                     FileRange range = {});
+
+  // CreateFile() and OpenWriterAt() may be called on any thread.
+  std::shared_ptr<StreamWriter> CreateFile(PublishOptions target);
+  std::shared_ptr<StreamWriter> OpenWriterAt(FileReference file, uint64_t offset);
+  Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
+  Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> OpenAppender(FileReference file);
+  Task<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);
+  Task<absl::StatusOr<FileInfo>> WriteAt(FileReference file, uint64_t offset, Buffer data);
+
+  Task<absl::StatusOr<FileInfo>> CreateStagingFile(StagingOptions options);
+  Task<absl::StatusOr<ListPage>> ListStagingFiles(ListOptions options = {});
+  Task<absl::StatusOr<FileInfo>> ConcatenateIntoStagingFile(
+      std::vector<ConcatenationSource> sources, uint64_t file_id,
+      std::vector<uint64_t> discarded_file_ids = {});
+  Task<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
+                                                    PublishOptions target);
+  Task<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
+
+  Task<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
+  Task<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
+  Task<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
+
+  Task<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
+  Task<absl::StatusOr<std::vector<TeamInfo>>> ListTeams(std::string team = {});
+  Task<absl::Status> SetQuota(std::string team, QuotaUpdate quota);
+  Task<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
+  Task<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  Task<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
+  Task<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);
+
+  Task<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
+      proto::GetClusterStatusRequest request);
+  Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(proto::DrainRequest request);
+  Task<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
+      proto::AdministrationRequest request);
+
+ private:
+  std::unique_ptr<ClientContext> context_;
+  std::unique_ptr<RecordAppender> record_appender_;
+};
+
+}  // namespace rackfs
