@@ -1,0 +1,1 @@
+rackfs_add_module(simulated_runtime DEPENDS rackfs_runtime)
