@@ -3,21 +3,18 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "common/constants.h"
 #include "common/status.h"
 #include "runtime/linux/tls_transport.h"
 
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxHandshakeThreadCount = 2;
-constexpr size_t kMaxTransferThreadCount = 8;
-
 class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(StreamWorkers& workers, std::shared_ptr<Socket> socket,
             std::shared_ptr<Transport> transport, std::string identity)
       : workers_(workers),
+        stream_id_(workers.AllocateStreamId()),
         socket_(std::move(socket)),
         transport_(std::move(transport)),
         identity_(std::move(identity)) {}
@@ -26,11 +23,13 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     const std::shared_ptr<TcpStream> self = shared_from_this();
     size_t total_bytes = 0;
     while (true) {
-      const auto receive = [rest = destination.Slice(total_bytes)](Transport& transport) {
-        return transport.ReceiveBytes({rest.data(), rest.size()});
+      CO_RETURN_IF_ERROR(socket_->CheckOpen());
+      auto receive = [transport = transport_, rest = destination.Slice(total_bytes)] {
+        return transport->ReceiveBytes({rest.data(), rest.size()});
       };
       CO_ASSIGN_OR_RETURN(const size_t received_bytes,
-                          co_await RunTransfer(minimum_bytes - total_bytes, receive));
+                          co_await workers_.RunTransfer(stream_id_, minimum_bytes - total_bytes,
+                                                        std::move(receive)));
       total_bytes += received_bytes;
       if (total_bytes >= minimum_bytes) co_return total_bytes;
       CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kRead));
@@ -40,10 +39,12 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
     const std::shared_ptr<TcpStream> self = shared_from_this();
     const auto cursor = std::make_shared<BufferCursor>(std::move(parts));
-    const auto send = [cursor](Transport& transport) { return transport.SendBytes(*cursor); };
     while (true) {
-      CO_ASSIGN_OR_RETURN(const bool is_sent,
-                          co_await RunTransfer(cursor->GetRemainingBytes(), send));
+      CO_RETURN_IF_ERROR(socket_->CheckOpen());
+      auto send = [transport = transport_, cursor] { return transport->SendBytes(*cursor); };
+      CO_ASSIGN_OR_RETURN(
+          const bool is_sent,
+          co_await workers_.RunTransfer(stream_id_, cursor->GetRemainingBytes(), std::move(send)));
       if (is_sent) co_return absl::OkStatus();
       CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kWrite));
     }
@@ -57,38 +58,14 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   const std::string& GetIdentity() const override { return identity_; }
 
  private:
-  // Runs the non-blocking `transfer` of about `length` bytes, here or on a worker thread.
-  template <typename Transfer, typename Result = std::invoke_result_t<Transfer, Transport&>>
-  Task<Result> RunTransfer(size_t length, Transfer transfer) {
-    CO_RETURN_IF_ERROR(socket_->CheckOpen());
-    if (!workers_.ShouldOffloadTransfer(length)) co_return transfer(*transport_);
-    co_return co_await workers_.GetTransferPool().Run(
-        [transport = transport_, transfer] { return transfer(*transport); });
-  }
-
   StreamWorkers& workers_;
+  uint64_t stream_id_;
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<Transport> transport_;
   std::string identity_;
 };
 
 }  // namespace
-
-StreamWorkers::StreamWorkers(const EventLoop& loop)
-    : runtime_(loop.runtime),
-      handshake_pool_(loop, "rackfs-tls", kMaxHandshakeThreadCount),
-      transfer_pool_(loop, "rackfs-transfer", kMaxTransferThreadCount) {}
-
-// The threads use OpenSSL, which frees its global state when the process exits.
-StreamWorkers::~StreamWorkers() {
-  handshake_pool_.JoinThreads();
-  transfer_pool_.JoinThreads();
-}
-
-bool StreamWorkers::ShouldOffloadTransfer(size_t length) {
-  (void)runtime_;
-  return length >= 256 * kKiB;
-}
 
 Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& workers,
                                                               std::shared_ptr<Socket> socket,

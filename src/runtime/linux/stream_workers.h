@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <type_traits>
+
+#include "common/constants.h"
+#include "runtime/linux/thread_pool.h"
+
+namespace rackfs {
+
+// The threads that the streams of one loop share. journal/socket-threads.md has the measurements.
+//
+// Thread ownership: belongs to its loop. Lifetime: must outlive the operations of the streams.
+class StreamWorkers {
+ public:
+  explicit StreamWorkers(const EventLoop& loop);
+  ~StreamWorkers();
+
+  // Keeps the key exchanges of a mass reconnection from delaying the requests on the loop.
+  ThreadPool& GetHandshakePool() { return handshake_pool_; }
+
+  // Runs the non-blocking `transfer` of about `length` bytes for the stream `stream_id`. A handoff
+  // costs CPU time and latency, so it runs on another thread only while large transfers of several
+  // streams would saturate the loop.
+  template <typename Transfer, typename Result = std::invoke_result_t<Transfer>>
+  Task<Result> RunTransfer(uint64_t stream_id, size_t length, Transfer transfer) {
+    if (length < kMinOffloadBytes) co_return transfer();
+    const auto measure_transfer = [this, transfer = std::move(transfer)] {
+      const TimePoint start = std::chrono::steady_clock::now();
+      Result result = transfer();
+      window_busy_ns_ += Duration(std::chrono::steady_clock::now() - start).count();
+      return result;
+    };
+    if (!ShouldOffloadTransfer(stream_id)) co_return measure_transfer();
+    co_return co_await transfer_pool_.Run(measure_transfer);
+  }
+
+  uint64_t AllocateStreamId() { return ++last_stream_id_; }
+
+ private:
+  static constexpr size_t kMinOffloadBytes = 128 * kKiB;
+
+  bool ShouldOffloadTransfer(uint64_t stream_id);
+
+  Runtime& runtime_;
+  uint64_t last_stream_id_ = 0;
+  bool is_offloading_ = false;
+
+  // The large transfers of the current measurement window.
+  TimePoint window_start_;
+  std::atomic<int64_t> window_busy_ns_ = 0;
+  uint64_t window_first_stream_id_ = 0;
+  bool window_has_several_streams_ = false;
+
+  size_t transfer_thread_count_;
+  ThreadPool handshake_pool_;
+  ThreadPool transfer_pool_;
+};
+
+}  // namespace rackfs
