@@ -1,0 +1,22 @@
+#include "master/master_options.h"
+
+namespace rackfs {
+
+void MasterSettings::Register(SettingsRegistry& registry) {
+  registry.AddSize("chunk.size", &chunk_bytes, kMinChunkBytes, kMaxChunkBytes,
+                   "Capacity of new chunks");
+  registry.AddDuration("chunk.idle_timeout", &chunk_idle_timeout,
+                       "Time without a commit after which an open chunk is sealed");
+  registry.AddDuration("session.timeout", &session_timeout,
+                       "Time without a request after which a client session expires");
+  registry.AddDuration("security.token_lifetime", &token_lifetime,
+                       "Validity of a chunk token, which bounds data access after a revocation");
+  registry.AddDuration("trash.lifetime", &trash_lifetime,
+                       "Time for which deleted and overwritten files can be restored");
+  registry.AddDuration("staging.lifetime", &staging_lifetime,
+                       "Time for which an interrupted upload can be resumed");
+  control.Register(registry);
+  paxos.Register(registry);
+}
+
+}  // namespace rackfs

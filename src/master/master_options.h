@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/constants.h"
+#include "common/settings.h"
+#include "master/control/control_settings.h"
+#include "paxos/paxos_settings.h"
+#include "paxos/replicated_log.h"
+#include "runtime/network.h"
+
+namespace rackfs {
+
+// Register() describes each field, and registers the nested settings too.
+struct MasterSettings {
+  uint64_t chunk_bytes = 256 * kMiB;
+  Duration chunk_idle_timeout = 1min;
+  Duration session_timeout = 1min;
+  Duration token_lifetime = 15min;
+  Duration trash_lifetime = 3 * 24h;
+  Duration staging_lifetime = 7 * 24h;
+  ControlSettings control;
+  PaxosSettings paxos;
+
+  void Register(SettingsRegistry& registry);
+};
+
+struct MasterOptions {
+  std::string name;
+  // Serves RPCs over TCP and heartbeats over UDP.
+  Address listen_address;
+  std::string cluster_id;
+  // See PaxosOptions::initial_members.
+  std::vector<Member> initial_members;
+  // Must exist.
+  std::string data_directory;
+  bool use_encryption = true;
+  BandwidthSettings bandwidth;
+  MasterSettings settings;
+};
+
+}  // namespace rackfs
