@@ -21,7 +21,8 @@ class Master {
   Master(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKeys keys, MasterOptions options);
   ~Master();
 
-  // Loads the state from the data directory and starts serving. The group may not have a leader yet.
+  // Loads the state from the data directory and starts serving. The group may not have a leader
+  // yet.
   Task<absl::Status> Start();
 
   // These return null until Start() has opened the data directory.

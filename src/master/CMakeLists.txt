@@ -1,0 +1,1 @@
+rackfs_add_module(master DEPENDS rackfs_control rackfs_metadata rackfs_paxos rackfs_protocol)

@@ -1,0 +1,116 @@
+#include "master/administration_service.h"
+
+#include <functional>
+
+#include "master/audit_log.h"
+#include "protocol/master_methods.h"
+
+namespace rackfs {
+namespace {
+
+absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
+  for (const double rate : {policy.repair_rate(), policy.rebalance_rate(), policy.scrub_rate(),
+                            policy.deletion_rate()}) {
+    if (rate >= 0 && rate <= 1) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("a background rate must be a fraction from 0 to 1: rate=%g", rate));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+AdministrationService::AdministrationService(RpcServer& rpc_server, CommandLog& log,
+                                             ClusterController& controller,
+                                             TeamLoadTracker& team_load)
+    : log_(log), controller_(controller), team_load_(team_load) {
+  rpc_server.RegisterHandler(kGetClusterStatusMethod,
+                             std::bind_front(&AdministrationService::HandleStatusRequest, this));
+  rpc_server.RegisterHandler(kDrainMethod,
+                             std::bind_front(&AdministrationService::HandleDrain, this));
+  rpc_server.RegisterHandler(kAdministerMethod,
+                             std::bind_front(&AdministrationService::HandleAdministration, this));
+}
+
+Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::HandleStatusRequest(
+    RequestContext context, Message<proto::GetClusterStatusRequest> request) {
+  CO_RETURN_IF_ERROR(co_await Authorize(context));
+  proto::ClusterStatus status;
+  CO_RETURN_IF_ERROR(controller_.FillStatus(request.header, status));
+  status.set_leader(log_.GetLog().GetLeader().value_or(Member()).name);
+  for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
+    proto::ClusterStatus::Master& master = *status.add_masters();
+    master.set_name(member.member.name);
+    master.set_address(member.member.address);
+    master.set_rack(member.member.rack);
+    master.set_is_reachable(member.is_reachable);
+    master.set_is_recovered(member.is_recovered);
+    master.set_durable_log_index(member.durable_log_index);
+  }
+  team_load_.AddBusiestTeams(log_.GetState(), status);
+  co_return Message<proto::ClusterStatus>{std::move(status)};
+}
+
+Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::HandleDrain(
+    RequestContext context, Message<proto::DrainRequest> request) {
+  CO_RETURN_IF_ERROR(co_await Authorize(context));
+  const std::string encoded_request = request.header.SerializeAsString();
+  if (std::exchange(last_audited_drain_, encoded_request) != encoded_request) {
+    WriteAuditRecord(log_.GetState(), context.principal, request.header);
+  }
+  absl::StatusOr<proto::DrainResponse> response = co_await controller_.Drain(request.header);
+  if (response.ok()) co_return Message<proto::DrainResponse>{*std::move(response)};
+  last_audited_drain_.clear();
+  WriteAuditRecord(log_.GetState(), context.principal, request.header, response.status());
+  co_return response.status();
+}
+
+Task<absl::StatusOr<Message<proto::AdministrationResponse>>>
+AdministrationService::HandleAdministration(RequestContext context,
+                                            Message<proto::AdministrationRequest> request) {
+  CO_RETURN_IF_ERROR(co_await Authorize(context));
+  WriteAuditRecord(log_.GetState(), context.principal, request.header);
+  const absl::Status status = co_await ExecuteOperation(request.header, context.deadline);
+  if (status.ok()) co_return Message<proto::AdministrationResponse>();
+  WriteAuditRecord(log_.GetState(), context.principal, request.header, status);
+  co_return status;
+}
+
+Task<absl::Status> AdministrationService::Authorize(RequestContext context) {
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
+  if (context.principal.team_id != kAdministratorTeamId) {
+    co_return absl::PermissionDeniedError("this command requires the administrator's key");
+  }
+  co_return log_.CheckLeadership();
+}
+
+Task<absl::Status> AdministrationService::ExecuteOperation(proto::AdministrationRequest request,
+                                                           TimePoint deadline) {
+  proto::ClusterCommand command;
+  switch (request.operation_case()) {
+    case proto::AdministrationRequest::kMaintenance:
+      co_return co_await controller_.SetMaintenance(request.maintenance());
+    case proto::AdministrationRequest::kAcceptRestore:
+      co_return co_await controller_.AcceptRestore();
+    case proto::AdministrationRequest::kReplaceMaster: {
+      const auto& change = request.replace_master();
+      co_return co_await log_.GetLog().ReplaceMember(
+          change.old_name(), {change.new_name(), change.new_address(), change.new_rack()},
+          deadline);
+    }
+    case proto::AdministrationRequest::kRemoveServer:
+      *command.mutable_remove_server() = request.remove_server();
+      break;
+    case proto::AdministrationRequest::kUpdateBackgroundPolicy:
+      CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
+      *command.mutable_update_background_policy() = request.update_background_policy();
+      break;
+    case proto::AdministrationRequest::OPERATION_NOT_SET:
+      co_return absl::UnimplementedError("administration request has no known operation");
+  }
+  co_return (co_await log_.ProposeCommand(std::move(command))).status();
+}
+
+}  // namespace rackfs

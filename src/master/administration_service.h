@@ -1,0 +1,39 @@
+#pragma once
+
+#include "master/command_log.h"
+#include "master/control/cluster_controller.h"
+#include "master/team_load_tracker.h"
+#include "proto/administration.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Serves the requests of proto/administration.proto on the leader.
+//
+// Thread ownership: belongs to the runtime of `rpc_server`.
+// Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
+class AdministrationService {
+ public:
+  AdministrationService(RpcServer& rpc_server, CommandLog& log, ClusterController& controller,
+                        TeamLoadTracker& team_load);
+
+ private:
+  Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
+      RequestContext context, Message<proto::GetClusterStatusRequest> request);
+  Task<absl::StatusOr<Message<proto::DrainResponse>>> HandleDrain(
+      RequestContext context, Message<proto::DrainRequest> request);
+  Task<absl::StatusOr<Message<proto::AdministrationResponse>>> HandleAdministration(
+      RequestContext context, Message<proto::AdministrationRequest> request);
+
+  // Confirms with a quorum that this master leads, and that the caller is the administrator.
+  Task<absl::Status> Authorize(RequestContext context);
+  Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
+
+  CommandLog& log_;
+  ClusterController& controller_;
+  TeamLoadTracker& team_load_;
+  // `rackfs drain` polls with the request that started the drain, which is audited only once.
+  std::string last_audited_drain_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,54 @@
+#include "master/audit_log.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+namespace rackfs {
+namespace {
+
+const google::protobuf::Message* FindOverwrite(const proto::PublishOptions& target) {
+  return target.overwrite() ? &target : nullptr;
+}
+
+}  // namespace
+
+const google::protobuf::Message* FindAuditedOperation(const proto::MutationRequest& request) {
+  using Request = proto::MutationRequest;
+  switch (request.operation_case()) {
+    case Request::kCommit:
+      return FindOverwrite(request.commit().create());
+    case Request::kPublishStagingFile:
+      return FindOverwrite(request.publish_staging_file().target());
+    case Request::kConcatenate:
+      return FindOverwrite(request.concatenate().target());
+    case Request::kUpdateFile:
+      return request.update_file().has_retain_until_unix_ms() ? &request.update_file() : nullptr;
+    case Request::kRename:
+    case Request::kTruncate:
+    case Request::kRemove:
+    case Request::kUndelete:
+    case Request::kPurgeTrash:
+    case Request::kCreateTeam:
+    case Request::kSetQuota:
+    case Request::kSetGrant:
+    case Request::kCreateAccessKey:
+    case Request::kRevokeAccessKey:
+      return &Request::GetReflection()->GetMessage(
+          request, Request::GetDescriptor()->FindFieldByNumber(request.operation_case()));
+    default:
+      return nullptr;
+  }
+}
+
+void WriteAuditRecord(const MetadataState& state, const Principal& principal,
+                      const google::protobuf::Message& operation, const absl::Status& result) {
+  const std::shared_ptr<spdlog::logger> logger = spdlog::get("audit");
+  if (logger == nullptr) return;
+  // ShortDebugString() and CEscape() escape control characters, so user text cannot forge a line.
+  logger->info(R"(team="{}" key_id={} operation={} {{{}}} {})",
+               absl::CEscape(state.GetTeamName(principal.team_id)), principal.key_id,
+               operation.GetDescriptor()->name(), operation.ShortDebugString(),
+               result.ok() ? "requested" : "error=\"" + absl::CEscape(result.message()) + "\"");
+}
+
+}  // namespace rackfs

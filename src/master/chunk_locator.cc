@@ -1,0 +1,117 @@
+#include "master/chunk_locator.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "common/check.h"
+
+namespace rackfs {
+namespace {
+
+// Readers try a replica last after this silence. A wrong guess costs nothing but locality.
+constexpr Duration kReadAvoidanceSilence = 2s;
+
+constexpr Duration kCapacityCacheLifetime = 1s;
+constexpr std::string_view kGoodState = "good";
+
+}  // namespace
+
+void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
+  for (proto::ReplicaLocation& location : *chunk.mutable_replicas()) {
+    const std::optional<DiskIndex> disk_index = GetServers().FindDisk(location.disk_id());
+    RACKFS_CHECK(disk_index);
+    FillLocation(*disk_index, location);
+  }
+  chunk.set_capacity(settings_.chunk_bytes);
+
+  proto::ChunkGrant grant;
+  grant.set_chunk_id(chunk.chunk_id());
+  grant.set_operation(proto::ChunkGrant::OPERATION_WRITE);
+  grant.set_length(chunk.capacity());
+  *grant.mutable_replicas() = chunk.replicas();
+  chunk.set_write_token(SignGrant(std::move(grant)));
+}
+
+void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details) const {
+  const ChunkId chunk_id = extent.extent().chunk_id();
+  if (chunk_id == 0) return;
+  for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
+    proto::ReplicaLocation& location = *extent.add_replicas();
+    FillLocation(replica.disk_index, location);
+    const char* state = DescribeReplica(replica);
+    location.set_is_suspect(state != kGoodState);
+    if (!include_details) continue;
+    location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
+    location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
+    location.set_state(state);
+  }
+
+  proto::ChunkGrant grant;
+  grant.set_chunk_id(chunk_id);
+  grant.set_operation(proto::ChunkGrant::OPERATION_READ);
+  grant.set_offset(extent.extent().chunk_offset());
+  grant.set_length(extent.extent().length());
+  extent.set_read_token(SignGrant(std::move(grant)));
+}
+
+int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
+  int64_t time_ms = liveness_.GetClusterTimeMs();
+  state_.VisitExtents(file_id, 0, [&](uint64_t /*file_offset*/, const proto::Extent& extent) {
+    if (extent.chunk_id() == 0) return true;
+    for (const Replica replica :
+         state_.GetClusterState().GetChunks().GetReplicas(extent.chunk_id())) {
+      // A replica on an unavailable disk is replaced, not scrubbed.
+      if (!GetServers().IsDiskAvailable(replica.disk_index)) continue;
+      const ScrubProgress& scrub = GetServers().GetDisk(replica.disk_index).scrub;
+      time_ms = std::min(time_ms, extent.chunk_id() <= scrub.cursor_chunk_id
+                                      ? scrub.pass_start_unix_ms
+                                      : scrub.previous_pass_start_unix_ms);
+    }
+    return true;
+  });
+  return time_ms;
+}
+
+void ChunkLocator::AddCapacity(proto::QueryResponse& response) {
+  if (runtime_.GetTime() >= raw_space_expiry_) {
+    raw_space_expiry_ = runtime_.GetTime() + kCapacityCacheLifetime;
+    raw_space_ = {};
+    for (ServerIndex index = 0; index < GetServers().GetServerCount(); ++index) {
+      const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+      if (heartbeat == nullptr || IsServerSilent(index)) continue;
+      for (const proto::DiskHealth& disk : heartbeat->disks()) {
+        raw_space_.capacity_bytes += disk.capacity_bytes();
+        raw_space_.available_bytes += disk.available_bytes();
+      }
+    }
+  }
+  response.set_capacity_bytes(raw_space_.capacity_bytes / kReplicaCount);
+  response.set_available_bytes(raw_space_.available_bytes / kReplicaCount);
+}
+
+void ChunkLocator::FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const {
+  const ServerRecord& server = GetServers().GetServerOfDisk(disk_index);
+  location.set_disk_id(GetServers().GetDisk(disk_index).disk_id);
+  location.set_address(server.address);
+  location.set_rack(server.rack);
+}
+
+const char* ChunkLocator::DescribeReplica(Replica replica) const {
+  const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
+  if (GetServers().GetServer(disk.server_index).is_dead) return "dead";
+  if (disk.is_failed) return "disk_failed";
+  if (replica.state == ReplicaState::kMissing) return "missing";
+  if (replica.state == ReplicaState::kDamaged) return "damaged";
+  return IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
+}
+
+bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
+  return liveness_.GetMajoritySilence(server_index) >= kReadAvoidanceSilence;
+}
+
+std::string ChunkLocator::SignGrant(proto::ChunkGrant grant) const {
+  grant.set_expiry_unix_ms(liveness_.GetClusterTimeMs() + ToMilliseconds(settings_.token_lifetime));
+  return keys_.Sign(SignaturePurpose::kChunkToken, grant.SerializeAsString());
+}
+
+}  // namespace rackfs

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+
+#include "master/control/liveness.h"
+#include "master/master_options.h"
+#include "metadata/metadata_state.h"
+#include "proto/master.pb.h"
+#include "rpc/credentials.h"
+#include "runtime/disk.h"
+
+namespace rackfs {
+
+// Completes the state machine's answers with what it cannot know: addresses, liveness, free space
+// and signed tokens. Works on every master.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: the constructor's arguments must outlive it.
+class ChunkLocator {
+ public:
+  ChunkLocator(Runtime& runtime, const ClusterKeys& keys, const MetadataState& state,
+               const LivenessMonitor& liveness, const MasterSettings& settings)
+      : runtime_(runtime), keys_(keys), state_(state), liveness_(liveness), settings_(settings) {}
+
+  // Adds addresses, the capacity and a write token.
+  void CompleteAllocation(proto::AllocatedChunk& chunk) const;
+
+  // Adds the replicas and a read token for the range of the extent, unless it is a hole.
+  void LocateExtent(proto::LocatedExtent& extent, bool include_details) const;
+
+  // Returns a time since which every replica of the file has been written or scrubbed.
+  int64_t GetVerificationTimeMs(FileId file_id) const;
+
+  void AddCapacity(proto::QueryResponse& response);
+
+ private:
+  const ServerTable& GetServers() const { return state_.GetClusterState().GetServers(); }
+  void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
+  const char* DescribeReplica(Replica replica) const;
+  bool IsServerSilent(ServerIndex server_index) const;
+  std::string SignGrant(proto::ChunkGrant grant) const;
+
+  Runtime& runtime_;
+  const ClusterKeys& keys_;
+  const MetadataState& state_;
+  const LivenessMonitor& liveness_;
+  const MasterSettings& settings_;
+
+  DiskSpace raw_space_;
+  TimePoint raw_space_expiry_ = TimePoint::min();
+};
+
+}  // namespace rackfs

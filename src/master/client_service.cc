@@ -1,0 +1,179 @@
+#include "master/client_service.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "common/error_proto.h"
+#include "master/audit_log.h"
+#include "protocol/master_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint32_t kMaxAllocationCount = 256;
+
+// Leaves room for the command's envelope below the limit of the log.
+constexpr size_t kMaxMutationBytes = 3 * kMiB;
+
+uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
+  if (request.has_get_file_info()) return kKiB;
+  return request.has_lookup_extents() ? 8 * kKiB : 128 * kKiB;
+}
+
+uint64_t CountCommittedBytes(const proto::Commit& commit) {
+  uint64_t byte_count = 0;
+  for (const proto::Extent& extent : commit.extents()) byte_count += extent.length();
+  return byte_count;
+}
+
+}  // namespace
+
+ClientService::ClientService(RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
+                             ClusterController& controller, ChunkLocator& locator,
+                             ExpiryManager& expiry_manager, TeamLoadTracker& team_load)
+    : keys_(keys),
+      log_(log),
+      controller_(controller),
+      locator_(locator),
+      expiry_manager_(expiry_manager),
+      team_load_(team_load) {
+  rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
+  rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
+                             EstimateQueryReplyBytes);
+  rpc_server.RegisterHandler(kKeepAliveMethod,
+                             std::bind_front(&ClientService::HandleKeepAlive, this));
+}
+
+Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMutation(
+    RequestContext context, Message<proto::MutationRequest> request) {
+  proto::MutationRequest& mutation = request.header;
+  const Principal& principal = context.principal;
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  // The state machine authenticates too; this keeps revoked keys from filling the log.
+  if (!log_.GetState().Authenticate(principal).ok()) {
+    CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+    CO_RETURN_IF_ERROR(log_.GetState().Authenticate(principal));
+  }
+  expiry_manager_.RenewSession(mutation.session_id());
+  if (mutation.has_allocate_chunks()) {
+    CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
+  }
+  if (const size_t size = mutation.ByteSizeLong(); size > kMaxMutationBytes) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("mutation is too large: size=%d limit=%d", size, kMaxMutationBytes));
+  }
+
+  std::unique_ptr<google::protobuf::Message> audited_operation;
+  if (const google::protobuf::Message* operation = FindAuditedOperation(mutation)) {
+    audited_operation.reset(operation->New());
+    audited_operation->CopyFrom(*operation);
+    WriteAuditRecord(log_.GetState(), principal, *operation);
+  }
+  const uint64_t commit_bytes = CountCommittedBytes(mutation.commit());
+  proto::ClientCommand command;
+  command.set_team_id(principal.team_id);
+  command.set_key_id(principal.key_id);
+  *command.mutable_request() = std::move(mutation);
+  absl::StatusOr<proto::MutationResponse> response =
+      co_await log_.ProposeClientCommand(std::move(command), context.deadline);
+
+  const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
+  team_load_.RecordRequest(principal.team_id, result.ok() ? commit_bytes : 0, 0);
+  if (audited_operation && !result.ok()) {
+    WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
+  }
+  CO_RETURN_IF_ERROR(response.status());
+  for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
+    locator_.CompleteAllocation(chunk);
+  if (response->has_access_key()) AddSecret(*response->mutable_access_key());
+  co_return Message<proto::MutationResponse>{*std::move(response)};
+}
+
+Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
+    RequestContext context, Message<proto::QueryRequest> request) {
+  CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
+                      log_.GetState().Query(context.principal, request.header));
+  CO_RETURN_IF_ERROR(CompleteQueryResponse(request.header, response));
+
+  uint64_t read_bytes = 0;
+  for (const proto::LocatedExtent& extent : response.extents())
+    read_bytes += extent.extent().length();
+  team_load_.RecordRequest(context.principal.team_id, 0, read_bytes);
+  co_return Message<proto::QueryResponse>{std::move(response)};
+}
+
+Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKeepAlive(
+    RequestContext context, Message<proto::KeepAliveRequest> request) {
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  const SessionId session_id = request.header.session_id();
+  const auto is_valid = [&] {
+    return log_.GetState().FindSessionTeam(session_id) == context.principal.team_id &&
+           log_.GetState().Authenticate(context.principal).ok();
+  };
+  if (!is_valid()) {
+    // A deposed leader may not know the session or the key yet.
+    CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+    CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
+  }
+  if (!is_valid()) {
+    co_return WithReason(absl::FailedPreconditionError(
+                             absl::StrFormat("session expired: session_id=%d", session_id)),
+                         ErrorReason::kSessionExpired);
+  }
+  expiry_manager_.RenewSession(session_id);
+
+  proto::KeepAliveResponse response;
+  response.set_session_timeout_ms(ToMilliseconds(expiry_manager_.GetSessionTimeout()));
+  for (const MemberStatus& status : log_.GetLog().GetMemberStatuses()) {
+    response.add_master_addresses(status.member.address);
+  }
+  co_return Message<proto::KeepAliveResponse>{std::move(response)};
+}
+
+absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
+  request.clear_placements();
+  for (uint32_t index = 0; index < std::clamp(request.count(), 1U, kMaxAllocationCount); ++index) {
+    const auto disk_ids = controller_.ChoosePlacement(
+        std::span(request.avoided_disk_ids().data(),
+                  std::min<size_t>(request.avoided_disk_ids_size(), kMaxAllocationCount)));
+    if (!disk_ids.ok() && index == 0) return disk_ids.status();
+    if (!disk_ids.ok()) break;
+    request.add_placements()->mutable_disk_ids()->Add(disk_ids->begin(), disk_ids->end());
+  }
+  request.clear_avoided_disk_ids();
+  return absl::OkStatus();
+}
+
+absl::Status ClientService::CompleteQueryResponse(const proto::QueryRequest& request,
+                                                  proto::QueryResponse& response) {
+  for (proto::LocatedExtent& extent : *response.mutable_extents()) {
+    locator_.LocateExtent(extent, request.lookup_extents().include_replica_details());
+  }
+  if (request.get_file_info().include_verification_time() && !response.file().is_directory()) {
+    response.set_verified_since_unix_ms(locator_.GetVerificationTimeMs(response.file().file_id()));
+  }
+  if (request.has_get_capacity()) locator_.AddCapacity(response);
+  if (!request.has_get_access_key()) return absl::OkStatus();
+
+  const std::string& access_key = request.get_access_key().access_key();
+  const std::optional<Principal> owner = ParseIdentity(access_key);
+  const std::optional<std::string> secret = keys_.FindSecret(access_key);
+  if (!owner || !secret || owner->is_server || !log_.GetState().Authenticate(*owner).ok()) {
+    return absl::NotFoundError("access key does not exist or is revoked");
+  }
+  proto::AccessKey& key = *response.mutable_access_key();
+  key.set_team_id(owner->team_id);
+  key.set_key_id(owner->key_id);
+  key.set_access_key(access_key);
+  key.set_secret_key(*secret);
+  return absl::OkStatus();
+}
+
+void ClientService::AddSecret(proto::AccessKey& key) const {
+  PresharedKey derived_key = keys_.DeriveAccessKey(key.team_id(), key.key_id());
+  key.set_access_key(std::move(derived_key.identity));
+  key.set_secret_key(std::move(derived_key.secret));
+}
+
+}  // namespace rackfs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "master/chunk_locator.h"
+#include "master/command_log.h"
+#include "master/control/cluster_controller.h"
+#include "master/expiry_manager.h"
+#include "master/team_load_tracker.h"
+#include "proto/master.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Serves the mutations, queries and keep-alives of clients.
+//
+// Thread ownership: belongs to the runtime of `rpc_server`.
+// Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
+class ClientService {
+ public:
+  ClientService(RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
+                ClusterController& controller, ChunkLocator& locator, ExpiryManager& expiry_manager,
+                TeamLoadTracker& team_load);
+
+ private:
+  Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
+      RequestContext context, Message<proto::MutationRequest> request);
+  Task<absl::StatusOr<Message<proto::QueryResponse>>> HandleQuery(
+      RequestContext context, Message<proto::QueryRequest> request);
+  Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> HandleKeepAlive(
+      RequestContext context, Message<proto::KeepAliveRequest> request);
+
+  absl::Status ChoosePlacements(proto::AllocateChunks& request);
+  absl::Status CompleteQueryResponse(const proto::QueryRequest& request,
+                                     proto::QueryResponse& response);
+  void AddSecret(proto::AccessKey& key) const;
+
+  const ClusterKeys& keys_;
+  CommandLog& log_;
+  ClusterController& controller_;
+  ChunkLocator& locator_;
+  ExpiryManager& expiry_manager_;
+  TeamLoadTracker& team_load_;
+};
+
+}  // namespace rackfs

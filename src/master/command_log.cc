@@ -1,0 +1,62 @@
+#include "master/command_log.h"
+
+#include "common/check.h"
+#include "common/error_proto.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kInternalCommandTimeout = 10s;
+
+}  // namespace
+
+CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
+                       std::function<int64_t()> get_cluster_time_ms)
+    : runtime_(runtime),
+      log_(log),
+      state_(state),
+      get_cluster_time_ms_(std::move(get_cluster_time_ms)) {}
+
+absl::Status CommandLog::CheckLeadership() const {
+  if (log_.GetLeadership()) return absl::OkStatus();
+  const std::optional<Member> leader = log_.GetLeader();
+  const absl::Status error =
+      WithReason(absl::UnavailableError(leader ? "this master is not the leader"
+                                               : "the masters have no leader"),
+                 ErrorReason::kNotLeader);
+  return leader ? WithLeaderHint(error, leader->address) : error;
+}
+
+template <typename Result>
+Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
+  command.set_time_unix_ms(GetClusterTimeMs());
+  CO_ASSIGN_OR_RETURN(const std::string bytes,
+                      co_await log_.Propose(command.SerializeAsString(), deadline));
+  Result result;
+  RACKFS_CHECK(result.ParseFromString(bytes));
+  co_return result;
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> CommandLog::ProposeClientCommand(
+    proto::ClientCommand command, TimePoint deadline) {
+  proto::Command envelope;
+  *envelope.mutable_client() = std::move(command);
+  return Propose<proto::MutationResponse>(std::move(envelope), deadline);
+}
+
+Task<absl::StatusOr<LogIndex>> CommandLog::ProposeInternalCommand(proto::Command command) {
+  CO_ASSIGN_OR_RETURN(const proto::CommandResult result,
+                      co_await Propose<proto::CommandResult>(
+                          std::move(command), runtime_.GetTime() + kInternalCommandTimeout));
+  CO_RETURN_IF_ERROR(DecodeError(result.error()));
+  co_return result.log_index();
+}
+
+Task<absl::StatusOr<LogIndex>> CommandLog::ProposeCommand(proto::ClusterCommand command) {
+  proto::Command envelope;
+  *envelope.mutable_cluster() = std::move(command);
+  return ProposeInternalCommand(std::move(envelope));
+}
+
+}  // namespace rackfs

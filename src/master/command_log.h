@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "master/control/master_context.h"
+#include "metadata/metadata_state.h"
+#include "paxos/replicated_log.h"
+#include "proto/command.pb.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+// The replicated log and its state machine, with typed commands that carry the cluster time.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: the constructor's arguments must outlive it.
+class CommandLog : public MasterContext {
+ public:
+  CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
+             std::function<int64_t()> get_cluster_time_ms);
+
+  const ReplicatedLog& GetLog() const override { return log_; }
+  ReplicatedLog& GetLog() { return log_; }
+  const MetadataState& GetState() const { return state_; }
+  const ClusterState& GetClusterState() const override { return state_.GetClusterState(); }
+  int64_t GetClusterTimeMs() const { return get_cluster_time_ms_(); }
+
+  void SetClusterObserver(ClusterObserver* observer) override {
+    state_.SetClusterObserver(observer);
+  }
+
+  Task<absl::Status> WaitForReadIndex(TimePoint deadline) override {
+    return log_.WaitForReadIndex(deadline);
+  }
+
+  // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
+  absl::Status CheckLeadership() const;
+
+  // Each has the errors of ReplicatedLog::Propose(). The first returns the state machine's error
+  // inside the response, and the other two as their status.
+  Task<absl::StatusOr<proto::MutationResponse>> ProposeClientCommand(proto::ClientCommand command,
+                                                                     TimePoint deadline);
+  Task<absl::StatusOr<LogIndex>> ProposeInternalCommand(proto::Command command);
+  Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) override;
+
+ private:
+  template <typename Result>
+  Task<absl::StatusOr<Result>> Propose(proto::Command command, TimePoint deadline);
+
+  Runtime& runtime_;
+  ReplicatedLog& log_;
+  MetadataState& state_;
+  std::function<int64_t()> get_cluster_time_ms_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,117 @@
+#include "master/expiry_manager.h"
+
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+namespace rackfs {
+namespace {
+
+constexpr int kTicksPerTimeout = 4;
+
+// Bounds the time that one command holds the event loop.
+constexpr int kMaxIdsPerCommand = 256;
+constexpr Duration kMaintenancePollInterval = 200ms;
+
+// Counts the consecutive ticks at which each id was observed with the same progress value.
+class IdleCounter {
+ public:
+  // Starts a tick, and forgets the ids that the previous one did not observe.
+  void StartTick() { previous_ = std::exchange(current_, {}); }
+
+  // Returns true if `progress` has not changed for a whole timeout.
+  bool Observe(uint64_t id, uint64_t progress) {
+    Entry entry = {.progress = progress};
+    if (const auto old = previous_.find(id);
+        old != previous_.end() && old->second.progress == progress) {
+      entry.idle_tick_count = old->second.idle_tick_count + 1;
+    }
+    current_[id] = entry;
+    return entry.idle_tick_count >= kTicksPerTimeout;
+  }
+
+ private:
+  struct Entry {
+    uint64_t progress = 0;
+    int idle_tick_count = 0;
+  };
+
+  absl::flat_hash_map<uint64_t, Entry> previous_;
+  absl::flat_hash_map<uint64_t, Entry> current_;
+};
+
+}  // namespace
+
+void ExpiryManager::Start() {
+  runtime_.Spawn(ExpireIdleSessions());
+  runtime_.Spawn(SealIdleChunks());
+  runtime_.Spawn(MaintainNamespace());
+}
+
+void ExpiryManager::RenewSession(SessionId session_id) {
+  if (log_.GetState().HasSession(session_id)) renewed_sessions_.insert(session_id);
+}
+
+// In the three loops, a failed proposal is repeated at a later tick.
+
+Task<> ExpiryManager::ExpireIdleSessions() {
+  IdleCounter idle_counter;
+  while (true) {
+    co_await runtime_.Sleep(settings_.session_timeout / kTicksPerTimeout);
+    idle_counter.StartTick();
+    const auto renewed_sessions = std::exchange(renewed_sessions_, {});
+    if (!log_.GetLog().GetLeadership()) continue;
+
+    std::vector<proto::Command> commands;
+    for (const SessionId session_id : log_.GetState().ListSessionIds()) {
+      if (renewed_sessions.contains(session_id) || !idle_counter.Observe(session_id, 0)) continue;
+      if (commands.empty() ||
+          commands.back().expire_sessions().session_ids_size() == kMaxIdsPerCommand) {
+        commands.emplace_back();
+      }
+      commands.back().mutable_expire_sessions()->add_session_ids(session_id);
+    }
+    for (proto::Command& command : commands) {
+      if (!(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
+    }
+  }
+}
+
+Task<> ExpiryManager::SealIdleChunks() {
+  IdleCounter idle_counter;
+  while (true) {
+    co_await runtime_.Sleep(settings_.chunk_idle_timeout / kTicksPerTimeout);
+    idle_counter.StartTick();
+    for (ChunkId cursor = 0; log_.GetLog().GetLeadership(); co_await runtime_.Yield()) {
+      const ClusterState& cluster = log_.GetClusterState();
+      auto chunk = cluster.GetOpenChunks().upper_bound(cursor);
+      if (chunk == cluster.GetOpenChunks().end()) break;
+      proto::ClusterCommand command;
+      for (int count = 0; count < kMaxIdsPerCommand && chunk != cluster.GetOpenChunks().end();
+           ++count, ++chunk) {
+        cursor = chunk->first;
+        if (idle_counter.Observe(cursor, cluster.GetChunks().FindChunk(cursor)->length)) {
+          command.mutable_seal_chunks()->add_chunk_ids(cursor);
+        }
+      }
+      if (command.has_seal_chunks() && !(co_await log_.ProposeCommand(std::move(command))).ok())
+        break;
+    }
+  }
+}
+
+Task<> ExpiryManager::MaintainNamespace() {
+  proto::Command command;
+  proto::MaintainNamespace& maintenance = *command.mutable_maintain_namespace();
+  maintenance.set_trash_lifetime_ms(ToMilliseconds(settings_.trash_lifetime));
+  maintenance.set_staging_lifetime_ms(ToMilliseconds(settings_.staging_lifetime));
+  while (true) {
+    const bool is_needed = log_.GetLog().GetLeadership() &&
+                           log_.GetState().NeedsMaintenance(log_.GetClusterTimeMs(), maintenance);
+    if (is_needed && (co_await log_.ProposeInternalCommand(command)).ok()) continue;
+    co_await runtime_.Sleep(kMaintenancePollInterval);
+  }
+}
+
+}  // namespace rackfs

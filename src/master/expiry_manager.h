@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "master/command_log.h"
+#include "master/master_options.h"
+
+namespace rackfs {
+
+// On the leader, proposes the commands that end idle sessions, seal idle chunks, and expire trash
+// and staging files. Idle time is counted in timer ticks of this leader, so a new leader restarts
+// the timers and a paused one expires nothing.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class ExpiryManager {
+ public:
+  ExpiryManager(Runtime& runtime, CommandLog& log, const MasterSettings& settings)
+      : runtime_(runtime), log_(log), settings_(settings) {}
+
+  void Start();
+
+  // Restarts the timer of a session. Ignores an unknown one.
+  void RenewSession(SessionId session_id);
+
+  Duration GetSessionTimeout() const { return settings_.session_timeout; }
+
+ private:
+  Task<> ExpireIdleSessions();
+  Task<> SealIdleChunks();
+  Task<> MaintainNamespace();
+
+  Runtime& runtime_;
+  CommandLog& log_;
+  const MasterSettings& settings_;
+  // The sessions that sent a request since the last tick.
+  absl::flat_hash_set<SessionId> renewed_sessions_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,89 @@
+#include "master/master.h"
+
+#include "common/status.h"
+#include "master/administration_service.h"
+#include "master/chunk_locator.h"
+#include "master/client_service.h"
+#include "master/command_log.h"
+#include "master/control/cluster_controller.h"
+#include "master/control/liveness.h"
+#include "master/expiry_manager.h"
+#include "master/team_load_tracker.h"
+#include "paxos/paxos_node.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+namespace {
+
+// Together these stay below a limit of 20,000 descriptors. Each running repair or scrub task holds
+// an outgoing connection.
+constexpr size_t kMaxOutgoingConnectionCount = 8192;
+constexpr size_t kMaxIncomingConnectionCount = 10240;
+
+}  // namespace
+
+struct Master::Components {
+  Components(Runtime& runtime, Runtime& heartbeat_runtime, const ClusterKeys& keys,
+             const MasterOptions& options, std::shared_ptr<Disk> disk)
+      : rpc_client(runtime, {.key = keys.GetServerKey(),
+                             .require_encryption = options.use_encryption,
+                             .max_connection_count = kMaxOutgoingConnectionCount}),
+        rpc_server(runtime, keys,
+                   {.address = options.listen_address,
+                    .use_encryption = options.use_encryption,
+                    .max_connection_count = kMaxIncomingConnectionCount}),
+        paxos(runtime, std::move(disk), rpc_server, rpc_client, state,
+              {.name = options.name,
+               .cluster_id = options.cluster_id,
+               .initial_members = options.initial_members,
+               .settings = options.settings.paxos}),
+        log(runtime, paxos, state, [this] { return liveness.GetClusterTimeMs(); }),
+        liveness(runtime, heartbeat_runtime, rpc_server, rpc_client, keys, log, options.name),
+        controller(runtime, rpc_client, log, liveness, options.bandwidth, options.settings.control),
+        locator(runtime, keys, state, liveness, options.settings),
+        expiry_manager(runtime, log, options.settings),
+        team_load(runtime),
+        client_service(rpc_server, keys, log, controller, locator, expiry_manager, team_load),
+        administration_service(rpc_server, log, controller, team_load) {}
+
+  MetadataState state;
+  RpcClient rpc_client;
+  RpcServer rpc_server;
+  PaxosNode paxos;
+  CommandLog log;
+  LivenessMonitor liveness;
+  ClusterController controller;
+  ChunkLocator locator;
+  ExpiryManager expiry_manager;
+  TeamLoadTracker team_load;
+  ClientService client_service;
+  AdministrationService administration_service;
+};
+
+Master::Master(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKeys keys,
+               MasterOptions options)
+    : runtime_(runtime),
+      heartbeat_runtime_(heartbeat_runtime),
+      keys_(std::move(keys)),
+      options_(std::move(options)) {}
+
+Master::~Master() = default;
+
+Task<absl::Status> Master::Start() {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, runtime_.OpenDisk(options_.data_directory));
+  components_ =
+      std::make_unique<Components>(runtime_, heartbeat_runtime_, keys_, options_, std::move(disk));
+  CO_RETURN_IF_ERROR(co_await components_->paxos.Start());
+  CO_RETURN_IF_ERROR(components_->rpc_server.Start());
+  CO_RETURN_IF_ERROR(co_await components_->liveness.Start(options_.listen_address));
+  components_->controller.Start();
+  components_->expiry_manager.Start();
+  co_return absl::OkStatus();
+}
+
+const ReplicatedLog* Master::GetLog() const { return components_ ? &components_->paxos : nullptr; }
+
+MetadataState* Master::GetState() { return components_ ? &components_->state : nullptr; }
+
+}  // namespace rackfs

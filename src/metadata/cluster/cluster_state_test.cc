@@ -1,0 +1,210 @@
+#include "metadata/cluster/cluster_state.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include "common/replica_digest.h"
+#include "common/testing.h"
+
+namespace rackfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr SessionId kSession = 9;
+constexpr uint64_t kLength = 1000;
+
+std::vector<std::string> ReadAllRecords(SnapshotReader& reader) {
+  std::vector<std::string> records;
+  while (std::optional<std::string> record = reader.ReadRecord()) records.push_back(*record);
+  return records;
+}
+
+// Servers s1 to s5 have the disks 1 to 5. s4 is alone in its rack, and s5 shares the rack of s1.
+class ClusterStateTest : public testing::Test {
+ protected:
+  ClusterStateTest() {
+    for (int number = 1; number <= 5; ++number) RegisterServer(number);
+  }
+
+  absl::Status Apply(const std::string& text) {
+    proto::ClusterCommand command;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &command));
+    state_.BeginCommand(++log_index_, 0);
+    absl::Status status = state_.ApplyCommand(command);
+    state_.EndCommand();
+    return status;
+  }
+
+  void RegisterServer(int number) {
+    EXPECT_OK(Apply(absl::StrFormat("register_server {name: 's%d' rack: 'r%d' disks {disk_id: %d}}",
+                                    number, number == 5 ? 1 : number, number)));
+    EXPECT_OK(Apply(absl::StrFormat("mark_disk_reconciled {disk_id: %d registration_log_index: %d}",
+                                    number, log_index_)));
+  }
+
+  absl::StatusOr<ChunkId> AllocateChunk(std::vector<DiskId> disk_ids = {1, 2, 3}) {
+    proto::AllocateChunks request;
+    request.add_placements()->mutable_disk_ids()->Add(disk_ids.begin(), disk_ids.end());
+    proto::MutationResponse response;
+    RETURN_IF_ERROR(state_.AllocateChunks(kSession, request, response));
+    return response.chunks(0).chunk_id();
+  }
+
+  static proto::Commit MakeCommit(ChunkId chunk_id, uint64_t length) {
+    proto::Commit commit;
+    commit.add_chunks()->set_chunk_id(chunk_id);
+    commit.mutable_chunks(0)->set_length(length);
+    return commit;
+  }
+
+  ChunkId CreateSealedChunk() {
+    const ChunkId chunk_id = AllocateChunk().value();
+    state_.ApplyCommit(kSession, MakeCommit(chunk_id, kLength));
+    state_.AddReference(chunk_id, kLength);
+    EXPECT_OK(Apply(absl::StrFormat("seal_chunks {chunk_ids: %d}", chunk_id)));
+    return chunk_id;
+  }
+
+  void DropReference(ChunkId chunk_id) {
+    state_.BeginCommand(++log_index_, 0);
+    state_.RemoveReference(chunk_id, kLength);
+    state_.EndCommand();
+  }
+
+  LogIndex StartRepair(ChunkId chunk_id, DiskId disk_id) {
+    EXPECT_OK(
+        Apply(absl::StrFormat("start_repair {disk_id: %d chunk_ids: %d}", disk_id, chunk_id)));
+    return log_index_;
+  }
+
+  void FinishRepair(LogIndex task_id, ChunkId chunk_id) {
+    EXPECT_OK(Apply(
+        absl::StrFormat("finish_repair {task_id: %d repaired_chunk_ids: %d}", task_id, chunk_id)));
+  }
+
+  void TrimReplica(ChunkId chunk_id, DiskId disk_id, const char* verified_disk_ids) {
+    EXPECT_OK(Apply(
+        absl::StrFormat("trim_replicas {items {chunk_id: %d disk_id: %d verified_disk_ids: [%s]}}",
+                        chunk_id, disk_id, verified_disk_ids)));
+  }
+
+  std::vector<DiskId> GetDiskIds(ChunkId chunk_id) const {
+    std::vector<DiskId> disk_ids;
+    for (const Replica replica : state_.GetChunks().GetReplicas(chunk_id)) {
+      disk_ids.push_back(replica.disk_index + 1);
+    }
+    return disk_ids;
+  }
+
+  const PendingDeletions& GetDeletions(DiskId disk_id) const {
+    return state_.GetPendingDeletions(disk_id - 1);
+  }
+
+  ClusterState state_;
+  LogIndex log_index_ = 0;
+};
+
+TEST_F(ClusterStateTest, RefusesPlacementInTwoRacks) {
+  EXPECT_TRUE(absl::IsUnavailable(AllocateChunk({1, 2, 5}).status()));
+  EXPECT_EQ(state_.GetChunks().GetChunkCount(), 0U);
+}
+
+TEST_F(ClusterStateTest, RestartOfServerSealsItsChunksAgainstCommits) {
+  ASSERT_OK_AND_ASSIGN(const ChunkId chunk_id, AllocateChunk());
+  EXPECT_OK(state_.ValidateCommit(kSession, MakeCommit(chunk_id, 1)));
+  EXPECT_EQ(GetReason(state_.ValidateCommit(kSession + 1, MakeCommit(chunk_id, 1))),
+            ErrorReason::kChunkSealed);
+  RegisterServer(2);
+  EXPECT_EQ(GetReason(state_.ValidateCommit(kSession, MakeCommit(chunk_id, 1))),
+            ErrorReason::kChunkSealed);
+}
+
+TEST_F(ClusterStateTest, CollectsUnreferencedChunkAndNeverReusesItsId) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  EXPECT_EQ(state_.GetChunks().GetInventory(0).digest, HashReplica(chunk_id, kLength));
+  DropReference(chunk_id);
+  EXPECT_EQ(state_.GetChunks().GetInventory(0).digest, 0U);
+  for (const DiskId disk_id : {1, 2, 3}) EXPECT_TRUE(GetDeletions(disk_id).contains(chunk_id));
+
+  const ChunkId next_chunk_id = CreateSealedChunk();
+  EXPECT_EQ(GetChunkSlot(next_chunk_id), GetChunkSlot(chunk_id));
+  EXPECT_EQ(state_.GetChunks().FindChunk(chunk_id), nullptr);
+}
+
+TEST_F(ClusterStateTest, TrimsOnlyWhileThreeOtherRacksAreGood) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  FinishRepair(StartRepair(chunk_id, 5), chunk_id);
+  TrimReplica(chunk_id, 3, "1, 2, 5");
+  TrimReplica(chunk_id, 3, "1, 2, 4");
+  TrimReplica(chunk_id, 3, "1, 2, 3");
+  EXPECT_THAT(GetDiskIds(chunk_id), ElementsAre(1, 2, 3, 5));
+
+  TrimReplica(chunk_id, 1, "2, 3, 5");
+  // A second leader's choice, made from the same four replicas.
+  TrimReplica(chunk_id, 5, "1, 2, 3");
+  EXPECT_THAT(GetDiskIds(chunk_id), ElementsAre(2, 3, 5));
+  EXPECT_TRUE(GetDeletions(1).contains(chunk_id));
+  EXPECT_THAT(GetDeletions(5), IsEmpty());
+}
+
+TEST_F(ClusterStateTest, DoesNotCountCopyIfDestinationRestarted) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  const LogIndex task_id = StartRepair(chunk_id, 4);
+  RegisterServer(4);
+  FinishRepair(task_id, chunk_id);
+  EXPECT_THAT(GetDiskIds(chunk_id), ElementsAre(1, 2, 3));
+}
+
+TEST_F(ClusterStateTest, DeletesOnlyOrphansThatThisHistoryIssued) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  const auto delete_orphan = [&](DiskId disk_id, ChunkId orphan_id) {
+    EXPECT_OK(
+        Apply(absl::StrFormat("delete_orphans {disk_id: %d chunk_ids: %d}", disk_id, orphan_id)));
+    return GetDeletions(disk_id).contains(orphan_id);
+  };
+  StartRepair(chunk_id, 4);
+  EXPECT_FALSE(delete_orphan(1, chunk_id));
+  EXPECT_FALSE(delete_orphan(4, chunk_id));
+  EXPECT_FALSE(delete_orphan(5, chunk_id + 1));
+  EXPECT_TRUE(delete_orphan(5, chunk_id));
+
+  ASSERT_OK(Apply("start_epoch {epoch: 1}"));
+  EXPECT_FALSE(delete_orphan(5, chunk_id));
+}
+
+TEST_F(ClusterStateTest, RefusesClonedDiskAndRackChange) {
+  CreateSealedChunk();
+  EXPECT_TRUE(
+      absl::IsAlreadyExists(Apply("register_server {name: 'x' rack: 'r1' disks {disk_id: 1}}")));
+  EXPECT_TRUE(absl::IsFailedPrecondition(
+      Apply("register_server {name: 's1' rack: 'r2' disks {disk_id: 1}}")));
+}
+
+TEST_F(ClusterStateTest, SnapshotIsPointInTimeAndCanonical) {
+  const ChunkId repaired_chunk_id = CreateSealedChunk();
+  FinishRepair(StartRepair(repaired_chunk_id, 4), repaired_chunk_id);
+  StartRepair(repaired_chunk_id, 5);
+  ASSERT_OK(AllocateChunk());
+  DropReference(CreateSealedChunk());
+
+  const std::vector<std::string> expected_records = ReadAllRecords(*state_.CreateSnapshotReader());
+  const std::unique_ptr<SnapshotReader> reader = state_.CreateSnapshotReader();
+  DropReference(repaired_chunk_id);
+  EXPECT_EQ(ReadAllRecords(*reader), expected_records);
+
+  ClusterState loaded_state;
+  for (const std::string& record : expected_records)
+    ASSERT_OK(loaded_state.LoadSnapshotRecord(record));
+  ASSERT_OK(loaded_state.FinishLoading());
+  EXPECT_EQ(ReadAllRecords(*loaded_state.CreateSnapshotReader()), expected_records);
+  EXPECT_EQ(loaded_state.GetChunks().GetChunkCount(), 2U);
+  EXPECT_EQ(loaded_state.GetChunks().GetInventory(3).digest,
+            HashReplica(repaired_chunk_id, kLength));
+  EXPECT_TRUE(loaded_state.IsRepairRunning(repaired_chunk_id, 4));
+}
+
+}  // namespace
+}  // namespace rackfs
