@@ -3,11 +3,18 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+
+#include "common/constants.h"
 #include "common/status.h"
 #include "runtime/linux/tls_transport.h"
 
 namespace rackfs {
 namespace {
+
+// OpenSSL can already hold this much of the missing bytes, in an incomplete record.
+constexpr size_t kTlsRecordBytes = SSL3_RT_MAX_PACKET_SIZE;
+constexpr size_t kMaxWakeupThresholdBytes = 256 * kKiB;
 
 class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> {
  public:
@@ -32,6 +39,7 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
                                                         std::move(receive)));
       total_bytes += received_bytes;
       if (total_bytes >= minimum_bytes) co_return total_bytes;
+      SetWakeupThreshold(minimum_bytes - total_bytes);
       CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kRead));
     }
   }
@@ -58,11 +66,24 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   const std::string& GetIdentity() const override { return identity_; }
 
  private:
+  // Keeps each packet of a large read from waking the loop.
+  void SetWakeupThreshold(size_t missing_bytes) {
+    const size_t threshold_bytes =
+        missing_bytes < 2 * kTlsRecordBytes
+            ? 1
+            : std::min(missing_bytes - kTlsRecordBytes, kMaxWakeupThresholdBytes);
+    if (socket_->CheckOpen().ok() &&
+        std::exchange(wakeup_threshold_bytes_, threshold_bytes) != threshold_bytes) {
+      socket_->SetOption(SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(threshold_bytes));
+    }
+  }
+
   StreamWorkers& workers_;
   uint64_t stream_id_;
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<Transport> transport_;
   std::string identity_;
+  size_t wakeup_threshold_bytes_ = 1;
 };
 
 }  // namespace
