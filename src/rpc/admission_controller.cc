@@ -9,9 +9,14 @@
 namespace rackfs {
 namespace {
 
-// A team may hold this multiple of the free part of a resource, so a single team can use 8/9 of it.
-constexpr uint64_t kShareFactor = 8;
-constexpr uint64_t kForwardedShareFactor = 32;
+// The part of each resource that the heaviest team must leave free.
+constexpr double kFairnessReserveFraction = 0.125;
+// The part that direct requests must leave free for this long after a forwarded request. It is
+// smaller than the fairness reserve, so that a forwarded flood cannot exclude direct requests.
+constexpr double kForwardingReserveFraction = 0.1;
+constexpr Duration kForwardedPriorityDuration = 1s;
+// Below this share, the fairness reserve applies only in part to a team's forwarded requests.
+constexpr double kDominantShare = 0.25;
 
 constexpr uint64_t kMinWaitingCapacity = 1024;
 constexpr Duration kMinRetryDelay = 10ms;
@@ -24,16 +29,24 @@ AdmissionController::Ticket::~Ticket() {
 
 void AdmissionController::Ticket::FinishHandler(uint64_t reply_bytes) {
   if (controller_ == nullptr) return;
-  if (usage_.running_count > 0) team_->traffic.transferred_bytes += request_bytes_ + reply_bytes;
-  controller_->SetUsage(*this, {.bytes = reply_bytes});
+  if (usage_[kRunning] > 0) {
+    team_->traffic.transferred_bytes += request_bytes_ + reply_bytes;
+    controller_->transferred_bytes_.Increment(static_cast<double>(request_bytes_ + reply_bytes));
+  }
+  controller_->SetUsage(*this, {reply_bytes, /*kWaiting*/ 0, /*kRunning*/ 0});
 }
 
 AdmissionController::AdmissionController(Runtime& runtime, Limits limits)
     : runtime_(runtime),
       max_queue_delay_(limits.max_queue_delay),
-      capacity_{.bytes = limits.max_bytes,
-                .waiting_count = std::max(limits.max_running_count, kMinWaitingCapacity),
-                .running_count = limits.max_running_count},
+      capacity_{limits.max_bytes, std::max(limits.max_running_count, kMinWaitingCapacity),
+                limits.max_running_count},
+      admitted_requests_(GetCounter("rackfs_rpc_admitted_requests_total",
+                                    "Client requests that admission control admitted.")),
+      refused_requests_(GetCounter("rackfs_rpc_refused_requests_total",
+                                   "Client requests that were refused because of overload.")),
+      transferred_bytes_(GetCounter("rackfs_rpc_transferred_bytes_total",
+                                    "Request and reply bytes of admitted client requests.")),
       dispatcher_wakeup_(runtime) {}
 
 absl::Status AdmissionController::Reserve(TeamId team_id, uint64_t request_bytes, bool is_forwarded,
@@ -42,19 +55,21 @@ absl::Status AdmissionController::Reserve(TeamId team_id, uint64_t request_bytes
   team.traffic.team_id = team_id;
   ticket.team_ = &team;
   ticket.request_bytes_ = request_bytes;
+  const TimePoint now = runtime_.GetTime();
+  if (is_forwarded) forwarded_priority_end_ = now + kForwardedPriorityDuration;
   ticket.is_forwarded_ = is_forwarded;
-  if (!HasCapacity(&Usage::bytes, ticket, request_bytes) ||
-      !HasCapacity(&Usage::waiting_count, ticket, 1)) {
+  ticket.yields_to_forwarded_ = !is_forwarded && now < forwarded_priority_end_;
+  if (!HasCapacity(kBytes, ticket, request_bytes) || !HasCapacity(kWaiting, ticket, 1)) {
     return RefuseRequest(team);
   }
   ticket.controller_ = this;
-  SetUsage(ticket, {.bytes = request_bytes, .waiting_count = 1});
+  SetUsage(ticket, {request_bytes, /*kWaiting*/ 1, /*kRunning*/ 0});
   return absl::OkStatus();
 }
 
 void AdmissionController::Schedule(Ticket& ticket, uint64_t reply_bytes, Callback callback) {
   // An estimate comes from the request, and must not overflow the counters.
-  reply_bytes = std::min(reply_bytes, capacity_.bytes);
+  reply_bytes = std::min(reply_bytes, capacity_[kBytes]);
   if (queues_.empty() && CanStart(ticket, reply_bytes)) {
     StartRequest(ticket, reply_bytes, callback);
     return;
@@ -75,45 +90,70 @@ std::vector<TeamTraffic> AdmissionController::GetTeamTraffic() const {
   return traffic;
 }
 
-bool AdmissionController::HasCapacity(uint64_t Usage::* resource, const Ticket& ticket,
+bool AdmissionController::HasCapacity(Resource resource, const Ticket& ticket,
                                       uint64_t amount) const {
-  const uint64_t capacity = capacity_.*resource;
-  const uint64_t used_by_others = total_usage_.*resource - ticket.usage_.*resource;
-  const uint64_t used_by_team = ticket.team_->usage.*resource - ticket.usage_.*resource;
+  const uint64_t capacity = capacity_[resource];
+  const uint64_t used = total_usage_[resource];
+  const uint64_t reserve = GetReserve(resource, ticket);
   // The only request of a team may exceed the capacity, or else a large one could starve.
-  if (used_by_team == 0) return used_by_others < capacity;
-  const uint64_t factor = ticket.is_forwarded_ ? kForwardedShareFactor : kShareFactor;
-  return total_usage_.*resource + amount + used_by_team / factor <= capacity;
+  if (ticket.team_->usage[resource] == ticket.usage_[resource]) {
+    return used - ticket.usage_[resource] + reserve < capacity;
+  }
+  return used + amount + reserve <= capacity;
+}
+
+uint64_t AdmissionController::GetReserve(Resource resource, const Ticket& ticket) const {
+  const auto capacity = static_cast<double>(capacity_[resource]);
+  const auto used_by_team =
+      static_cast<double>(ticket.team_->usage[resource] - ticket.usage_[resource]);
+  double fraction = ticket.yields_to_forwarded_ ? kForwardingReserveFraction : 0;
+  if (used_by_team > 0) {
+    const double used_by_heaviest =
+        std::max(used_by_team, static_cast<double>(heaviest_teams_[resource]->usage[resource]));
+    const double squared_ratio =
+        (used_by_team / used_by_heaviest) * (used_by_team / used_by_heaviest);
+    // The fourth power leaves nearly all of the reserve to a team with half of the heaviest usage.
+    double weight = squared_ratio * squared_ratio;
+    // When many teams share the load, the heads of their chains already enforce fairness.
+    if (ticket.is_forwarded_) weight *= std::min(1.0, used_by_team / (capacity * kDominantShare));
+    fraction += kFairnessReserveFraction * weight;
+  }
+  return static_cast<uint64_t>(capacity * fraction);
 }
 
 bool AdmissionController::CanStart(const Ticket& ticket, uint64_t reply_bytes) const {
-  if (!HasCapacity(&Usage::running_count, ticket, 1)) return false;
-  if (reply_bytes == 0 || HasCapacity(&Usage::bytes, ticket, reply_bytes)) return true;
+  if (!HasCapacity(kRunning, ticket, 1)) return false;
+  if (reply_bytes == 0 || HasCapacity(kBytes, ticket, reply_bytes)) return true;
   // The waiting requests of a team must not keep each other from starting.
-  return ticket.team_->usage.running_count == 0 && total_usage_.bytes < capacity_.bytes / 2;
+  return ticket.team_->usage[kRunning] == 0 && total_usage_[kBytes] < capacity_[kBytes] / 2;
 }
 
 void AdmissionController::StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback) {
   ++ticket.team_->traffic.admitted_request_count;
-  SetUsage(ticket, {.bytes = ticket.request_bytes_ + reply_bytes, .running_count = 1});
+  admitted_requests_.Increment();
+  SetUsage(ticket, {ticket.request_bytes_ + reply_bytes, /*kWaiting*/ 0, /*kRunning*/ 1});
   callback(absl::OkStatus());
 }
 
 absl::Status AdmissionController::RefuseRequest(Team& team) {
   ++team.traffic.refused_request_count;
+  refused_requests_.Increment();
   return MakeOverloadedError(
       absl::StrFormat("server is overloaded: team_id=%d team_requests=%d/%d team_bytes=%d/%d",
-                      team.traffic.team_id, team.usage.running_count, capacity_.running_count,
-                      team.usage.bytes, capacity_.bytes),
+                      team.traffic.team_id, team.usage[kRunning], capacity_[kRunning],
+                      team.usage[kBytes], capacity_[kBytes]),
       std::max(max_queue_delay_, kMinRetryDelay));
 }
 
 void AdmissionController::SetUsage(Ticket& ticket, Usage usage) {
-  for (const auto resource : {&Usage::bytes, &Usage::waiting_count, &Usage::running_count}) {
+  Team& team = *ticket.team_;
+  for (size_t resource = 0; resource < kResourceCount; ++resource) {
     // Unsigned arithmetic wraps, so this also subtracts.
-    const uint64_t difference = usage.*resource - ticket.usage_.*resource;
-    total_usage_.*resource += difference;
-    ticket.team_->usage.*resource += difference;
+    const uint64_t difference = usage[resource] - ticket.usage_[resource];
+    total_usage_[resource] += difference;
+    team.usage[resource] += difference;
+    const Team*& heaviest = heaviest_teams_[resource];
+    if (heaviest == nullptr || team.usage[resource] > heaviest->usage[resource]) heaviest = &team;
   }
   ticket.usage_ = usage;
   dispatcher_wakeup_.NotifyOne();
@@ -138,7 +178,7 @@ void AdmissionController::StartQueuedRequests() {
     candidates.emplace(GetDominantShare(*queue.front().ticket->team_), queue.front().expiry,
                        team_id);
   };
-  if (total_usage_.running_count >= capacity_.running_count) return;
+  if (total_usage_[kRunning] >= capacity_[kRunning]) return;
   for (const auto& [team_id, queue] : queues_) add_candidate(team_id, queue);
 
   while (!candidates.empty()) {
@@ -167,10 +207,10 @@ TimePoint AdmissionController::RefuseExpiredRequests() {
 }
 
 double AdmissionController::GetDominantShare(const Team& team) const {
-  const auto get_share = [&](uint64_t Usage::* resource) {
-    return static_cast<double>(team.usage.*resource) / static_cast<double>(capacity_.*resource);
+  const auto get_share = [&](Resource resource) {
+    return static_cast<double>(team.usage[resource]) / static_cast<double>(capacity_[resource]);
   };
-  return std::max(get_share(&Usage::bytes), get_share(&Usage::running_count));
+  return std::max(get_share(kBytes), get_share(kRunning));
 }
 
 }  // namespace rackfs

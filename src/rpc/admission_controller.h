@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -11,6 +12,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/identifiers.h"
+#include "common/metrics.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -27,21 +29,18 @@ struct TeamTraffic {
 // Shares the memory and the handlers of a server between teams. A request passes two steps:
 // Reserve() before its bytes are buffered, and Schedule() before its handler starts.
 //
-// A team may hold a fixed multiple of what remains free of each resource. The busiest teams
-// therefore converge to equal shares, the others get all that they request, and a remainder stays
-// free for a team that arrives. journal/admission-control.md has the alternatives.
+// The more of a resource a team holds relative to the heaviest team, the more of a reserve it must
+// leave free. Under overload the busiest teams therefore converge to equal shares, the others get
+// what they request, and none waits for a flood to drain. See journal/admission-control.md.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown() and tickets.
 class AdmissionController {
-  struct Usage {
-    uint64_t bytes = 0;
-    // Requests between Reserve() and the start of their handler.
-    uint64_t waiting_count = 0;
-    uint64_t running_count = 0;
-  };
+  // A request is kWaiting between Reserve() and the start of its handler.
+  enum Resource : uint8_t { kBytes, kWaiting, kRunning, kResourceCount };
+  using Usage = std::array<uint64_t, kResourceCount>;
 
   struct Team {
-    Usage usage;
+    Usage usage{};
     TeamTraffic traffic;
   };
 
@@ -68,9 +67,10 @@ class AdmissionController {
 
     AdmissionController* controller_ = nullptr;
     Team* team_ = nullptr;
-    Usage usage_;
+    Usage usage_{};
     uint64_t request_bytes_ = 0;
     bool is_forwarded_ = false;
+    bool yields_to_forwarded_ = false;
   };
 
   // Receives OK when the handler may start, or an error with ErrorReason::kOverloaded.
@@ -90,7 +90,7 @@ class AdmissionController {
   // Returns the counters of each team, sorted by team id.
   std::vector<TeamTraffic> GetTeamTraffic() const;
 
-  uint64_t GetBytesInFlight() const { return total_usage_.bytes; }
+  uint64_t GetBytesInFlight() const { return total_usage_[kBytes]; }
 
  private:
   struct QueuedRequest {
@@ -101,7 +101,8 @@ class AdmissionController {
   };
   using Queue = std::deque<QueuedRequest>;
 
-  bool HasCapacity(uint64_t Usage::* resource, const Ticket& ticket, uint64_t amount) const;
+  bool HasCapacity(Resource resource, const Ticket& ticket, uint64_t amount) const;
+  uint64_t GetReserve(Resource resource, const Ticket& ticket) const;
   bool CanStart(const Ticket& ticket, uint64_t reply_bytes) const;
   void StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback);
   absl::Status RefuseRequest(Team& team);
@@ -117,8 +118,14 @@ class AdmissionController {
   Runtime& runtime_;
   Duration max_queue_delay_;
   Usage capacity_;
-  Usage total_usage_;
+  Usage total_usage_{};
+  // An overtaken team stays here until the usage of a heavier one next changes.
+  std::array<const Team*, kResourceCount> heaviest_teams_{};
+  TimePoint forwarded_priority_end_ = TimePoint::min();
   absl::node_hash_map<TeamId, Team> teams_;
+  prometheus::Counter& admitted_requests_;
+  prometheus::Counter& refused_requests_;
+  prometheus::Counter& transferred_bytes_;
   bool is_dispatcher_running_ = false;
   ConditionVariable dispatcher_wakeup_;
   // Declared last: its callbacks own tickets, whose destructors use the other members.

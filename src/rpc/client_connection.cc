@@ -18,8 +18,10 @@ constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kSilenceTimeout = 1s;
 
 constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
-// Charged to each queued call, which bounds their number too.
-constexpr uint64_t kCallOverheadBytes = 1 * kKiB;
+// Calls that wait in socket buffers are invisible to admission control. This bounds their delay
+// when the server's loop is saturated, with a refusal that costs the server nothing.
+constexpr size_t kMaxPendingCallCount = 8192;
+constexpr Duration kFullQueueRetryDelay = 20ms;
 
 uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
   if (deadline == kNoDeadline) return std::numeric_limits<uint32_t>::max();
@@ -38,13 +40,16 @@ void ClientConnection::Start(Address address, const RpcClientOptions& options, T
 }
 
 void ClientConnection::SubmitCall(ClientCall& call) {
-  if (unsent_bytes_ >= kMaxUnsentBytes) {
-    call.result = absl::UnavailableError(
-        absl::StrFormat("send queue is full: unsent_bytes=%d", unsent_bytes_));
+  if (unsent_bytes_ >= kMaxUnsentBytes || pending_call_count_ >= kMaxPendingCallCount) {
+    call.result = MakeOverloadedError(
+        absl::StrFormat("connection is overloaded: pending_calls=%d unsent_bytes=%d",
+                        pending_call_count_, unsent_bytes_),
+        kFullQueueRetryDelay);
     return;
   }
   call.call_id = ++last_call_id_;
-  unsent_bytes_ += call.request_bytes + kCallOverheadBytes;
+  ++pending_call_count_;
+  unsent_bytes_ += call.request_bytes;
   unsent_calls_.push_back(call);
   writer_wakeup_.NotifyOne();
 }
@@ -107,7 +112,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
                        .timeout_ms = GetTimeoutMs(now, call.options.deadline)},
                       &call.request, std::exchange(call.options.payload, {}));
     call.unlink();
-    unsent_bytes_ -= call.request_bytes + kCallOverheadBytes;
+    unsent_bytes_ -= call.request_bytes;
     call.is_sent = true;
     sent_calls_.push_back(call);
     if (!silence_start_) silence_start_ = now;
@@ -188,7 +193,8 @@ ClientCall* ClientConnection::FindSentCall(uint64_t call_id) {
 }
 
 void ClientConnection::CompleteCall(ClientCall& call, absl::StatusOr<Buffer> result) {
-  if (!call.is_sent) unsent_bytes_ -= call.request_bytes + kCallOverheadBytes;
+  if (!call.is_sent) unsent_bytes_ -= call.request_bytes;
+  --pending_call_count_;
   call.unlink();
   call.result = std::move(result);
   call.completion.NotifyOne();

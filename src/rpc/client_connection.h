@@ -51,13 +51,13 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Starts connecting. `deadline` is that of the first call.
   void Start(Address address, const RpcClientOptions& options, TimePoint deadline);
 
-  // Queues `call`, or completes it with an error if the send queue is full.
+  // Queues `call`, or completes it with ErrorReason::kOverloaded if too many calls are pending.
   void SubmitCall(ClientCall& call);
 
   // Completes the pending `call` with DeadlineExceeded.
   void ExpireCall(ClientCall& call);
 
-  bool IsIdle() const { return unsent_calls_.empty() && sent_calls_.empty(); }
+  bool IsIdle() const { return pending_call_count_ == 0; }
 
   // Completes all calls with `cause`. Idempotent.
   void Close(const absl::Status& cause);
@@ -95,6 +95,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ConditionVariable writer_wakeup_;
   CallSet unsent_calls_;
   CallSet sent_calls_;
+  size_t pending_call_count_ = 0;
   uint64_t unsent_bytes_ = 0;
   uint64_t last_call_id_ = 0;
   // When the first request after the last received frame was sent.

@@ -94,7 +94,8 @@ Task<absl::StatusOr<Buffer>> RpcClient::CallUntyped(uint16_t method_id, const ch
   if (call.has_reply) co_return std::move(result);
   const absl::Status error =
       AddContext(result.status(), absl::StrFormat("%s at %s", method_name, address));
-  co_return call.is_sent ? error : WithReason(error, ErrorReason::kNotSent);
+  if (call.is_sent || GetReason(error) == ErrorReason::kOverloaded) co_return error;
+  co_return WithReason(error, ErrorReason::kNotSent);
 }
 
 }  // namespace rackfs

@@ -43,7 +43,8 @@ class RpcClient {
 
   // Sends `request` once and returns the reply, the handler's error with its details, or a
   // transport error: DeadlineExceeded, Unavailable or Unauthenticated. A transport error has
-  // ErrorReason::kNotSent if the server cannot have executed the request.
+  // ErrorReason::kNotSent if the server cannot have executed the request. A full send queue refuses
+  // with ErrorReason::kOverloaded, as the server's admission control does.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Message<Response>>> Call(Method<Request, Response> method, Address address,
                                                std::type_identity_t<Request> request,
