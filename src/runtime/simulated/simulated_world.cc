@@ -3,8 +3,12 @@
 namespace rackfs {
 
 SimulatedWorld::~SimulatedWorld() {
-  for (auto& [name, host] : hosts_) host.KillProcesses();
+  KillProcesses();
   events_.DiscardEvents();
+}
+
+void SimulatedWorld::KillProcesses() {
+  for (auto& [name, host] : hosts_) host.KillProcesses();
 }
 
 SimulatedHost& SimulatedWorld::AddHost(const std::string& name, const std::string& rack) {

@@ -39,6 +39,8 @@ class SimulatedWorld {
     return AddHost(host_name).StartProcess();
   }
 
+  void KillProcesses();
+
   // Gives access to partitions, message faults and rack uplinks.
   NetworkFabric& GetNetwork() { return fabric_; }
 

@@ -1,0 +1,271 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/disk_damage.h"
+
+namespace rackfs {
+
+using enum FaultKind;
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
+                             std::vector<ClientNode>& clients,
+                             std::function<void(size_t)> start_client)
+    : cluster_(cluster),
+      world_(cluster.GetWorld()),
+      random_(world_.GetRandom()),
+      options_(std::move(options)),
+      record_(record),
+      clients_(clients),
+      start_client_(std::move(start_client)) {
+  damageable_nodes_ = cluster_.GetNodesInRack(
+      SimulatedCluster::GetRackName(random_.GetBelow(cluster_.GetOptions().rack_count)));
+  std::erase_if(damageable_nodes_, [](const ServerNode* node) { return node->is_master; });
+  damageable_nodes_.push_back(
+      &cluster_.GetNodes()[random_.GetBelow(SimulatedCluster::kMasterCount)]);
+}
+
+void FaultInjector::StartFaults() {
+  if (!options_.kinds.empty()) ScheduleNextFault();
+}
+
+void FaultInjector::StopFaults() {
+  spdlog::info("fault: all faults end");
+  next_fault_time_ = kNoDeadline;
+  for (const auto& [id, recover] : std::exchange(pending_recoveries_, {})) recover();
+  duration_ = 0s;
+  for (const std::string& name : std::exchange(servers_with_disk_errors_, {})) {
+    StopServer(cluster_.GetNode(name), /*cut_power=*/false);
+  }
+}
+
+void FaultInjector::RestoreLostRack() {
+  for (const std::string& name : std::exchange(record_.lost_servers, {})) {
+    spdlog::info("fault: lost server returns: name={}", name);
+    record_.silence_end_times[name] = world_.GetTime();
+    StartServer(cluster_.GetNode(name));
+  }
+}
+
+void FaultInjector::ScheduleNextFault() {
+  // Some faults follow each other closely, so that one interrupts the recovery from another.
+  const Duration max_interval = random_.DrawBernoulli(0.2) ? 20ms : 2 * options_.mean_interval;
+  next_fault_time_ = world_.GetTime() + random_.GetDuration(0s, max_interval);
+  world_.GetEvents().ScheduleAt(next_fault_time_, [this] {
+    if (next_fault_time_ == kNoDeadline) return;
+    duration_ =
+        random_.GetDuration(0s, options_.max_duration / random_.ChooseValue({1, 1, 4, 16, 256}));
+    InjectFault(random_.ChooseElement(options_.kinds));
+    ScheduleNextFault();
+  });
+}
+
+void FaultInjector::InjectFault(FaultKind kind) {
+  if (kind == kKillLeader) {
+    if (ServerNode* leader = cluster_.FindLeader()) StopServer(*leader, random_.DrawBernoulli(0.5));
+  } else if (kind <= kIsolateServer) {
+    InjectServerFault(kind, ChooseServer());
+  } else if (kind <= kShiftWallClock) {
+    InjectNetworkFault(kind);
+  } else if (kind <= kFillDisk) {
+    InjectDiskFault(kind, ChooseServer());
+  } else if (kind <= kPauseClient) {
+    InjectClientFault(kind);
+  } else if (kind <= kWipeDisk) {
+    DestroyData(kind);
+  } else {
+    LoseRack();
+  }
+}
+
+void FaultInjector::InjectServerFault(FaultKind kind, ServerNode& node) {
+  if (kind == kCutClusterPower) {
+    for (ServerNode& other : cluster_.GetNodes()) StopServer(other, /*cut_power=*/true);
+  } else if (kind == kCutRackPower) {
+    for (ServerNode* other : cluster_.GetNodesInRack(node.host->GetRack()))
+      StopServer(*other, /*cut_power=*/true);
+  } else if (kind == kPauseServer) {
+    spdlog::info("fault: pause: name={} seconds={}", node.GetName(), ToSeconds(duration_));
+    RecordSilence(node);
+    node.process->Pause();
+    ScheduleRecovery([process = node.process] { process->Resume(); });
+  } else if (kind == kIsolateServer) {
+    spdlog::info("fault: isolation: name={} seconds={}", node.GetName(), ToSeconds(duration_));
+    RecordSilence(node);
+    world_.GetNetwork().IsolateHost(node.GetName());
+    ScheduleRecovery([&node] { node.host->GetInterface().is_isolated = false; });
+  } else {
+    StopServer(node, kind == kCutServerPower);
+  }
+}
+
+void FaultInjector::InjectNetworkFault(FaultKind kind) {
+  NetworkFabric& network = world_.GetNetwork();
+  std::vector<std::string> hosts = GetHostNames();
+  if (kind == kShiftWallClock) {
+    SimulatedHost& host = *ChooseServer().host;
+    const Duration offset =
+        std::chrono::seconds(random_.GetLogUniform(7200)) * random_.ChooseValue({-1, 1});
+    spdlog::info("fault: wall clock: name={} offset={} seconds={}", host.GetName(),
+                 ToSeconds(offset), ToSeconds(duration_));
+    host.ShiftWallClock(offset);
+    ScheduleRecovery([&host, offset] { host.ShiftWallClock(-offset); });
+  } else if (kind == kResetConnections) {
+    const std::string& host = random_.ChooseElement(hosts);
+    spdlog::info("fault: connection reset: name={}", host);
+    world_.GetHost(host).ResetConnections();
+  } else if (kind == kDegradeNetwork) {
+    spdlog::info("fault: degraded network: seconds={}", ToSeconds(duration_));
+    const auto draw_probability = [this] { return random_.ChooseValue({0.0, 0.002, 0.02}); };
+    network.GetConditions() = {.delay_probability = 5 * draw_probability(),
+                               .max_delay = random_.ChooseValue<Duration>({10ms, 300ms, 2s}),
+                               .datagram_loss_probability = 5 * draw_probability(),
+                               .datagram_duplication_probability = 5 * draw_probability(),
+                               .datagram_corruption_probability = draw_probability(),
+                               .stream_corruption_probability = draw_probability(),
+                               .stream_reset_probability = draw_probability()};
+    ScheduleRecovery([&network] { network.GetConditions() = {}; });
+  } else {
+    // Either blocks the routes between two sides, or a random subset of all one-way routes.
+    std::set<std::string> first_side;
+    for (const std::string& host : hosts) {
+      if (random_.DrawBernoulli(0.35)) first_side.insert(host);
+    }
+    const double route_probability = random_.ChooseValue({0.02, 0.1, 0.3});
+    for (const std::string& source : hosts) {
+      std::vector<std::string> destinations;
+      for (const std::string& destination : hosts) {
+        if (kind == kBlockRoutes
+                ? random_.DrawBernoulli(route_probability)
+                : first_side.contains(source) != first_side.contains(destination)) {
+          network.PartitionOneWay(source, destination);
+          destinations.push_back(destination);
+        }
+      }
+      if (destinations.empty()) continue;
+      spdlog::info("fault: partition: source={} destinations={} seconds={}", source,
+                   fmt::join(destinations, ","), ToSeconds(duration_));
+    }
+    for (const ServerNode& node : cluster_.GetNodes()) RecordSilence(node);
+    ScheduleRecovery([&network] { network.HealPartitions(); });
+  }
+}
+
+void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
+  const size_t disk_index = random_.GetBelow(node.disks.size());
+  SimulatedDisk& disk = *node.disks[disk_index];
+  DiskConditions& conditions = disk.GetConditions();
+  if (kind == kSlowDisk) {
+    conditions.slowdown_factor = random_.ChooseValue({10, 1000});
+    conditions.is_stalled = random_.DrawBernoulli(0.2);
+  } else if (kind == kFillDisk) {
+    conditions.is_full = true;
+  } else if (kind == kFailSync) {
+    conditions.failing_sync_count = 1;
+  } else {
+    conditions.error_probability = random_.ChooseValue({0.01, 0.2, 1.0});
+    conditions.error_number = random_.ChooseValue({EIO, EIO, EMFILE});
+  }
+  spdlog::info(
+      "fault: disk: name={} disk={} slowdown={} is_stalled={} is_full={} failing_syncs={} "
+      "error_probability={} errno={} seconds={}",
+      node.GetName(), disk_index, conditions.slowdown_factor, conditions.is_stalled,
+      conditions.is_full, conditions.failing_sync_count, conditions.error_probability,
+      conditions.error_number, ToSeconds(duration_));
+  // A server that starts during the fault may be unable to finish its startup.
+  RecordSilence(node);
+  if (kind == kFailSync || kind == kDiskErrors) servers_with_disk_errors_.insert(node.GetName());
+  ScheduleRecovery([&disk] {
+    disk.GetConditions() = {.bytes_per_second = disk.GetConditions().bytes_per_second};
+    disk.EvictCache();
+  });
+}
+
+void FaultInjector::InjectClientFault(FaultKind kind) {
+  const size_t index = random_.GetBelow(clients_.size());
+  SimulatedProcess* process = clients_[index].process;
+  spdlog::info("fault: client {}: name={} seconds={}", kind == kPauseClient ? "pause" : "restart",
+               process->GetHost().GetName(), ToSeconds(duration_));
+  if (kind == kPauseClient) {
+    process->Pause();
+    ScheduleRecovery([process] { process->Resume(); });
+  } else {
+    if (random_.DrawBernoulli(0.5)) process->GetHost().CutPower();
+    process->Kill();
+    start_client_(index);
+  }
+}
+
+void FaultInjector::DestroyData(FaultKind kind) {
+  ServerNode& node = *random_.ChooseElement(damageable_nodes_);
+  const size_t disk_index = random_.GetBelow(node.disks.size());
+  SimulatedDisk& disk = *node.disks[disk_index];
+  SimulatedDisk::Image& old_image = old_images_[{node.GetName(), disk_index}];
+  std::string description = "image saved";
+  if (kind == kRestoreOldDisk && (!old_image || random_.DrawBernoulli(0.2))) {
+    old_image = disk.SaveImage();
+  } else if (kind == kDamageFile) {
+    description = DamageRandomFile(disk, random_);
+  } else {
+    description = kind == kWipeDisk ? "wiped" : "old image restored";
+    StopServer(node, /*cut_power=*/true);
+    kind == kWipeDisk ? disk.Wipe() : disk.RestoreImage(old_image);
+  }
+  record_.damaged_servers.insert(node.GetName());
+  spdlog::info("fault: stored data: name={} disk={} {}", node.GetName(), disk_index, description);
+}
+
+void FaultInjector::LoseRack() {
+  const size_t rack_count = cluster_.GetOptions().rack_count;
+  if (rack_count <= kReplicaCount || !record_.lost_servers.empty()) return;
+  const std::string rack = SimulatedCluster::GetRackName(random_.GetBelow(rack_count));
+  spdlog::info("fault: lost rack: name={}", rack);
+  for (ServerNode* node : cluster_.GetNodesInRack(rack)) {
+    node->host->CutPower();
+    record_.lost_servers.insert(node->GetName());
+    record_.silence_end_times[node->GetName()] = kNoDeadline;
+  }
+}
+
+void FaultInjector::StopServer(ServerNode& node, bool cut_power) {
+  spdlog::info("fault: {}: name={} seconds={}", cut_power ? "power cut" : "kill", node.GetName(),
+               ToSeconds(duration_));
+  if (cut_power) node.host->CutPower();
+  node.host->KillProcesses();
+  RecordSilence(node);
+  ScheduleRecovery([this, &node] { StartServer(node); });
+}
+
+void FaultInjector::StartServer(ServerNode& node) {
+  if (!record_.lost_servers.contains(node.GetName())) cluster_.StartNode(node);
+}
+
+void FaultInjector::RecordSilence(const ServerNode& node) {
+  TimePoint& end_time = record_.silence_end_times[node.GetName()];
+  end_time = std::max(end_time, world_.GetTime() + duration_);
+}
+
+void FaultInjector::ScheduleRecovery(std::function<void()> recover) {
+  const uint64_t id = recovery_count_++;
+  pending_recoveries_[id] = std::move(recover);
+  world_.GetEvents().ScheduleAfter(duration_, [this, id] {
+    if (auto recovery = pending_recoveries_.extract(id)) recovery.mapped()();
+  });
+}
+
+ServerNode& FaultInjector::ChooseServer() {
+  ServerNode* leader = cluster_.FindLeader();
+  if (leader != nullptr && random_.DrawBernoulli(0.2)) return *leader;
+  return random_.ChooseElement(cluster_.GetNodes());
+}
+
+std::vector<std::string> FaultInjector::GetHostNames() {
+  std::vector<std::string> names;
+  for (const ServerNode& node : cluster_.GetNodes()) names.push_back(node.GetName());
+  for (const ClientNode& client : clients_) names.push_back(client.process->GetHost().GetName());
+  return names;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/fault_record.h"
+#include "simulation/simulated_cluster.h"
+
+namespace rackfs {
+
+enum class FaultKind {
+  kKillLeader,
+  kKillServer,
+  kCutServerPower,
+  kCutRackPower,
+  kCutClusterPower,
+  kPauseServer,
+  kIsolateServer,
+  kPartitionHosts,
+  kBlockRoutes,
+  kDegradeNetwork,
+  kResetConnections,
+  kShiftWallClock,
+  kSlowDisk,
+  kDiskErrors,
+  kFailSync,
+  kFillDisk,
+  kRestartClient,
+  kPauseClient,
+  // These destroy synced data, so they affect only one rack of chunkservers and one master.
+  kDamageFile,
+  kRestoreOldDisk,
+  kWipeDisk,
+  // Cuts the power of one rack until RestoreLostRack().
+  kLoseRack,
+};
+
+struct FaultOptions {
+  std::vector<FaultKind> kinds;
+  Duration mean_interval = 1s;
+  Duration max_duration = 10s;
+};
+
+// Injects random, overlapping faults within the fault model: one old, empty or damaged disk for
+// each replica set and for the master group, on top of a lost rack and cluster-wide power cuts.
+//
+// Lifetime: the constructor's arguments must outlive it, and the world must not run after it.
+class FaultInjector {
+ public:
+  // `start_client` starts the workers of the client host with the given index.
+  FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
+                std::vector<ClientNode>& clients, std::function<void(size_t)> start_client);
+
+  void StartFaults();
+  TimePoint GetNextFaultTime() const { return next_fault_time_; }
+
+  // Ends all faults except a lost rack. As an operator would, restarts the servers that had disk
+  // errors, since they may have stopped using those disks.
+  void StopFaults();
+  void RestoreLostRack();
+
+ private:
+  void ScheduleNextFault();
+  void InjectFault(FaultKind kind);
+  void InjectServerFault(FaultKind kind, ServerNode& node);
+  void InjectNetworkFault(FaultKind kind);
+  void InjectDiskFault(FaultKind kind, ServerNode& node);
+  void InjectClientFault(FaultKind kind);
+  void DestroyData(FaultKind kind);
+  void LoseRack();
+
+  // Stops `node` until the end of the current fault.
+  void StopServer(ServerNode& node, bool cut_power);
+  void StartServer(ServerNode& node);
+  void RecordSilence(const ServerNode& node);
+  void ScheduleRecovery(std::function<void()> recover);
+
+  // Favors the leader.
+  ServerNode& ChooseServer();
+  std::vector<std::string> GetHostNames();
+
+  SimulatedCluster& cluster_;
+  SimulatedWorld& world_;
+  SeededRandom& random_;
+  FaultOptions options_;
+  FaultRecord& record_;
+  std::vector<ClientNode>& clients_;
+  std::function<void(size_t)> start_client_;
+
+  std::vector<ServerNode*> damageable_nodes_;
+  // By server name and disk index.
+  std::map<std::pair<std::string, size_t>, SimulatedDisk::Image> old_images_;
+  std::set<std::string> servers_with_disk_errors_;
+  std::map<uint64_t, std::function<void()>> pending_recoveries_;
+  uint64_t recovery_count_ = 0;
+  // The duration of the fault that is being injected.
+  Duration duration_{0};
+  TimePoint next_fault_time_ = kNoDeadline;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,80 @@
+#include "simulation/scenario.h"
+
+#include <absl/strings/str_format.h>
+
+namespace rackfs {
+namespace {
+
+SimulatedClusterOptions DrawClusterOptions(SeededRandom& random) {
+  SimulatedClusterOptions options;
+  options.rack_count = random.GetInRange(3, 6);
+  options.chunkservers_per_rack = random.GetInRange(1, 2);
+  options.disks_per_chunkserver = random.GetInRange(1, 2);
+  options.use_encryption = random.DrawBernoulli(0.3);
+  options.bandwidth.host_bandwidth = random.ChooseValue({20'000'000, 125'000'000});
+  options.bandwidth.rack_bandwidth = options.bandwidth.host_bandwidth * random.ChooseValue({1, 10});
+
+  MasterSettings& master = options.master;
+  master.chunk_bytes = random.ChooseValue({1, 1, 4}) * kMiB;
+  master.chunk_idle_timeout = random.GetDuration(2s, 20s);
+  master.session_timeout = random.GetDuration(4s, 30s);
+  master.token_lifetime = random.ChooseValue<Duration>({20s, 15min});
+  master.control.dead_timeout = random.GetDuration(4s, 15s);
+  master.control.mass_silence_hold = random.GetDuration(2s, 20s);
+  master.control.deletion_delay = random.GetDuration(1s, 5s);
+  master.control.scrub_period = random.GetDuration(10s, 40s);
+  master.paxos.snapshot_log_bytes = random.ChooseValue({4 * kKiB, 32 * kKiB, 64 * kMiB});
+  return options;
+}
+
+FaultOptions DrawFaultOptions(SeededRandom& random) {
+  FaultOptions options;
+  const double kind_probability = random.ChooseValue({0.1, 0.3, 0.6, 1.0});
+  for (int kind = 0; kind <= static_cast<int>(FaultKind::kLoseRack); ++kind) {
+    if (random.DrawBernoulli(kind_probability))
+      options.kinds.push_back(static_cast<FaultKind>(kind));
+  }
+  options.mean_interval = random.ChooseValue<Duration>({300ms, 1s, 3s});
+  options.max_duration = options.mean_interval * random.ChooseValue({2, 6, 12});
+  return options;
+}
+
+}  // namespace
+
+Scenario DrawScenario(uint64_t seed) {
+  // The complement keeps these draws independent of those of the world.
+  SeededRandom random(~seed);
+  Scenario scenario{
+      .seed = seed, .cluster = DrawClusterOptions(random), .faults = DrawFaultOptions(random)};
+  scenario.client_count = random.GetInRange(1, 4);
+  scenario.workers_per_client = random.GetInRange(1, 4);
+  scenario.client_timeout = random.ChooseValue<Duration>({1s, 5s, 60s});
+  scenario.max_operation_interval = 400ms * scenario.client_count * scenario.workers_per_client;
+  scenario.max_data_bytes = random.ChooseValue({2'000, 200'000, 200'000, 2'500'000});
+  scenario.max_record_bytes = scenario.max_data_bytes;
+  scenario.record_file_count = random.GetInRange(1, 2);
+  scenario.namespace_weight = random.GetInRange(1, 6);
+  scenario.record_weight = random.GetInRange(0, 2);
+  scenario.append_weight = random.GetInRange(0, 2);
+  scenario.duration = random.GetDuration(10s, 40s);
+  return scenario;
+}
+
+std::string FormatScenario(const Scenario& scenario) {
+  SimulatedClusterOptions cluster = scenario.cluster;
+  std::string text = absl::StrFormat(
+      "seed=%d racks=%d chunkservers_per_rack=%d disks=%d encryption=%d clients=%d workers=%d "
+      "client_timeout=%gs max_data_bytes=%d",
+      scenario.seed, cluster.rack_count, cluster.chunkservers_per_rack,
+      cluster.disks_per_chunkserver, cluster.use_encryption, scenario.client_count,
+      scenario.workers_per_client, ToSeconds(scenario.client_timeout), scenario.max_data_bytes);
+  SettingsRegistry registry;
+  cluster.master.Register(registry);
+  cluster.bandwidth.Register(registry);
+  for (const auto& [key, setting] : registry.GetSettings()) {
+    absl::StrAppendFormat(&text, " %s=%s", key, setting.format_value());
+  }
+  return text;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulation/fault_injector.h"
+#include "simulation/simulated_cluster.h"
+
+namespace rackfs {
+
+// Everything that determines one simulation.
+struct Scenario {
+  uint64_t seed = 1;
+  SimulatedClusterOptions cluster;
+  FaultOptions faults;
+
+  size_t client_count = 3;
+  size_t workers_per_client = 2;
+  Duration client_timeout = 60s;
+  // Each worker sleeps up to this long between operations.
+  Duration max_operation_interval = 1s;
+  uint64_t max_data_bytes = 100'000;
+  uint64_t max_record_bytes = 10'000;
+  size_t record_file_count = 1;
+
+  // The relative frequencies of the workloads.
+  size_t namespace_weight = 1;
+  size_t record_weight = 1;
+  size_t append_weight = 1;
+  // Requires a single worker and no faults.
+  size_t sequential_weight = 0;
+
+  // The workers and faults run for `duration`, and then until this many mutations are acknowledged.
+  Duration duration = 20s;
+  uint64_t min_acknowledged_count = 0;
+};
+
+// Returns a scenario with random settings and a random subset of the fault kinds.
+Scenario DrawScenario(uint64_t seed);
+
+std::string FormatScenario(const Scenario& scenario);
+
+}  // namespace rackfs

@@ -1,0 +1,117 @@
+// Runs whole-cluster simulations, each seed in its own process, so that a crash fails one seed.
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <map>
+#include <string>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_split.h>
+
+#include "simulation/simulation.h"
+
+namespace rackfs {
+namespace {
+
+// Ends a simulation that loops without advancing its clock.
+constexpr unsigned kSeedTimeoutSeconds = 600;
+
+struct Arguments {
+  uint64_t first_seed = 0;
+  uint64_t last_seed = 0;
+  size_t job_count = std::thread::hardware_concurrency();
+  spdlog::level::level_enum log_level = spdlog::level::critical;
+};
+
+// Prints the violation. A single seed prints all of it, and also its statistics.
+int RunSeed(uint64_t seed, const Arguments& arguments) {
+  const SimulationResult result = RunSimulation(DrawScenario(seed), arguments.log_level);
+  const bool is_single_seed = arguments.first_seed == arguments.last_seed;
+  const OperationCounts& counts = result.counts;
+  if (is_single_seed) {
+    absl::PrintF(
+        "seed=%d trace_hash=%016x simulated_seconds=%.1f acknowledged=%d refused=%d "
+        "outcome_unknown=%d successful_reads=%d failed_reads=%d\n",
+        seed, result.trace_hash, ToSeconds(result.simulated_time), counts.acknowledged,
+        counts.refused, counts.outcome_unknown, counts.successful_reads, counts.failed_reads);
+  }
+  if (result.status.ok()) return 0;
+  const std::string message = result.status.ToString();
+  absl::PrintF("seed=%d violation: %s\n", seed,
+               is_single_seed ? message : message.substr(0, message.find('\n')));
+  return 1;
+}
+
+// Waits for one child and returns true if its seed passed.
+bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid) {
+  int wait_status = 0;
+  const pid_t pid = wait(&wait_status);
+  RACKFS_CHECK(pid > 0);
+  const uint64_t seed = seeds_by_pid.extract(pid).mapped();
+  if (wait_status == 0) return true;
+  if (WIFSIGNALED(wait_status))
+    absl::PrintF("seed=%d violation: signal=%d\n", seed, WTERMSIG(wait_status));
+  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d --log-level info\n", seed, seed);
+  return false;
+}
+
+int RunSeeds(const Arguments& arguments) {
+  std::map<pid_t, uint64_t> seeds_by_pid;
+  uint64_t failure_count = 0;
+  for (uint64_t seed = arguments.first_seed; seed <= arguments.last_seed; ++seed) {
+    if (seeds_by_pid.size() >= arguments.job_count) failure_count += !WaitForSeed(seeds_by_pid);
+    const pid_t pid = fork();
+    RACKFS_CHECK(pid >= 0);
+    if (pid == 0) {
+      alarm(kSeedTimeoutSeconds);
+      return RunSeed(seed, arguments);
+    }
+    seeds_by_pid[pid] = seed;
+  }
+  while (!seeds_by_pid.empty()) failure_count += !WaitForSeed(seeds_by_pid);
+  absl::PrintF("%d of %d seeds failed\n", failure_count,
+               arguments.last_seed - arguments.first_seed + 1);
+  return failure_count == 0 ? 0 : 1;
+}
+
+void ParseSeedRange(const std::string& text, Arguments& arguments) {
+  const std::pair<std::string, std::string> bounds = absl::StrSplit(text, absl::MaxSplits("..", 1));
+  if (!absl::SimpleAtoi(bounds.first, &arguments.first_seed) ||
+      !absl::SimpleAtoi(bounds.second, &arguments.last_seed) ||
+      arguments.first_seed > arguments.last_seed) {
+    throw CLI::ValidationError("--seeds", "expected FIRST..LAST with FIRST <= LAST, got " + text);
+  }
+}
+
+}  // namespace
+}  // namespace rackfs
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  rackfs::Arguments arguments;
+  CLI::App app("Simulates a rackfs cluster under random workloads and faults");
+  CLI::Option_group* seeds = app.add_option_group("Seeds");
+  seeds->add_option_function<uint64_t>(
+      "--seed", [&](uint64_t seed) { arguments.first_seed = arguments.last_seed = seed; },
+      "Run one seed in this process");
+  seeds->add_option_function<std::string>(
+      "--seeds", [&](const std::string& text) { rackfs::ParseSeedRange(text, arguments); },
+      "Run the inclusive range FIRST..LAST");
+  seeds->require_option(1);
+  app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+         "--log-level",
+         [&](const std::string& name) { arguments.log_level = spdlog::level::from_str(name); },
+         "Print the log of the faults and servers; debug adds the clients' operations")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  CLI11_PARSE(app, argc, argv);
+
+  // Whole lines keep the output of concurrent seeds apart, and leave nothing buffered at fork().
+  setlinebuf(stdout);
+  return seeds->count("--seed") > 0 ? rackfs::RunSeed(arguments.first_seed, arguments)
+                                    : rackfs::RunSeeds(arguments);
+}

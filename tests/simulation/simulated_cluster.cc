@@ -1,0 +1,166 @@
+#include "simulation/simulated_cluster.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/chunkserver.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr char kClusterId[] = "simulation";
+constexpr Duration kRestartDelay = 1s;
+
+Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions options)
+    : options_(options), keys_(*ClusterKeys::Create({std::string(32, 'k')})), world_(seed) {
+  for (size_t index = 0; index < kMasterCount; ++index) {
+    AddNode(absl::StrFormat("master%d", index), index, /*is_master=*/true);
+  }
+  for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
+    for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {
+      AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), rack_index,
+              /*is_master=*/false);
+    }
+  }
+  for (ServerNode& node : nodes_) StartNode(node);
+}
+
+ServerNode& SimulatedCluster::GetNode(const std::string& name) {
+  const auto node = std::ranges::find(nodes_, name, &ServerNode::GetName);
+  RACKFS_CHECK(node != nodes_.end());
+  return *node;
+}
+
+std::vector<ServerNode*> SimulatedCluster::GetNodesInRack(const std::string& rack) {
+  std::vector<ServerNode*> nodes;
+  for (ServerNode& node : nodes_) {
+    if (node.host->GetRack() == rack) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+std::string SimulatedCluster::GetRackName(size_t rack_index) {
+  return absl::StrFormat("rack%d", rack_index);
+}
+
+void SimulatedCluster::StartNode(ServerNode& node) {
+  if (node.IsRunning()) return;
+  node.master = nullptr;
+  node.process = &node.host->StartProcess();
+  node.process->GetRuntime().Spawn(SuperviseStartup(node));
+}
+
+ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration timeout) {
+  SimulatedProcess& process = world_.AddHost(host_name, "clients").StartProcess();
+  const PresharedKey key = keys_.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId);
+  const ClientConfig config{.masters = GetMasterAddresses(),
+                            .access_key = key.identity,
+                            .secret_key = key.secret,
+                            .encryption = options_.use_encryption,
+                            .timeout = timeout};
+  return {&world_, &process, &process.CreateComponent<ClientCore>(process.GetRuntime(), config)};
+}
+
+std::vector<ServerNode*> SimulatedCluster::GetRunningMasters() {
+  std::vector<ServerNode*> masters;
+  for (ServerNode& node : nodes_) {
+    if (node.IsRunning() && node.master != nullptr) masters.push_back(&node);
+  }
+  return masters;
+}
+
+ServerNode* SimulatedCluster::FindLeader() {
+  ServerNode* leader = nullptr;
+  Ballot highest_ballot;
+  for (ServerNode* node : GetRunningMasters()) {
+    const std::optional<Leadership> leadership = node->master->GetLog()->GetLeadership();
+    if (leadership && leadership->ballot >= highest_ballot) {
+      leader = node;
+      highest_ballot = leadership->ballot;
+    }
+  }
+  return leader;
+}
+
+void SimulatedCluster::AddNode(const std::string& name, size_t rack_index, bool is_master) {
+  ServerNode& node = nodes_.emplace_back(
+      ServerNode{.is_master = is_master, .host = &world_.AddHost(name, GetRackName(rack_index))});
+  NetworkInterface& interface = node.host->GetInterface();
+  interface.egress.bytes_per_second = options_.bandwidth.host_bandwidth;
+  interface.ingress.bytes_per_second = options_.bandwidth.host_bandwidth;
+  interface.rack_uplink->egress.bytes_per_second = options_.bandwidth.rack_bandwidth;
+  interface.rack_uplink->ingress.bytes_per_second = options_.bandwidth.rack_bandwidth;
+  for (size_t index = 0; index < (is_master ? 1 : options_.disks_per_chunkserver); ++index) {
+    node.disk_directories.push_back(absl::StrFormat("/disk%d", index));
+    node.disks.push_back(&node.host->AddDisk(node.disk_directories.back()));
+    node.disks.back()->GetConditions().bytes_per_second = options_.bandwidth.disk_bandwidth;
+  }
+}
+
+Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
+  MasterOptions options{.name = node.GetName(),
+                        .listen_address = GetAddress(node),
+                        .cluster_id = kClusterId,
+                        .data_directory = node.disk_directories.front(),
+                        .use_encryption = options_.use_encryption,
+                        .bandwidth = options_.bandwidth,
+                        .settings = options_.master};
+  for (size_t index = 0; index < kMasterCount; ++index) {
+    const ServerNode& member = nodes_[index];
+    options.initial_members.push_back(
+        {member.GetName(), GetAddress(member), member.host->GetRack()});
+  }
+  SimulatedProcess& process = *node.process;
+  auto& master =
+      process.CreateComponent<Master>(process.GetRuntime(), process.AddRuntime(), keys_, options);
+  CO_RETURN_IF_ERROR(co_await master.Start());
+  node.master = &master;
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
+  const ChunkserverOptions options{.name = node.GetName(),
+                                   .rack = node.host->GetRack(),
+                                   .host = node.GetName(),
+                                   .address = GetAddress(node),
+                                   .cluster_id = kClusterId,
+                                   .master_addresses = GetMasterAddresses(),
+                                   .disk_directories = node.disk_directories,
+                                   .use_encryption = options_.use_encryption,
+                                   .format_empty_disks = true,
+                                   .bandwidth = options_.bandwidth,
+                                   .settings = options_.chunkserver};
+  SimulatedProcess& process = *node.process;
+  co_return co_await process
+      .CreateComponent<Chunkserver>(process.GetRuntime(), process.AddRuntime(), keys_, options)
+      .Start();
+}
+
+Task<> SimulatedCluster::SuperviseStartup(ServerNode& node) {
+  const absl::Status status =
+      co_await (node.is_master ? StartMaster(node) : StartChunkserver(node));
+  if (status.ok()) co_return;
+  spdlog::error("startup failed: {}", status.ToString());
+  world_.GetEvents().ScheduleAfter(kRestartDelay, [this, &node, process = node.process] {
+    if (!process->IsAlive()) return;
+    process->Kill();
+    StartNode(node);
+  });
+}
+
+std::vector<Address> SimulatedCluster::GetMasterAddresses() const {
+  std::vector<Address> addresses;
+  addresses.reserve(kMasterCount);
+  for (size_t index = 0; index < kMasterCount; ++index)
+    addresses.push_back(GetAddress(nodes_[index]));
+  return addresses;
+}
+
+}  // namespace rackfs

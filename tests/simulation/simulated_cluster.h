@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "chunkserver/chunkserver_options.h"
+#include "client/client_core.h"
+#include "master/master.h"
+#include "runtime/simulated/simulated_world.h"
+
+namespace rackfs {
+
+// The defaults scale chunks and timeouts down, so that a minute covers repair and deletion.
+struct SimulatedClusterOptions {
+  size_t rack_count = 5;
+  size_t chunkservers_per_rack = 2;
+  size_t disks_per_chunkserver = 1;
+  bool use_encryption = true;
+  BandwidthSettings bandwidth;
+  MasterSettings master = {.chunk_bytes = kMinChunkBytes,
+                           .chunk_idle_timeout = 10s,
+                           .session_timeout = 20s,
+                           .control = {.dead_timeout = 10s,
+                                       .mass_silence_hold = 20s,
+                                       .deletion_delay = 2s,
+                                       .scrub_period = 30s}};
+  ChunkserverSettings chunkserver;
+};
+
+// A master or chunkserver, which has its host to itself.
+struct ServerNode {
+  const std::string& GetName() const { return host->GetName(); }
+  bool IsRunning() const { return process != nullptr && process->IsAlive(); }
+
+  bool is_master = false;
+  SimulatedHost* host = nullptr;
+  std::vector<std::string> disk_directories;
+  std::vector<SimulatedDisk*> disks;
+  // The latest process, and its master if that has started.
+  SimulatedProcess* process = nullptr;
+  Master* master = nullptr;
+};
+
+// A client process. `core` is valid until the process is killed.
+struct ClientNode {
+  template <typename T>
+  T RunTask(Task<T> task) const {
+    return world->RunTask(*process, std::move(task), 10min);
+  }
+
+  SimulatedWorld* world = nullptr;
+  SimulatedProcess* process = nullptr;
+  ClientCore* core = nullptr;
+};
+
+// The production masters, chunkservers and clients in a SimulatedWorld. Master N is in "rackN" for
+// N below five, and the chunkservers are in the first `rack_count` racks.
+//
+// Thread ownership: one thread.
+class SimulatedCluster {
+ public:
+  static constexpr size_t kMasterCount = 5;
+
+  // Starts all servers. They run when the world does.
+  SimulatedCluster(uint64_t seed, SimulatedClusterOptions options);
+
+  SimulatedWorld& GetWorld() { return world_; }
+  const SimulatedClusterOptions& GetOptions() const { return options_; }
+
+  // The masters come first.
+  std::deque<ServerNode>& GetNodes() { return nodes_; }
+  ServerNode& GetNode(const std::string& name);
+  std::vector<ServerNode*> GetNodesInRack(const std::string& rack);
+  static std::string GetRackName(size_t rack_index);
+
+  // Starts a process unless one is running. A process whose startup fails is restarted.
+  void StartNode(ServerNode& node);
+
+  // Starts a client process with the administrator's key on the host `host_name`.
+  ClientNode StartClient(const std::string& host_name, Duration timeout = 60s);
+
+  // Returns the started masters, paused ones included.
+  std::vector<ServerNode*> GetRunningMasters();
+
+  // Returns the running master that leads under the highest ballot, or null.
+  ServerNode* FindLeader();
+
+ private:
+  void AddNode(const std::string& name, size_t rack_index, bool is_master);
+  Task<absl::Status> StartMaster(ServerNode& node);
+  Task<absl::Status> StartChunkserver(ServerNode& node);
+  Task<> SuperviseStartup(ServerNode& node);
+  std::vector<Address> GetMasterAddresses() const;
+
+  SimulatedClusterOptions options_;
+  ClusterKeys keys_;
+  std::deque<ServerNode> nodes_;
+  SimulatedWorld world_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,240 @@
+#include "simulation/simulation.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "common/status.h"
+#include "runtime/synchronization.h"
+#include "simulation/invariant_checker.h"
+#include "simulation/simulation_log.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kAuditInterval = 3s;
+// Bounds each phase that waits for the cluster after the faults have ended.
+constexpr Duration kRecoveryTimeout = 3min;
+// Bounds the load phase of a scenario that requires a number of acknowledgements.
+constexpr Duration kLoadTimeout = 1h;
+// A durability audit reads whole chunks, so only some acknowledgements trigger one.
+constexpr uint64_t kMinAcknowledgementsPerAudit = 5;
+
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, spdlog::level::level_enum log_level)
+      : scenario_(scenario),
+        cluster_(scenario.seed, scenario.cluster),
+        log_(world_.GetEvents(), log_level),
+        context_(world_.GetEvents(), scenario.max_data_bytes, [this] { AuditAcknowledgement(); }),
+        clients_(scenario.client_count),
+        injector_(cluster_, scenario.faults, fault_record_, clients_,
+                  [this](size_t index) { StartWorkers(index); }) {
+    AddWorkload(CreateNamespaceWorkload(context_), scenario.namespace_weight);
+    AddWorkload(
+        CreateRecordWorkload(context_, scenario.record_file_count, scenario.max_record_bytes),
+        scenario.record_weight);
+    AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
+    AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
+  }
+
+  // The coroutines of the processes refer to the members.
+  ~Simulation() { world_.KillProcesses(); }
+
+  SimulationResult RunPhases() {
+    spdlog::info("scenario: {}", FormatScenario(scenario_));
+    ScheduleMasterCheck();
+    for (const auto phase :
+         {&Simulation::CreateFiles, &Simulation::RunLoad, &Simulation::VerifyFiles,
+          &Simulation::WaitForRepair, &Simulation::PurgeFiles}) {
+      if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
+    }
+    return {context_.GetViolation(), world_.GetTraceHash(),
+            world_.GetTime() - EventQueue::kStartTime, context_.GetCounts()};
+  }
+
+ private:
+  void AddWorkload(std::unique_ptr<Workload> workload, size_t weight) {
+    if (weight == 0) return;
+    weighted_workloads_.insert(weighted_workloads_.end(), weight, workload.get());
+    workloads_.push_back(std::move(workload));
+  }
+
+  absl::Status CreateFiles() {
+    const ClientNode client = cluster_.StartClient("setup");
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(RunStep(client, workload->CreateFiles(*client.core), "setup failed"));
+    }
+    return CloseClient(client);
+  }
+
+  absl::Status RunLoad() {
+    context_.SetFailuresAllowed(!scenario_.faults.kinds.empty() || scenario_.client_timeout < 60s);
+    is_load_running_ = true;
+    for (size_t index = 0; index < clients_.size(); ++index) StartWorkers(index);
+    injector_.StartFaults();
+    const TimePoint end_time = world_.GetTime() + scenario_.duration;
+    const auto is_complete = [&] {
+      return world_.GetTime() >= end_time &&
+             context_.GetCounts().acknowledged >= scenario_.min_acknowledged_count;
+    };
+    if (!RunUntil(is_complete, kLoadTimeout))
+      return absl::InternalError("too few acknowledgements");
+    injector_.StopFaults();
+    is_load_running_ = false;
+    if (!RunUntil([this] { return running_worker_count_ == 0; }, kRecoveryTimeout)) {
+      return absl::InternalError("an operation did not complete after the faults ended");
+    }
+    context_.SetFailuresAllowed(false);
+    return absl::OkStatus();
+  }
+
+  // Checks that the clients that experienced the faults can write, and reads with a new client.
+  absl::Status VerifyFiles() {
+    for (const ClientNode& client : clients_) {
+      RETURN_IF_ERROR(RunStep(client,
+                              WriteProbeFile(*client.core, client.process->GetHost().GetName()),
+                              "service did not return"));
+      RETURN_IF_ERROR(CloseClient(client));
+    }
+    const ClientNode client = cluster_.StartClient("verifier");
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(RunStep(client, workload->VerifyFiles(*client.core), "verification failed"));
+    }
+    return CloseClient(client);
+  }
+
+  absl::Status WaitForRepair() {
+    RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
+    injector_.RestoreLostRack();
+    RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckMastersCaughtUp));
+    return WaitForCondition(&InvariantChecker::CheckFullRedundancy);
+  }
+
+  absl::Status PurgeFiles() {
+    const ClientNode client = cluster_.StartClient("verifier");
+    RETURN_IF_ERROR(RunStep(client, PurgeAllFiles(*client.core), "purge failed"));
+    RETURN_IF_ERROR(CloseClient(client));
+    return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty);
+  }
+
+  // Retries, because the timeout of `client` may be shorter than the recovery.
+  Task<absl::Status> WriteProbeFile(ClientCore& client, std::string name) {
+    const TimePoint deadline = world_.GetTime() + 1min;
+    const PublishOptions target{
+        .path = "/probes/" + name, .overwrite = true, .create_parents = true};
+    absl::Status status;
+    for (int attempt = 0; attempt < 100 && world_.GetTime() < deadline; ++attempt) {
+      status = (co_await client.WriteFile(target, Buffer::CopyFrom(name))).status();
+      if (status.ok()) break;
+    }
+    co_return status;
+  }
+
+  static Task<absl::Status> PurgeAllFiles(ClientCore& client) {
+    CO_ASSIGN_OR_RETURN(const ListPage page, co_await client.ListDirectory("/"));
+    for (const FileInfo& entry : page.entries) {
+      CO_RETURN_IF_ERROR(co_await client.Remove("/" + entry.name, {.recursive = true}));
+    }
+    co_return (co_await client.PurgeTrash("/")).status();
+  }
+
+  // A session that fails to close expires instead, so only the completion is checked.
+  absl::Status CloseClient(const ClientNode& client) {
+    const Promise<absl::Status> result =
+        StartTask(client.process->GetRuntime(), client.core->Close());
+    if (!RunUntil([&] { return result.IsSet(); }, 10s))
+      return absl::InternalError("Close() did not complete");
+    client.process->Kill();
+    return absl::OkStatus();
+  }
+
+  void StartWorkers(size_t client_index) {
+    const ClientNode& client = clients_[client_index] =
+        cluster_.StartClient(absl::StrFormat("client%d", client_index), scenario_.client_timeout);
+    for (size_t index = 0; index < scenario_.workers_per_client; ++index) {
+      client.process->GetRuntime().Spawn(RunWorker(client));
+    }
+  }
+
+  Task<> RunWorker(ClientNode client) {
+    ++running_worker_count_;
+    const absl::Cleanup decrement_count = [this] { --running_worker_count_; };
+    while (is_load_running_) {
+      co_await world_.GetRandom().ChooseElement(weighted_workloads_)->RunOperation(*client.core);
+      co_await client.process->GetRuntime().SleepUntil(DrawNextOperationTime());
+    }
+  }
+
+  // Operations take milliseconds, so workers start them just before a fault to be interrupted.
+  TimePoint DrawNextOperationTime() {
+    SeededRandom& random = world_.GetRandom();
+    const TimePoint now = world_.GetTime();
+    if (random.DrawBernoulli(0.5)) return now;
+    const TimePoint time = now + random.GetDuration(0s, scenario_.max_operation_interval);
+    const TimePoint time_before_fault = injector_.GetNextFaultTime() - random.GetDuration(0s, 10ms);
+    return time_before_fault > now && random.DrawBernoulli(0.7) ? std::min(time, time_before_fault)
+                                                                : time;
+  }
+
+  void AuditAcknowledgement() {
+    const uint64_t count = context_.GetCounts().acknowledged;
+    if (count < next_audit_count_) return;
+    next_audit_count_ = count + std::max(kMinAcknowledgementsPerAudit, count / 50);
+    context_.ReportViolation(checker_.CheckNewCommitsAreDurable());
+  }
+
+  void ScheduleMasterCheck() {
+    world_.GetEvents().ScheduleAfter(kCheckInterval, [this] {
+      context_.ReportViolation(checker_.CheckMasters());
+      ScheduleMasterCheck();
+    });
+  }
+
+  // Also returns true at the first violation.
+  bool RunUntil(absl::FunctionRef<bool()> predicate, Duration timeout) {
+    return world_.RunUntil([&] { return predicate() || !context_.GetViolation().ok(); }, timeout);
+  }
+
+  absl::Status RunStep(const ClientNode& client, Task<absl::Status> task, const char* description) {
+    const Promise<absl::Status> result = StartTask(client.process->GetRuntime(), std::move(task));
+    RunUntil([&] { return result.IsSet(); }, kRecoveryTimeout);
+    if (!result.IsSet()) return AddContext(absl::InternalError("timed out"), description);
+    return AddContext(*client.RunTask(result.TakeValue()), description);
+  }
+
+  absl::Status WaitForCondition(absl::Status (InvariantChecker::*check)()) {
+    const TimePoint deadline = world_.GetTime() + kRecoveryTimeout;
+    while (true) {
+      absl::Status status = (checker_.*check)();
+      if (status.ok() || world_.GetTime() >= deadline || !context_.GetViolation().ok())
+        return status;
+      world_.RunFor(kAuditInterval);
+    }
+  }
+
+  Scenario scenario_;
+  SimulatedCluster cluster_;
+  SimulatedWorld& world_ = cluster_.GetWorld();
+  ScopedSimulationLog log_;
+  WorkloadContext context_;
+  std::vector<ClientNode> clients_;
+  FaultRecord fault_record_;
+  FaultInjector injector_;
+  InvariantChecker checker_{cluster_, fault_record_};
+  std::vector<std::unique_ptr<Workload>> workloads_;
+  std::vector<Workload*> weighted_workloads_;
+  bool is_load_running_ = false;
+  size_t running_worker_count_ = 0;
+  uint64_t next_audit_count_ = 0;
+};
+
+}  // namespace
+
+SimulationResult RunSimulation(const Scenario& scenario, spdlog::level::level_enum log_level) {
+  return Simulation(scenario, log_level).RunPhases();
+}
+
+}  // namespace rackfs
