@@ -1,11 +1,11 @@
 #include "common/config_file.h"
 
 #include <cerrno>
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <toml++/toml.h>
 
 #include "common/status.h"
@@ -154,10 +154,6 @@ absl::Status ConfigFile::Validate() const {
   return first_error_;
 }
 
-std::string ConfigFile::ResolvePath(const std::string& path) const {
-  return (std::filesystem::absolute(path_).parent_path() / path).string();
-}
-
 std::string ConfigFile::FormatLocation(const std::string& key) const {
   const auto position = entries_.find(key);
   const uint32_t line = position == entries_.end() ? line_ : position->second.line;
@@ -168,6 +164,13 @@ std::string QuoteTomlString(const std::string& text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
   return stream.str();
+}
+
+std::string FormatTomlArray(const std::vector<std::string>& strings) {
+  const auto append_quoted = [](std::string* text, const std::string& element) {
+    text->append(QuoteTomlString(element));
+  };
+  return absl::StrCat("[", absl::StrJoin(strings, ", ", append_quoted), "]");
 }
 
 }  // namespace rackfs

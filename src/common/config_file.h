@@ -28,7 +28,7 @@ class ConfigFile {
   // Returns NotFound or PermissionDenied if `path` is unreadable, else InvalidArgument on failure.
   static absl::StatusOr<ConfigFile> Load(const std::string& path);
 
-  // `path` is used only in errors and by ResolvePath().
+  // `path` is used only in errors.
   static absl::StatusOr<ConfigFile> Parse(std::string_view text, const std::string& path);
 
   bool HasKey(const std::string& key) const { return entries_.contains(key); }
@@ -52,9 +52,6 @@ class ConfigFile {
 
   // Returns InvalidArgument for a key that no getter requested, or for the first recorded error.
   absl::Status Validate() const;
-
-  // Interprets a relative `path` as relative to the directory of this file.
-  std::string ResolvePath(const std::string& path) const;
 
  private:
   friend class ConfigFileBuilder;
@@ -82,5 +79,8 @@ class ConfigFile {
 
 // Returns `text` as a quoted TOML string.
 std::string QuoteTomlString(const std::string& text);
+
+// Returns a TOML array of quoted `strings`.
+std::string FormatTomlArray(const std::vector<std::string>& strings);
 
 }  // namespace rackfs

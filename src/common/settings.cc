@@ -77,16 +77,8 @@ void SettingsRegistry::AddCount(const std::string& key, uint64_t* field, uint64_
 
 void SettingsRegistry::AddFraction(const std::string& key, double* field,
                                    const std::string& description) {
-  const auto parse_value = [field](const std::string& text) {
-    const bool is_percentage = text.ends_with('%');
-    double value = 0;
-    const bool is_number =
-        absl::SimpleAtod(text.substr(0, text.size() - (is_percentage ? 1 : 0)), &value);
-    if (is_percentage) value /= 100;
-    const bool is_in_range = value >= 0 && value <= 1;
-    if (!is_number || !is_in_range) {
-      return MakeValueError("a fraction from 0 to 1, or a percentage such as 25%", text);
-    }
+  const auto parse_value = [field](const std::string& text) -> absl::Status {
+    ASSIGN_OR_RETURN(const double value, ParseFraction(text));
     *field = value;
     return absl::OkStatus();
   };

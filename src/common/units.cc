@@ -68,7 +68,7 @@ absl::StatusOr<Decimal> ConsumeNumber(std::string_view& text) {
   }
   const auto digit_count = std::ranges::count_if(number, absl::ascii_isdigit);
   if (digit_count == 0 || std::ranges::count(number, '.') > 1) {
-    return absl::InvalidArgumentError("expected a non-negative number followed by a unit");
+    return absl::InvalidArgumentError("expected a non-negative number");
   }
   if (digit_count > kMaxDigitCount) return absl::InvalidArgumentError("too many digits");
 
@@ -180,6 +180,15 @@ absl::StatusOr<Duration> ParseDurationValue(std::string_view text) {
   return total;
 }
 
+absl::StatusOr<double> ParseFractionValue(std::string_view text) {
+  ASSIGN_OR_RETURN(Decimal number, ConsumeNumber(text));
+  if (ConsumeSuffix(text, "%")) number.denominator *= 100;
+  if (!text.empty() || number.numerator > number.denominator) {
+    return absl::InvalidArgumentError("expected a value from 0 to 1, or from 0% to 100%");
+  }
+  return static_cast<double>(number.numerator) / static_cast<double>(number.denominator);
+}
+
 template <typename T>
 absl::StatusOr<T> AddInputToError(absl::StatusOr<T> result, std::string_view kind,
                                   std::string_view text) {
@@ -212,6 +221,10 @@ absl::StatusOr<uint64_t> ParseRate(std::string_view text) {
 
 absl::StatusOr<Duration> ParseDuration(std::string_view text) {
   return AddInputToError(ParseDurationValue(text), "duration", text);
+}
+
+absl::StatusOr<double> ParseFraction(std::string_view text) {
+  return AddInputToError(ParseFractionValue(text), "fraction", text);
 }
 
 std::string FormatSize(uint64_t bytes) {

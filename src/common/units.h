@@ -23,6 +23,9 @@ absl::StatusOr<uint64_t> ParseRate(std::string_view text);
 // Accepts "500ms", "5s", "1.5h", "1h30m", "7 days" and "0". Any other value requires a unit.
 absl::StatusOr<Duration> ParseDuration(std::string_view text);
 
+// Accepts a value from 0 to 1, such as "0.25" or "25%".
+absl::StatusOr<double> ParseFraction(std::string_view text);
+
 // These round to at most one decimal place: "1.5GiB", "125MB/s", "2h 5m". The results are parsable.
 std::string FormatSize(uint64_t bytes);
 std::string FormatRate(uint64_t bytes_per_second);

@@ -1,0 +1,47 @@
+#include "cli/client_command.h"
+
+#include <cstdlib>
+
+#include "common/config_file.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+absl::StatusOr<ClientConfig> LoadSelectedConfig(const std::string& option_path) {
+  if (!option_path.empty()) return LoadClientConfig(option_path);
+  const char* environment_path = std::getenv("RACKFS_CONFIG");
+  if (environment_path != nullptr && *environment_path != '\0') {
+    return LoadClientConfig(environment_path);
+  }
+  return absl::InvalidArgumentError(
+      "no cluster is selected; pass --config FILE or set RACKFS_CONFIG, for example to the "
+      "DIR/client.toml that `rackfs cluster up DIR` writes");
+}
+
+}  // namespace
+
+void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action) {
+  const auto& path = command.AddConfigOption("Client configuration (default $RACKFS_CONFIG)");
+  const auto& timeout = command.AddTimeoutOption();
+  command.SetAction([&path, &timeout, action = std::move(action)]() -> absl::Status {
+    ASSIGN_OR_RETURN(ClientConfig config, LoadSelectedConfig(path));
+    config.timeout = timeout;
+    return action(std::move(config));
+  });
+}
+
+void SetClientAction(Command& command, std::function<absl::Status(Client&)> action) {
+  SetClientConfigAction(command, [action = std::move(action)](ClientConfig config) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
+    return action(*client);
+  });
+}
+
+std::string FormatClientConfig(const ClientConfig& config) {
+  return absl::StrFormat("masters = %s\naccess_key = %s\nsecret_key = %s\nencryption = %s\n",
+                         FormatTomlArray(config.masters), QuoteTomlString(config.access_key),
+                         QuoteTomlString(config.secret_key), config.encryption ? "true" : "false");
+}
+
+}  // namespace rackfs

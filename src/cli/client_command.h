@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include <absl/status/status.h>
+
+#include "cli/command.h"
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+// Adds --config and --timeout to `command`, whose action is to load the client configuration and
+// call `action` with it, or with a client created from it.
+void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action);
+void SetClientAction(Command& command, std::function<absl::Status(Client&)> action);
+
+// Returns the TOML text from which LoadClientConfig() reads `config`, except for its rack.
+std::string FormatClientConfig(const ClientConfig& config);
+
+}  // namespace rackfs

@@ -1,0 +1,156 @@
+#include <thread>
+
+#include "cli/client_command.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/status_report.h"
+#include "cli/output.h"
+#include "client/administration.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kDrainPollInterval = 200ms;
+constexpr Duration kDrainReportInterval = 2s;
+
+// Makes `command` send the request that `build_request` fills in.
+void SetAdministrationAction(Command& command,
+                             std::function<void(proto::AdministrationRequest&)> build_request) {
+  SetClientAction(command, [build_request = std::move(build_request)](Client& client) {
+    proto::AdministrationRequest request;
+    build_request(request);
+    return AdministerCluster(client, request).Get().status();
+  });
+}
+
+absl::Status PrintDrainProgress(const std::string& target, const proto::DrainResponse& progress) {
+  if (progress.remaining_replicas() == 0) {
+    PrintLine(target + " is drained and safe to remove");
+  } else {
+    PrintLine(absl::StrFormat("%s: %s (%s) to move", target,
+                              FormatCount(progress.remaining_replicas(), "replica"),
+                              FormatSize(progress.remaining_bytes())));
+  }
+  return FlushOutput();
+}
+
+absl::Status WaitForDrain(Client& client, const proto::DrainRequest& request, Duration timeout) {
+  uint64_t previous_count = 0;
+  TimePoint progress_time;
+  TimePoint next_report_time;
+  while (true) {
+    ASSIGN_OR_RETURN(const proto::DrainResponse progress, DrainTarget(client, request).Get());
+    if (progress.remaining_replicas() == 0) return PrintDrainProgress(request.target(), progress);
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (progress.remaining_replicas() != previous_count) progress_time = now;
+    previous_count = progress.remaining_replicas();
+    if (now >= next_report_time) {
+      RETURN_IF_ERROR(PrintDrainProgress(request.target(), progress));
+      next_report_time = now + kDrainReportInterval;
+    }
+    if (now - progress_time > timeout) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "no replica left %s for %s, so it is not safe to remove; the drain stays in effect. "
+          "Check "
+          "in `rackfs status` that three other racks have space, then repeat the command",
+          request.target(), FormatDuration(timeout)));
+    }
+    std::this_thread::sleep_for(kDrainPollInterval);
+  }
+}
+
+void AddDrainCommand(Command& root) {
+  Command& command = root.AddCommand("drain", "Move all replicas off a rack, server or disk");
+  const auto& target = command.AddArgument("NAME", "Rack, server, or SERVER:PATH for one disk");
+  const auto& is_cancellation = command.AddFlag("--cancel", "Return NAME to service");
+  SetClientConfigAction(command, [&](const ClientConfig& config) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
+    proto::DrainRequest request;
+    request.set_target(target);
+    request.set_is_cancellation(is_cancellation);
+    if (is_cancellation) return DrainTarget(*client, request).Get().status();
+    return WaitForDrain(*client, request, config.timeout);
+  });
+}
+
+void AddMaintenanceCommand(Command& root) {
+  Command& command =
+      root.AddCommand("maintenance", "Postpone repair while a rack or server is restarted");
+  const auto& target = command.AddArgument("NAME", "Rack or server");
+  const auto& duration = command.AddDurationOption("--for", "Time from now; 0 ends it");
+  command.RequireOption("--for");
+  SetAdministrationAction(command, [&](proto::AdministrationRequest& request) {
+    request.mutable_maintenance()->set_target(target);
+    request.mutable_maintenance()->set_duration_ms(ToMilliseconds(*duration));
+  });
+}
+
+absl::Status UpdateBackgroundPolicy(Client& client,
+                                    const std::map<std::string, std::string>& rates) {
+  proto::AdministrationRequest request;
+  proto::BackgroundPolicy& policy = *request.mutable_update_background_policy();
+  for (const auto& [name, text] : rates) {
+    const auto* field = proto::BackgroundPolicy::descriptor()->FindFieldByName(name + "_rate");
+    if (field == nullptr) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "--set: expected repair, rebalance, scrub or deletion, got \"%s\"", name));
+    }
+    const absl::StatusOr<double> fraction = ParseFraction(text);
+    RETURN_IF_ERROR(AddContext(fraction.status(), name));
+    proto::BackgroundPolicy::GetReflection()->SetDouble(&policy, field, *fraction);
+  }
+  return AdministerCluster(client, request).Get().status();
+}
+
+void AddBackgroundCommand(Command& root) {
+  Command& command = root.AddCommand("background", "Show, reduce or pause background work");
+  const auto& rates = command.AddAssignmentOption(
+      "--set", "Set repair, rebalance, scrub or deletion to a rate from 0% (paused) to 100%");
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    if (!rates.empty()) RETURN_IF_ERROR(UpdateBackgroundPolicy(client, rates));
+    ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, {}).Get());
+    PrintLine(FormatBackgroundPolicy(status.background_policy()));
+    return absl::OkStatus();
+  });
+}
+
+void AddRemoveServerCommand(Command& root) {
+  Command& command = root.AddCommand("remove-server", "Unregister a drained chunkserver");
+  const auto& name = command.AddArgument("NAME", "Chunkserver");
+  SetAdministrationAction(command, [&](proto::AdministrationRequest& request) {
+    request.mutable_remove_server()->set_name(name);
+  });
+}
+
+void AddReplaceMasterCommand(Command& root) {
+  Command& command = root.AddCommand("replace-master", "Replace a member of the master group");
+  const auto& old_name = command.AddArgument("OLD", "Name of the master to remove");
+  const auto& new_name = command.AddArgument("NEW", "Name of the new master, which is running");
+  const auto& address = command.AddOption("--address", "HOST:PORT", "Address of the new master");
+  const auto& rack = command.AddOption("--rack", "RACK", "Rack of the new master");
+  command.RequireOption("--address");
+  command.RequireOption("--rack");
+  SetAdministrationAction(command, [&](proto::AdministrationRequest& request) {
+    auto& replacement = *request.mutable_replace_master();
+    replacement.set_old_name(old_name);
+    replacement.set_new_name(new_name);
+    replacement.set_new_address(*address);
+    replacement.set_new_rack(*rack);
+  });
+}
+
+}  // namespace
+
+void AddAdministrationCommands(Command& root) {
+  AddDrainCommand(root);
+  AddMaintenanceCommand(root);
+  AddBackgroundCommand(root);
+  AddRemoveServerCommand(root);
+  AddReplaceMasterCommand(root);
+  SetAdministrationAction(
+      root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state"),
+      [](proto::AdministrationRequest& request) { request.mutable_accept_restore(); });
+}
+
+}  // namespace rackfs

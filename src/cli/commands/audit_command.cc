@@ -1,0 +1,102 @@
+#include <algorithm>
+
+#include <nlohmann/json.hpp>
+
+#include "chunkserver/disk_audit.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/replica_report.h"
+#include "common/status.h"
+#include "common/units.h"
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+namespace {
+
+bool IsDamaged(const ReplicaAudit& replica) {
+  return replica.has_damaged_metadata || !replica.damaged_ranges.empty();
+}
+
+Task<absl::StatusOr<DiskAudit>> AuditDirectory(LinuxRuntime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDiskWithoutLock(directory));
+  co_return co_await AuditDisk(runtime, *disk);
+}
+
+std::vector<absl::StatusOr<DiskAudit>> AuditDirectories(
+    const std::vector<std::string>& directories) {
+  LinuxRuntime runtime;
+  std::vector<Task<absl::StatusOr<DiskAudit>>> tasks;
+  tasks.reserve(directories.size());
+  for (const std::string& directory : directories) {
+    tasks.push_back(AuditDirectory(runtime, directory));
+  }
+  auto audits = runtime.RunUntilComplete(WaitForAll(runtime, std::move(tasks)));
+  runtime.Shutdown();
+  return audits;
+}
+
+Json ConvertAuditToJson(const std::string& directory, const DiskAudit& audit) {
+  Json replicas = Json::array();
+  for (const ReplicaAudit& replica : audit.replicas) {
+    Json damaged_ranges = Json::array();
+    for (const DamagedRange& range : replica.damaged_ranges) {
+      damaged_ranges.push_back({{"offset", range.offset}, {"length", range.length}});
+    }
+    replicas.push_back({{"chunk_id", FormatIdentifier(replica.chunk_id)},
+                        {"path", replica.path},
+                        {"is_sealed", replica.is_sealed},
+                        {"length", replica.length},
+                        {"crc32c", FormatCrc32c(replica.crc32c)},
+                        {"damaged_ranges", damaged_ranges},
+                        {"has_damaged_metadata", replica.has_damaged_metadata}});
+  }
+  return {{"directory", directory},
+          {"disk_id", FormatIdentifier(audit.disk_id)},
+          {"replicas", replicas}};
+}
+
+void PrintAudit(const std::string& directory, const DiskAudit& audit) {
+  uint64_t total_bytes = 0;
+  for (const ReplicaAudit& replica : audit.replicas) {
+    total_bytes += replica.length;
+    for (const DamagedRange& range : replica.damaged_ranges) {
+      PrintLine(absl::StrFormat("%s/%s: %s: damaged", directory, replica.path,
+                                FormatByteRange(range.offset, range.length)));
+    }
+    if (replica.has_damaged_metadata) {
+      PrintLine(absl::StrFormat("%s/%s: damaged metadata", directory, replica.path));
+    }
+  }
+  PrintLine(absl::StrFormat("%s: disk %016x, %s (%s), %d damaged", directory, audit.disk_id,
+                            FormatCount(audit.replicas.size(), "replica"), FormatSize(total_bytes),
+                            std::ranges::count_if(audit.replicas, IsDamaged)));
+}
+
+absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json) {
+  const std::vector<absl::StatusOr<DiskAudit>> audits = AuditDirectories(directories);
+  JsonArrayPrinter json_printer;
+  uint64_t damaged_count = 0;
+  for (size_t index = 0; index < audits.size(); ++index) {
+    RETURN_IF_ERROR(AddContext(audits[index].status(), "cannot audit " + directories[index]));
+    damaged_count += std::ranges::count_if(audits[index]->replicas, IsDamaged);
+    is_json ? json_printer.PrintElement(ConvertAuditToJson(directories[index], *audits[index]))
+            : PrintAudit(directories[index], *audits[index]);
+  }
+  if (is_json) json_printer.FinishArray();
+  if (damaged_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("found %s; `rackfs fsck --deep` names the files and starts their repair",
+                      FormatCount(damaged_count, "damaged replica")));
+}
+
+}  // namespace
+
+void AddAuditCommand(Command& root) {
+  Command& command =
+      root.AddCommand("audit", "Verify the replicas on local disks, without the cluster");
+  const auto& directories = command.AddArguments("DIRECTORY", "Disk directory of a chunkserver");
+  const auto& is_json = command.AddJsonFlag();
+  command.SetAction([&] { return RunAudit(directories, is_json); });
+}
+
+}  // namespace rackfs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cli/command.h"
+
+// Each function adds one group of commands to the root command.
+
+namespace rackfs {
+
+// put, get, cat
+void AddTransferCommands(Command& root);
+// append, write, truncate, concat
+void AddContentCommands(Command& root);
+// ls, stat, du
+void AddListingCommands(Command& root);
+// mkdir, mv, snapshot, attributes, lock
+void AddNamespaceCommands(Command& root);
+// rm, undelete, trash
+void AddTrashCommands(Command& root);
+// checksum, locate
+void AddInspectionCommands(Command& root);
+void AddFsckCommand(Command& root);
+void AddAuditCommand(Command& root);
+void AddStatusCommand(Command& root);
+// drain, maintenance, background, remove-server, replace-master, accept-restore
+void AddAdministrationCommands(Command& root);
+void AddTeamCommands(Command& root);
+// cluster up, ps, down
+void AddClusterCommands(Command& root);
+// master, chunkserver, settings
+void AddServerCommands(Command& root);
+
+}  // namespace rackfs

@@ -1,0 +1,112 @@
+#include <absl/strings/str_cat.h>
+
+#include "cli/client_command.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/tree_transfer.h"
+#include "cli/local_file.h"
+#include "cli/output.h"
+#include "cli/progress_bar.h"
+#include "common/constants.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace rackfs {
+namespace {
+
+absl::StatusOr<Buffer> ReadAtomicInput(const std::string& local) {
+  std::string content;
+  RETURN_IF_ERROR(ReadLocalInput(local, [&](std::string_view bytes) {
+    if (content.size() + bytes.size() > kMaxAtomicWriteBytes) {
+      return absl::InvalidArgumentError(absl::StrCat("the input exceeds ",
+                                                     FormatSize(kMaxAtomicWriteBytes),
+                                                     ", the limit of one record or atomic write"));
+    }
+    content += bytes;
+    return absl::OkStatus();
+  }));
+  return Buffer::CopyFrom(content);
+}
+
+absl::Status StreamInput(Client& client, const FileDescriptor& input, const FileWriter& writer) {
+  ProgressBar progress_bar;
+  return client.UploadFile(input.GetValue(), writer, progress_bar.MakeTransferOptions())
+      .Get()
+      .status();
+}
+
+absl::Status AppendRecord(Client& client, const std::string& local, const std::string& path) {
+  ASSIGN_OR_RETURN(const Buffer record, ReadAtomicInput(local));
+  if (record.empty())
+    return absl::InvalidArgumentError("the input is empty; a record needs 1 byte");
+  ASSIGN_OR_RETURN(const FileInfo file, client.OpenOrCreateFile(path).Get());
+  ASSIGN_OR_RETURN(const uint64_t offset,
+                   client.AppendRecord(FileReference::FromId(file.file_id), record).Get());
+  PrintLine(absl::StrCat(offset));
+  return absl::OkStatus();
+}
+
+void AddAppendCommand(Command& root) {
+  Command& command = root.AddCommand("append", "Append to a file, which is created if missing");
+  const auto& local = command.AddArgument("LOCAL", "Local file, or - for standard input");
+  const auto& path = command.AddArgument("PATH", "File");
+  const auto& is_record = command.AddFlag(
+      "--record", "Append atomically, concurrently with other writers, and print the offset");
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    if (is_record) return AppendRecord(client, local, path);
+    ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
+    ASSIGN_OR_RETURN(const FileWriter writer, client.OpenAppender(path).Get());
+    return StreamInput(client, input, writer);
+  });
+}
+
+void AddWriteCommand(Command& root) {
+  Command& command = root.AddCommand("write", "Atomically replace a byte range of a file");
+  const auto& local = command.AddArgument("LOCAL", "Local file, or - for standard input");
+  const auto& path = command.AddArgument("PATH", "Existing file");
+  const auto& offset = command.AddSizeOption("--offset", "First byte to replace");
+  command.RequireOption("--offset");
+  const auto& is_non_atomic =
+      command.AddFlag("--non-atomic", "Write in several steps, which allows more than 64MiB");
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    if (is_non_atomic) {
+      ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
+      return StreamInput(client, input, client.OpenWriterAt(path, *offset));
+    }
+    ASSIGN_OR_RETURN(const Buffer data, ReadAtomicInput(local));
+    return client.WriteAt(path, *offset, data).Get().status();
+  });
+}
+
+void AddTruncateCommand(Command& root) {
+  Command& command = root.AddCommand("truncate", "Shrink a file, or extend it with zeros");
+  const auto& path = command.AddArgument("PATH", "File");
+  const auto& size = command.AddSizeOption("--size", "New size");
+  command.RequireOption("--size");
+  SetClientAction(command,
+                  [&](Client& client) { return client.Truncate(path, *size).Get().status(); });
+}
+
+void AddConcatCommand(Command& root) {
+  Command& command = root.AddCommand("concat", "Join files into a new file without copying data");
+  const auto& paths = command.AddArguments("PATH", "The source files in order, then the new file");
+  const auto& overwrite = command.AddFlag("--overwrite", "Replace an existing file");
+  SetClientAction(command, [&](Client& client) {
+    if (paths.size() < 2) return absl::InvalidArgumentError("expected SOURCE... DESTINATION");
+    std::vector<ConcatenationSource> sources;
+    for (const std::string& path : std::span(paths).first(paths.size() - 1)) {
+      sources.push_back({.file = path});
+    }
+    return SuggestOverwrite(client.Concatenate(sources, {paths.back(), overwrite}).Get().status());
+  });
+}
+
+}  // namespace
+
+void AddContentCommands(Command& root) {
+  AddAppendCommand(root);
+  AddWriteCommand(root);
+  AddTruncateCommand(root);
+  AddConcatCommand(root);
+}
+
+}  // namespace rackfs

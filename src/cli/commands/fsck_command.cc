@@ -1,0 +1,142 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/remote_path.h"
+#include "cli/commands/replica_report.h"
+#include "cli/parallel_jobs.h"
+#include "common/mutex.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kJobCount = 16;
+
+Json ConvertRangesToJson(const std::vector<FileRange>& ranges) {
+  Json result = Json::array();
+  for (const FileRange& range : ranges) {
+    result.push_back({{"offset", range.offset}, {"length", range.length}});
+  }
+  return result;
+}
+
+Json ConvertCheckToJson(const std::string& path, const FileCheck& check) {
+  Json problems = Json::array();
+  for (const ReplicaProblem& problem : check.problems) {
+    problems.push_back({{"offset", problem.range.offset},
+                        {"length", problem.range.length},
+                        {"chunk_id", FormatIdentifier(problem.chunk_id)},
+                        {"replica", ConvertReplicaToJson(problem.replica)},
+                        {"description", problem.description}});
+  }
+  return {{"path", path},
+          {"lost_ranges", ConvertRangesToJson(check.lost_ranges)},
+          {"under_replicated_ranges", ConvertRangesToJson(check.under_replicated_ranges)},
+          {"problems", problems}};
+}
+
+void PrintCheck(const std::string& path, const FileCheck& check) {
+  for (const FileRange& range : check.lost_ranges) {
+    PrintLine(absl::StrFormat("%s: %s: LOST", path, FormatByteRange(range.offset, range.length)));
+  }
+  for (const FileRange& range : check.under_replicated_ranges) {
+    PrintLine(absl::StrFormat("%s: %s: under-replicated", path,
+                              FormatByteRange(range.offset, range.length)));
+  }
+  for (const ReplicaProblem& problem : check.problems) {
+    PrintLine(absl::StrFormat("%s: %s: chunk %016x on %s: %s", path,
+                              FormatByteRange(problem.range.offset, problem.range.length),
+                              problem.chunk_id, FormatReplicaLocation(problem.replica),
+                              problem.description));
+  }
+}
+
+// Counts the checked files. Prints each affected file at once, or collects it for the JSON report.
+//
+// Thread ownership: thread-safe.
+class FsckReport {
+ public:
+  explicit FsckReport(bool is_json) : is_json_(is_json) {}
+
+  void AddCheck(const std::string& path, const FileCheck& check) {
+    const MutexLock lock(mutex_);
+    ++file_count_;
+    total_bytes_ += check.file.size;
+    lost_count_ += check.lost_ranges.empty() ? 0 : 1;
+    under_replicated_count_ += check.under_replicated_ranges.empty() ? 0 : 1;
+    if (!is_json_) {
+      PrintCheck(path, check);
+    } else if (!check.problems.empty() || !check.lost_ranges.empty() ||
+               !check.under_replicated_ranges.empty()) {
+      affected_files_.push_back(ConvertCheckToJson(path, check));
+    }
+  }
+
+  // Prints the summary, and returns an error if data is lost.
+  absl::Status FinishReport() {
+    const MutexLock lock(mutex_);
+    if (is_json_) {
+      PrintJson({{"checked_files", file_count_},
+                 {"checked_bytes", total_bytes_},
+                 {"under_replicated_files", under_replicated_count_},
+                 {"lost_files", lost_count_},
+                 {"affected_files", affected_files_}});
+    } else {
+      PrintLine(absl::StrFormat("Checked %s (%s): %d under-replicated, %d with lost data",
+                                FormatCount(file_count_, "file"), FormatSize(total_bytes_),
+                                under_replicated_count_, lost_count_));
+    }
+    if (lost_count_ == 0) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "ranges of %s have no good replica; restart the listed servers if they are down, and "
+        "read the intact ranges with `rackfs cat --offset N --length N`",
+        FormatCount(lost_count_, "file")));
+  }
+
+ private:
+  const bool is_json_;
+  Mutex mutex_;
+  uint64_t file_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t total_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t under_replicated_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t lost_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Json affected_files_ ABSL_GUARDED_BY(mutex_) = Json::array();
+};
+
+absl::Status CheckTree(Client& client, const std::string& root, CheckOptions options,
+                       FsckReport& report) {
+  const auto check_file = [&](const std::string& path, uint64_t file_id) {
+    const auto check = client.CheckFile(FileReference::FromId(file_id), options).Get();
+    if (check.ok()) report.AddCheck(path, *check);
+    // A file can be purged after it was listed.
+    return absl::IsNotFound(check.status()) ? absl::OkStatus() : AddContext(check.status(), path);
+  };
+  ASSIGN_OR_RETURN(const FileInfo file, client.GetFileInfo(root).Get());
+  if (!file.is_directory) return check_file(root, file.file_id);
+
+  ParallelJobs jobs(kJobCount);
+  const auto add_job = [&](const std::string& path, const FileInfo& entry) {
+    if (entry.is_directory) return absl::OkStatus();
+    return jobs.AddJob(std::bind_front(check_file, AppendPathComponent(root, path), entry.file_id));
+  };
+  RETURN_IF_ERROR(VisitEntries(client, root, /*is_recursive=*/true, add_job));
+  return jobs.Finish();
+}
+
+}  // namespace
+
+void AddFsckCommand(Command& root) {
+  Command& command = root.AddCommand("fsck", "Find files with missing or damaged replicas");
+  const auto& path = command.AddArgument("PATH", "File or directory (default /)", "/");
+  const auto& is_deep = command.AddFlag("--deep", "Read and verify every replica now");
+  const auto& is_json = command.AddJsonFlag();
+  SetClientAction(command, [&](Client& client) {
+    FsckReport report(is_json);
+    RETURN_IF_ERROR(CheckTree(client, path, {.verify_data = is_deep}, report));
+    return report.FinishReport();
+  });
+}
+
+}  // namespace rackfs

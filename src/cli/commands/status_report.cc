@@ -1,0 +1,214 @@
+#include "cli/commands/status_report.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <google/protobuf/reflection.h>
+#include <nlohmann/json.hpp>
+
+#include "common/constants.h"
+#include "common/units.h"
+
+namespace rackfs {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+// The number of further racks that can fail before some readable chunk has no replica.
+int CountToleratedRackFailures(const proto::ClusterStatus::Chunks& chunks) {
+  if (chunks.lost() > 0 || chunks.single_replica() > 0) return 0;
+  return chunks.under_replicated() > 0 ? 1 : 2;
+}
+
+bool IsVoting(const proto::ClusterStatus::Master& master) {
+  return master.is_reachable() && master.is_recovered();
+}
+
+int CountToleratedMasterFailures(const proto::ClusterStatus& status) {
+  const int majority = status.masters_size() / 2 + 1;
+  return std::max<int>(0, std::ranges::count_if(status.masters(), IsVoting) - majority);
+}
+
+std::string FormatSeconds(uint64_t seconds) {
+  return FormatDuration(std::chrono::seconds(seconds));
+}
+
+std::string FormatSafety(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  if (chunks.lost() > 0) {
+    return absl::StrFormat(
+        "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
+        FormatCount(chunks.lost(), "chunk"));
+  }
+  if (chunks.single_replica() > 0) {
+    return absl::StrFormat(
+        "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
+        FormatCount(chunks.single_replica(), "chunk"));
+  }
+  if (chunks.under_replicated() > 0) {
+    return absl::StrFormat(
+        "Data is safe but degraded: only two racks hold %s. It survives 1 more "
+        "rack failure.",
+        FormatCount(chunks.under_replicated(), "chunk"));
+  }
+  return "Data is safe: every chunk is in three racks. It survives any 2 rack failures.";
+}
+
+std::string FormatMasters(const proto::ClusterStatus& status) {
+  std::string text = absl::StrFormat(
+      "%d of %d available, leader %s; service survives %s",
+      std::ranges::count_if(status.masters(), IsVoting), status.masters_size(), status.leader(),
+      FormatCount(CountToleratedMasterFailures(status), "more master failure"));
+  for (const auto& master : status.masters()) {
+    if (IsVoting(master)) continue;
+    absl::StrAppend(&text, "; ", master.name(),
+                    master.is_reachable() ? " is recovering" : " is unreachable");
+  }
+  return text;
+}
+
+std::string FormatChunkservers(const proto::ClusterStatus& status) {
+  const proto::ServerCounts& counts = status.chunkservers();
+  std::string text =
+      absl::StrFormat("%d live, %d suspect, %d dead; %s", counts.live(), counts.suspect(),
+                      counts.dead(), FormatCount(status.writable_racks(), "writable rack"));
+  if (status.writable_racks() < kReplicaCount) text += " (WRITES ARE REFUSED below 3)";
+  for (const auto& rack : status.racks()) {
+    if (rack.chunkservers().live() == 0) absl::StrAppend(&text, "; ", rack.name(), " is down");
+  }
+  return text;
+}
+
+std::string FormatRepair(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::Repair& repair = status.repair();
+  if (repair.is_held()) return "restricted to last replicas, because many servers are silent";
+  if (repair.remaining_bytes() == 0 && repair.running_tasks() == 0) {
+    return status.chunks().under_replicated() > 0 && status.chunkservers().suspect() > 0
+               ? "starts if the suspect servers do not return within liveness.dead_timeout"
+               : "idle";
+  }
+  return absl::StrFormat("%s remaining, %s at %s, about %s", FormatSize(repair.remaining_bytes()),
+                         FormatCount(repair.running_tasks(), "task"),
+                         FormatRate(status.traffic().repair()),
+                         FormatSeconds(repair.estimated_seconds()));
+}
+
+std::string FormatScrub(const proto::ClusterStatus::Scrub& scrub) {
+  return absl::StrFormat("all data verified within %s (period %s), %s found",
+                         FormatSeconds(scrub.oldest_unverified_age_seconds()),
+                         FormatSeconds(scrub.period_seconds()),
+                         FormatCount(scrub.damaged_replicas_found(), "damaged replica"));
+}
+
+std::string FormatTeamLoad(const proto::ClusterStatus::TeamLoad& team) {
+  return absl::StrFormat("%s: %.0f requests/s, read %s, write %s", team.name(),
+                         team.requests_per_second(),
+                         FormatRate(team.requested_read_bytes_per_second()),
+                         FormatRate(team.committed_bytes_per_second()));
+}
+
+Json ConvertMessageToJson(const Message& message);
+
+Json ConvertFieldToJson(const Message& message, const FieldDescriptor* field) {
+  const auto& reflection = *message.GetReflection();
+  if (field->is_repeated()) {
+    Json elements = Json::array();
+    for (const Message& element : reflection.GetRepeatedFieldRef<Message>(message, field)) {
+      elements.push_back(ConvertMessageToJson(element));
+    }
+    return elements;
+  }
+  switch (field->type()) {
+    case FieldDescriptor::TYPE_MESSAGE:
+      return ConvertMessageToJson(reflection.GetMessage(message, field));
+    case FieldDescriptor::TYPE_STRING:
+      return reflection.GetString(message, field);
+    case FieldDescriptor::TYPE_BOOL:
+      return reflection.GetBool(message, field);
+    case FieldDescriptor::TYPE_DOUBLE:
+      return reflection.GetDouble(message, field);
+    case FieldDescriptor::TYPE_UINT32:
+      return reflection.GetUInt32(message, field);
+    case FieldDescriptor::TYPE_INT64:
+      return reflection.GetInt64(message, field);
+    case FieldDescriptor::TYPE_FIXED64:
+      return FormatIdentifier(reflection.GetUInt64(message, field));
+    default:
+      return reflection.GetUInt64(message, field);
+  }
+}
+
+// Protobuf's own JSON mapping prints 64-bit integers as strings.
+Json ConvertMessageToJson(const Message& message) {
+  Json object = Json::object();
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(index);
+    object[field->name()] = ConvertFieldToJson(message, field);
+  }
+  return object;
+}
+
+// An unset rate is the full rate.
+proto::BackgroundPolicy FillDefaultRates(const proto::BackgroundPolicy& policy) {
+  proto::BackgroundPolicy result;
+  result.set_repair_rate(1);
+  result.set_rebalance_rate(1);
+  result.set_scrub_rate(1);
+  result.set_deletion_rate(1);
+  result.MergeFrom(policy);
+  return result;
+}
+
+}  // namespace
+
+std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
+  std::vector<std::string> lines = {FormatSafety(status)};
+  if (!status.freeze_reason().empty()) {
+    lines.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
+                                 ". See `rackfs accept-restore`."));
+  }
+  lines.emplace_back();
+  const auto add_line = [&](std::string_view label, const std::string& text) {
+    lines.push_back(absl::StrFormat("%-14s%s", label, text));
+  };
+  add_line("Masters", FormatMasters(status));
+  add_line("Chunkservers", FormatChunkservers(status));
+  add_line("Chunks",
+           absl::StrFormat("%d total, %d under-replicated, %d lost", status.chunks().total(),
+                           status.chunks().under_replicated(), status.chunks().lost()));
+  add_line("Repair", FormatRepair(status));
+  add_line("Scrub", FormatScrub(status.scrub()));
+  add_line("Background", FormatBackgroundPolicy(status.background_policy()));
+  add_line("Capacity", absl::StrFormat("%s free of %s raw, enough for %s of files",
+                                       FormatSize(status.available_bytes()),
+                                       FormatSize(status.capacity_bytes()),
+                                       FormatSize(status.available_bytes() / kReplicaCount)));
+  add_line("Clients",
+           absl::StrFormat("read %s, write %s", FormatRate(status.traffic().client_read()),
+                           FormatRate(status.traffic().client_write())));
+  for (int index = 0; index < status.busiest_teams_size(); ++index) {
+    add_line(index == 0 ? "Busiest teams" : "", FormatTeamLoad(status.busiest_teams(index)));
+  }
+  return lines;
+}
+
+Json ConvertStatusToJson(const proto::ClusterStatus& status) {
+  Json report = {{"safety",
+                  {{"is_all_data_readable", status.chunks().lost() == 0},
+                   {"tolerated_rack_failures", CountToleratedRackFailures(status.chunks())},
+                   {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
+  report.update(ConvertMessageToJson(status));
+  report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
+  return report;
+}
+
+std::string FormatBackgroundPolicy(const proto::BackgroundPolicy& policy) {
+  const proto::BackgroundPolicy rates = FillDefaultRates(policy);
+  return absl::StrFormat("repair %g%%, rebalance %g%%, scrub %g%%, deletion %g%%",
+                         rates.repair_rate() * 100, rates.rebalance_rate() * 100,
+                         rates.scrub_rate() * 100, rates.deletion_rate() * 100);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string_view>
+
+#include <absl/status/status.h>
+
+namespace rackfs {
+
+inline constexpr int kFailureExitStatus = 1;
+inline constexpr int kUsageExitStatus = 2;
+// The command had no effect and is safe to retry (EX_TEMPFAIL).
+inline constexpr int kRetryableExitStatus = 75;
+
+// Appends `corrective_action` to the message of a failed `status`. Preserves the code and details.
+absl::Status AddHint(const absl::Status& status, std::string_view corrective_action);
+
+// Converts the failure of a command that has already changed data into one that is not retryable.
+// `effect` describes the change.
+absl::Status MarkPartiallyApplied(const absl::Status& status, std::string_view effect);
+
+// Prints a failed `status` and its corrective action to standard error. Returns the exit status.
+int ReportStatus(const absl::Status& status);
+
+}  // namespace rackfs

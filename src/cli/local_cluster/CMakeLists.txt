@@ -1,0 +1,1 @@
+rackfs_add_module(cli_local_cluster DEPENDS rackfs_cli_node)

@@ -1,0 +1,58 @@
+#include "cli/local_cluster/port_range.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include <absl/strings/str_format.h>
+
+#include "runtime/linux/system_call.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint32_t kFirstPort = 10'000;
+constexpr uint32_t kDefaultEphemeralPort = 32'768;
+constexpr uint32_t kMinPortCount = 2'000;
+constexpr uint32_t kMinRangeSize = 16;
+
+uint32_t GetPortLimit() {
+  uint32_t first_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port;
+  return first_ephemeral_port < kFirstPort + kMinPortCount ? kDefaultEphemeralPort
+                                                           : first_ephemeral_port;
+}
+
+bool CanBindPort(int socket_type, uint16_t port) {
+  const FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return bind(descriptor.GetValue(), reinterpret_cast<const sockaddr*>(&address),
+              sizeof(address)) == 0;
+}
+
+bool IsRangeFree(uint32_t first_port, uint32_t port_count) {
+  for (uint32_t port = first_port; port < first_port + port_count; ++port) {
+    if (!CanBindPort(SOCK_STREAM, port) || !CanBindPort(SOCK_DGRAM, port)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+absl::StatusOr<uint32_t> FindFreePortRange(uint32_t port_count) {
+  const uint32_t range_size = std::max(port_count, kMinRangeSize);
+  const uint32_t range_count = (GetPortLimit() - kFirstPort) / range_size;
+  for (uint32_t attempt = 0; attempt < range_count; ++attempt) {
+    // Concurrent launchers have different, nearby pids, so they begin at different ranges.
+    const uint32_t first_port = kFirstPort + (getpid() + attempt) % range_count * range_size;
+    if (IsRangeFree(first_port, port_count)) return first_port;
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "found no %d consecutive free loopback ports; stop another local cluster", port_count));
+}
+
+}  // namespace rackfs

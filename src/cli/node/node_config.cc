@@ -1,0 +1,144 @@
+#include "cli/node/node_config.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+
+#include "common/config_file.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxIdentifierBytes = 128;
+
+std::string ReadIdentifier(ConfigFile& file, const std::string& key) {
+  std::string identifier = file.GetString(key);
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (identifier.empty() || identifier.size() > kMaxIdentifierBytes ||
+      !std::ranges::all_of(identifier, is_allowed)) {
+    file.RejectValue(key, "expected 1 to 128 letters, digits, '-', '_' or '.'");
+  }
+  return identifier;
+}
+
+Address ReadAddress(ConfigFile& file, const std::string& key,
+                    const std::optional<Address>& default_address = std::nullopt) {
+  Address address = file.GetString(key, default_address);
+  const size_t separator = address.rfind(':');
+  uint32_t port = 0;
+  if (separator == 0 || separator == std::string::npos ||
+      !absl::SimpleAtoi(address.substr(separator + 1), &port) || port == 0 || port > UINT16_MAX) {
+    file.RejectValue(key, "expected HOST:PORT with a port from 1 to 65535");
+  }
+  return address;
+}
+
+absl::StatusOr<std::vector<Member>> ReadMasters(ConfigFile& file) {
+  std::vector<Member> masters;
+  for (ConfigFile& table : file.GetTables("masters")) {
+    const Member master = {ReadIdentifier(table, "name"), ReadAddress(table, "address"),
+                           ReadIdentifier(table, "rack")};
+    for (const Member& other : masters) {
+      if (other.name == master.name) table.RejectValue("name", "another master has this name");
+      if (other.address == master.address) {
+        table.RejectValue("address", "another master has this address");
+      }
+      if (other.rack == master.rack) table.RejectValue("rack", "another master is in this rack");
+    }
+    RETURN_IF_ERROR(table.Validate());
+    masters.push_back(master);
+  }
+  if (masters.size() < kReplicaCount) file.RejectValue("masters", "expected at least 3 masters");
+  return masters;
+}
+
+}  // namespace
+
+std::string GetRoleName(NodeRole role) {
+  return role == NodeRole::kMaster ? "master" : "chunkserver";
+}
+
+void NodeSettings::Register(SettingsRegistry& registry) {
+  bandwidth.Register(registry);
+  master.Register(registry);
+  chunkserver.Register(registry);
+  registry.AddFlag("log.debug", &log_debug_messages, "Whether servers also log debug messages");
+}
+
+absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values) {
+  NodeSettings settings;
+  SettingsRegistry registry;
+  settings.Register(registry);
+  for (const auto& [key, text] : values) RETURN_IF_ERROR(registry.SetValue(key, text));
+  return settings;
+}
+
+absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path) {
+  ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::Load(path));
+  NodeConfig config;
+  config.cluster_id = ReadIdentifier(file, "cluster_id");
+  config.key_file = file.GetString("key_file");
+  config.encryption = file.GetFlag("encryption", true);
+  config.name = ReadIdentifier(file, "name");
+  config.rack = ReadIdentifier(file, "rack");
+  config.address = ReadAddress(file, "address");
+  config.listen_address = ReadAddress(file, "listen_address", config.address);
+  config.host = file.GetString("host", config.address.substr(0, config.address.rfind(':')));
+  if (file.HasKey("disks")) {
+    config.role = NodeRole::kChunkserver;
+    config.directories = file.GetStrings("disks");
+  } else {
+    config.directories = {file.GetString("data_directory")};
+  }
+  ASSIGN_OR_RETURN(config.masters, ReadMasters(file));
+
+  NodeSettings settings;
+  SettingsRegistry registry;
+  settings.Register(registry);
+  config.settings = file.ApplySettings(registry);
+  RETURN_IF_ERROR(file.Validate());
+  return config;
+}
+
+std::string ResolveConfigPath(const std::string& config_path, const std::string& path) {
+  namespace fs = std::filesystem;
+  return (fs::canonical(fs::absolute(config_path).parent_path()) / path).lexically_normal();
+}
+
+std::string FormatNodeConfig(const NodeConfig& config) {
+  std::string text;
+  const auto add_string = [&](const std::string& key, const std::string& value) {
+    absl::StrAppend(&text, key, " = ", QuoteTomlString(value), "\n");
+  };
+  add_string("cluster_id", config.cluster_id);
+  add_string("key_file", config.key_file);
+  absl::StrAppend(&text, "encryption = ", config.encryption ? "true" : "false", "\n\n");
+  add_string("name", config.name);
+  add_string("rack", config.rack);
+  add_string("host", config.host);
+  add_string("address", config.address);
+  if (config.listen_address != config.address) add_string("listen_address", config.listen_address);
+  if (config.role == NodeRole::kMaster) {
+    add_string("data_directory", config.directories.front());
+  } else {
+    absl::StrAppend(&text, "disks = ", FormatTomlArray(config.directories), "\n");
+  }
+  text += "\nmasters = [\n";
+  for (const Member& master : config.masters) {
+    absl::StrAppendFormat(&text, "  { name = %s, rack = %s, address = %s },\n",
+                          QuoteTomlString(master.name), QuoteTomlString(master.rack),
+                          QuoteTomlString(master.address));
+  }
+  text += "]\n\n";
+  for (const auto& [key, value] : config.settings) add_string(key, value);
+  return text;
+}
+
+}  // namespace rackfs

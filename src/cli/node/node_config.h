@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "chunkserver/chunkserver_options.h"
+#include "common/settings.h"
+#include "master/master_options.h"
+
+namespace rackfs {
+
+enum class NodeRole { kMaster, kChunkserver };
+
+// Returns "master" or "chunkserver", which is also the name of the command.
+std::string GetRoleName(NodeRole role);
+
+// Setting values as the operator wrote them, by key.
+using SettingValues = std::map<std::string, std::string>;
+
+// The settings of both roles. Every key is valid on every node, so that one list serves a cluster.
+struct NodeSettings {
+  BandwidthSettings bandwidth;
+  MasterSettings master;
+  ChunkserverSettings chunkserver;
+  bool log_debug_messages = false;
+
+  void Register(SettingsRegistry& registry);
+};
+
+absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values);
+
+// The configuration file of one master or chunkserver.
+struct NodeConfig {
+  NodeRole role = NodeRole::kMaster;
+  std::string cluster_id;
+  std::string key_file;
+  bool encryption = true;
+  std::string name;
+  std::string rack;
+  std::string host;
+  Address address;
+  Address listen_address;
+  // The data directory of a master, or the disks of a chunkserver.
+  std::vector<std::string> directories;
+  std::vector<Member> masters;
+  SettingValues settings;
+};
+
+// Relative paths in the result are relative to the directory of `path`; see ResolveConfigPath().
+absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path);
+
+// Returns the absolute form of a `path` that appears in the file `config_path`.
+std::string ResolveConfigPath(const std::string& config_path, const std::string& path);
+
+// Returns the TOML text from which LoadNodeConfig() reads `config`.
+std::string FormatNodeConfig(const NodeConfig& config);
+
+}  // namespace rackfs

@@ -1,0 +1,164 @@
+#include "cli/node/node_runner.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/chunkserver.h"
+#include "cli/local_file.h"
+#include "cli/node/key_file.h"
+#include "cli/output.h"
+#include "common/status.h"
+#include "master/master.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace rackfs {
+namespace {
+
+constexpr const char* kLogPattern = "%Y-%m-%dT%H:%M:%S.%eZ %l %v";
+
+void ConfigureLogging(const NodeSettings& settings) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("rackfs"));
+  spdlog::set_pattern(kLogPattern, spdlog::pattern_time_type::utc);
+  spdlog::set_level(settings.log_debug_messages ? spdlog::level::debug : spdlog::level::info);
+}
+
+absl::Status OpenAuditLog(const std::string& data_directory) {
+  // spdlog would create the directory, and thereby hide a missing mount.
+  if (access(data_directory.c_str(), W_OK) != 0) {
+    return MakeLocalError("cannot use data_directory", data_directory);
+  }
+  try {
+    spdlog::basic_logger_mt("audit", data_directory + "/audit.log")->flush_on(spdlog::level::info);
+    return absl::OkStatus();
+  } catch (const spdlog::spdlog_ex& error) {
+    return absl::InternalError(error.what());
+  }
+}
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void AnnounceReadiness(const NodeConfig& config) {
+  spdlog::info("{} {} (rack {}, pid {}) serves {} on {}, {}", GetRoleName(config.role), config.name,
+               config.rack, getpid(), absl::StrJoin(config.directories, ", "),
+               config.listen_address, config.encryption ? "encrypted" : "not encrypted");
+  const auto client_config = std::filesystem::path(config.key_file).replace_filename("client.toml");
+  spdlog::info("check the cluster with: rackfs status --config {}",
+               access(client_config.c_str(), F_OK) == 0 ? QuoteShellWord(client_config)
+                                                        : "ADMINISTRATOR_CLIENT_CONFIG");
+
+  const char* descriptor_text = std::getenv(kReadinessVariable);
+  int descriptor = -1;
+  if (descriptor_text == nullptr || !absl::SimpleAtoi(descriptor_text, &descriptor)) return;
+  WriteAllBytes(descriptor, "\n", kReadinessVariable).IgnoreError();
+  close(descriptor);
+}
+
+template <typename Server>
+Task<> StartServer(Server& server, const NodeConfig& config, absl::Status& start_status) {
+  start_status = co_await server.Start();
+  if (start_status.ok()) {
+    AnnounceReadiness(config);
+  } else {
+    kill(getpid(), SIGTERM);
+  }
+}
+
+template <typename Server, typename Options>
+absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const Options& options) {
+  sigset_t termination_signals;
+  sigemptyset(&termination_signals);
+  sigaddset(&termination_signals, SIGTERM);
+  sigaddset(&termination_signals, SIGINT);
+  // The threads below inherit this mask, so only sigwait() receives the signals.
+  pthread_sigmask(SIG_BLOCK, &termination_signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  RuntimeThread heartbeat_thread;
+  RuntimeThread server_thread;
+  Runtime& runtime = server_thread.GetRuntime();
+  std::optional<Server> server;
+  absl::Status start_status;
+  runtime.Post([&] {
+    server.emplace(runtime, heartbeat_thread.GetRuntime(), keys, options);
+    runtime.Spawn(StartServer(*server, config, start_status));
+  });
+
+  int signal_number = 0;
+  sigwait(&termination_signals, &signal_number);
+  server_thread.Stop();
+  heartbeat_thread.Stop();
+  if (start_status.ok()) {
+    spdlog::info("{} stopped", config.name);
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrFormat("cannot start %s: %s", config.name, start_status.message()));
+}
+
+MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings) {
+  return {.name = config.name,
+          .listen_address = config.listen_address,
+          .cluster_id = config.cluster_id,
+          .initial_members = config.masters,
+          .data_directory = config.directories.front(),
+          .use_encryption = config.encryption,
+          .bandwidth = settings.bandwidth,
+          .settings = settings.master};
+}
+
+ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeSettings& settings,
+                                           bool format_empty_disks) {
+  ChunkserverOptions options = {.name = config.name,
+                                .rack = config.rack,
+                                .host = config.host,
+                                .address = config.address,
+                                .listen_address = config.listen_address,
+                                .cluster_id = config.cluster_id,
+                                .disk_directories = config.directories,
+                                .use_encryption = config.encryption,
+                                .format_empty_disks = format_empty_disks,
+                                .bandwidth = settings.bandwidth,
+                                .settings = settings.chunkserver};
+  for (const Member& master : config.masters) options.master_addresses.push_back(master.address);
+  return options;
+}
+
+}  // namespace
+
+absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_empty_disks) {
+  ASSIGN_OR_RETURN(NodeConfig config, LoadNodeConfig(config_path));
+  if (config.role != role) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s configures a %s; a master has the key data_directory, and a chunkserver the key disks",
+        config_path, GetRoleName(config.role)));
+  }
+  for (std::string& path : config.directories) path = ResolveConfigPath(config_path, path);
+  ASSIGN_OR_RETURN(const NodeSettings settings, ParseNodeSettings(config.settings));
+  config.key_file = ResolveConfigPath(config_path, config.key_file);
+  ASSIGN_OR_RETURN(const ClusterKeys keys, LoadKeyFile(config.key_file));
+  ConfigureLogging(settings);
+  RaiseDescriptorLimit();
+  if (role == NodeRole::kChunkserver) {
+    return RunServer<Chunkserver>(config, keys,
+                                  BuildChunkserverOptions(config, settings, format_empty_disks));
+  }
+  RETURN_IF_ERROR(OpenAuditLog(config.directories.front()));
+  return RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
+}
+
+}  // namespace rackfs

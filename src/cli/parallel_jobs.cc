@@ -1,0 +1,65 @@
+#include "cli/parallel_jobs.h"
+
+#include <absl/strings/str_format.h>
+
+#include "cli/output.h"
+#include "rackfs/errors.h"
+
+namespace rackfs {
+
+ParallelJobs::ParallelJobs(size_t thread_count) {
+  while (threads_.size() < thread_count) threads_.emplace_back([this] { RunJobs(); });
+}
+
+ParallelJobs::~ParallelJobs() { Finish().IgnoreError(); }
+
+absl::Status ParallelJobs::AddJob(std::function<absl::Status()> job) {
+  MutexLock lock(mutex_);
+  while (queue_.size() >= threads_.size()) state_change_.wait(lock);
+  if (stopping_error_.ok()) queue_.push_back(std::move(job));
+  state_change_.notify_all();
+  return stopping_error_;
+}
+
+absl::Status ParallelJobs::Finish() {
+  {
+    const MutexLock lock(mutex_);
+    is_finishing_ = true;
+    state_change_.notify_all();
+  }
+  threads_.clear();
+  const MutexLock lock(mutex_);
+  if (!stopping_error_.ok() || failure_count_ == 0) return stopping_error_;
+  return absl::UnknownError(
+      absl::StrFormat("%d of %d files failed", failure_count_, completed_count_));
+}
+
+void ParallelJobs::RunJobs() {
+  MutexLock lock(mutex_);
+  while (true) {
+    while (queue_.empty() && !is_finishing_) state_change_.wait(lock);
+    if (queue_.empty()) return;
+    const std::function<absl::Status()> job = std::move(queue_.front());
+    queue_.pop_front();
+    state_change_.notify_all();
+    lock.unlock();
+    const absl::Status status = job();
+    lock.lock();
+    RecordResult(status);
+  }
+}
+
+void ParallelJobs::RecordResult(const absl::Status& status) {
+  ++completed_count_;
+  if (IsRetryable(status) || absl::IsCancelled(status) ||
+      GetReason(status) == ErrorReason::kOutcomeUnknown) {
+    stopping_error_.Update(status);
+    queue_.clear();
+    state_change_.notify_all();
+  } else if (!status.ok()) {
+    ++failure_count_;
+    PrintError(std::string(status.message()));
+  }
+}
+
+}  // namespace rackfs

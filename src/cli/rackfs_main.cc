@@ -1,0 +1,63 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands/commands.h"
+#include "cli/interruption.h"
+
+namespace rackfs {
+namespace {
+
+// A closed standard descriptor would be reused for a socket or file, which would then receive the
+// output. The replacement has the opposite access mode, so that using it still fails.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+// Standard output carries file data, so the library must not log to it.
+void ConfigureClientLogging() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("client"));
+  spdlog::set_pattern("rackfs: %l: %v");
+  spdlog::set_level(spdlog::level::warn);
+  spdlog::cfg::load_env_levels();
+}
+
+void AddCommands(Command& root) {
+  root.BeginSection("Files");
+  AddTransferCommands(root);
+  AddContentCommands(root);
+  AddListingCommands(root);
+  AddNamespaceCommands(root);
+  AddTrashCommands(root);
+  AddInspectionCommands(root);
+
+  root.BeginSection("Administration");
+  AddStatusCommand(root);
+  AddFsckCommand(root);
+  AddAuditCommand(root);
+  AddTeamCommands(root);
+  AddAdministrationCommands(root);
+
+  root.BeginSection("Servers");
+  AddClusterCommands(root);
+  AddServerCommands(root);
+}
+
+}  // namespace
+}  // namespace rackfs
+
+int main(int argument_count, char** arguments) {
+  rackfs::ReserveStandardDescriptors();
+  rackfs::ConfigureClientLogging();
+  rackfs::Command root("rackfs stores large files in three racks, verified end to end.");
+  rackfs::AddCommands(root);
+  const int exit_status = root.Run(argument_count, arguments);
+  rackfs::RaiseInterceptedSignal();
+  return exit_status;
+}
