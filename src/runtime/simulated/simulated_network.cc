@@ -25,9 +25,6 @@ absl::Status MakeAddressInUseError(const Address& address) {
 template <typename Socket, typename Item>
 class BoundSocket {
  public:
-  BoundSocket(const BoundSocket&) = delete;
-  BoundSocket& operator=(const BoundSocket&) = delete;
-
   SimulatedRuntime& GetRuntime() const { return runtime_; }
 
   static Socket* FindSocket(const std::map<std::string, Socket*>& ports, const std::string& port) {
