@@ -4,7 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "paxos/paxos_settings.h"
+#include "paxos/paxos_options.h"
+#include "paxos/protocol.h"
 #include "paxos/replicated_log.h"
 #include "paxos/state_machine.h"
 #include "rpc/rpc_client.h"
@@ -13,16 +14,6 @@
 #include "runtime/runtime.h"
 
 namespace rackfs {
-
-struct PaxosOptions {
-  std::string name;
-  // Messages and directories of another cluster are refused.
-  std::string cluster_id;
-  // The members with which the cluster was created; used only while the disk is empty. A master
-  // whose `name` is absent is a learner until ReplaceMember() adds it.
-  std::vector<Member> initial_members;
-  PaxosSettings settings;
-};
 
 // One member of the master group. It stores its files in the directory "paxos" of `disk`.
 //
@@ -51,6 +42,20 @@ class PaxosNode : public ReplicatedLog {
  private:
   struct Components;
 
+  absl::Status CheckStarted() const;
+  Task<absl::StatusOr<Message<paxos::wire::ConsensusReply>>> HandleConsensus(
+      RequestContext context, Message<paxos::wire::ConsensusRequest> request);
+  Task<absl::StatusOr<Message<paxos::wire::ReadIndexReply>>> HandleReadIndex(
+      RequestContext context, Message<paxos::wire::ReadIndexRequest> request);
+  Task<absl::StatusOr<Message<paxos::wire::ReadSnapshotReply>>> HandleReadSnapshot(
+      RequestContext context, Message<paxos::wire::ReadSnapshotRequest> request);
+
+  Runtime& runtime_;
+  std::shared_ptr<Disk> disk_;
+  RpcClient& rpc_client_;
+  StateMachine& state_machine_;
+  PaxosOptions options_;
+  // Null until Start() has loaded the state.
   std::unique_ptr<Components> components_;
 };
 

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rackfs/buffer.h"
+
+// A log segment is a sequence of records, followed by zeros. A record fills whole 4 KiB blocks, and
+// each of its 512-byte sectors has a checksum that also covers the file id and the offset. A torn
+// write leaves every sector valid or zero, so any other content is rot.
+
+namespace rackfs::paxos {
+
+// Returns the bytes to write at `offset`, which is a multiple of Buffer::kAlignment.
+Buffer EncodeLogRecord(uint64_t file_id, uint64_t offset, std::string_view payload);
+
+struct ParsedSegment {
+  // The payloads of the valid records before the first invalid one, and their length in the file.
+  std::vector<std::string> records;
+  uint64_t valid_length = 0;
+  // The rest of the file cannot be the result of one interrupted append.
+  bool is_damaged = false;
+};
+
+ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes);
+
+}  // namespace rackfs::paxos

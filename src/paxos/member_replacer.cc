@@ -1,0 +1,69 @@
+#include "paxos/member_replacer.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+
+namespace rackfs::paxos {
+namespace {
+
+absl::StatusOr<std::vector<Member>> ComputeNewMembers(std::vector<Member> members,
+                                                      const std::string& old_name,
+                                                      const Member& new_member) {
+  const auto namesake = std::ranges::find(members, new_member.name, &Member::name);
+  if (namesake != members.end() && *namesake != new_member) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "a master with another address or rack needs a new name: name=%s", new_member.name));
+  }
+  if (old_name == new_member.name) return members;
+  const bool is_adding = !new_member.name.empty() && namesake == members.end();
+  const size_t removed_count =
+      std::erase_if(members, [&](const Member& member) { return member.name == old_name; });
+  if (is_adding) {
+    if (!old_name.empty() && removed_count == 0) {
+      return absl::NotFoundError(absl::StrFormat("master is not a member: name=%s", old_name));
+    }
+    if (!new_member.rack.empty() &&
+        std::ranges::find(members, new_member.rack, &Member::rack) != members.end()) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("rack already has a master: rack=%s", new_member.rack));
+    }
+    members.push_back(new_member);
+  }
+  RETURN_IF_ERROR(ValidateMembers(members));
+  return members;
+}
+
+}  // namespace
+
+Task<absl::Status> ReplaceMember(CoreDriver& driver, std::string old_name, Member new_member,
+                                 TimePoint deadline) {
+  ConsensusCore& core = driver.GetCore();
+  const Acceptor& acceptor = core.GetAcceptor();
+  const auto is_settled = [&] {
+    return !core.GetMembership().IsChanging() &&
+           acceptor.GetLog().GetLastMembershipIndex() <= acceptor.GetCommitIndex();
+  };
+  if (core.GetLeader() == nullptr) co_return driver.MakeNotLeaderError();
+  do {
+    CO_ASSIGN_OR_RETURN(const std::vector<Member> members,
+                        ComputeNewMembers(core.GetMembership().members, old_name, new_member));
+    if (members == core.GetMembership().members && is_settled()) co_return absl::OkStatus();
+    Leader* leader = core.GetLeader();
+    if (leader == nullptr) co_return driver.MakeNotLeaderError();
+    if (members != core.GetMembership().members) {
+      // The learner stays after a timeout, so that a retry continues its transfer.
+      leader->SetLearner(new_member.name.empty() ? std::nullopt : std::optional(new_member));
+      if (leader->TryChangeMembers(members)) {
+        leader->SetLearner(std::nullopt);
+        driver.NotifyChange();
+      }
+    }
+  } while (co_await driver.WaitForChange(deadline));
+  co_return absl::DeadlineExceededError(absl::StrFormat(
+      "membership change needs the new master and a majority to be running and up to date: "
+      "old_name=%s new_name=%s",
+      old_name, new_member.name));
+}
+
+}  // namespace rackfs::paxos

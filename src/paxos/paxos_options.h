@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "paxos/paxos_settings.h"
+#include "paxos/replicated_log.h"
+
+namespace rackfs {
+
+struct PaxosOptions {
+  std::string name;
+  // Messages and directories of another cluster are refused.
+  std::string cluster_id;
+  // The members with which the cluster was created; used only while the disk is empty. A master
+  // whose `name` is absent is a learner until ReplaceMember() adds it.
+  std::vector<Member> initial_members;
+  PaxosSettings settings;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "paxos/acceptor.h"
+#include "paxos/snapshot_format.h"
+#include "paxos/storage_layout.h"
+#include "runtime/runtime.h"
+
+namespace rackfs::paxos {
+
+struct StoredState {
+  // Names only what is valid. Every segment has a length.
+  Manifest manifest;
+  AcceptorState acceptor;
+  std::optional<SnapshotInfo> snapshot;
+  // Holds the state of `snapshot`, ready for Install(), if a state machine was given.
+  std::shared_ptr<SnapshotLoader> snapshot_loader;
+  uint64_t log_bytes = 0;
+};
+
+// Reads the directory of master `name`, creating it if necessary. If a file is damaged, the result
+// is the valid prefix of the history with INTEGRITY_DAMAGED, and the file stays as it is. Returns
+// FailedPrecondition for the directory of another cluster or master. `state_machine` may be null.
+// Reference and pointer parameters must outlive the call.
+Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
+                                                  std::string cluster_id, std::string name,
+                                                  StateMachine* state_machine);
+
+}  // namespace rackfs::paxos
