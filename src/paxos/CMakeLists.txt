@@ -1,1 +1,2 @@
-rackfs_add_module(paxos DEPENDS rackfs_rpc)
+rackfs_add_module(paxos DEPENDS rackfs_rpc TEST_DEPENDS rackfs_paxos_testing)
+add_subdirectory(testing)

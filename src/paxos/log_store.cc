@@ -30,9 +30,10 @@ Task<absl::Status> LogStore::Append(wire::LogRecord record, LogIndex last_index)
     CO_RETURN_IF_ERROR(co_await AppendToOpenSegment(record.SerializeAsString()));
   } else {
     const Semaphore::Permit lock = co_await manifest_mutex_.Acquire();
+    if (!durable_integrity_) CO_RETURN_IF_ERROR(co_await disk_.SyncDirectory("."));
     // Data files without a manifest indicate damage, so a new directory gets a manifest first.
-    if (manifest_.segments.empty() && record.integrity() != wire::INTEGRITY_DAMAGED) {
-      CO_RETURN_IF_ERROR(co_await disk_.SyncDirectory("."));
+    if (manifest_.segments.empty() && !manifest_.snapshot_file_id &&
+        record.integrity() != wire::INTEGRITY_DAMAGED) {
       CO_RETURN_IF_ERROR(co_await WriteManifest(disk_, manifest_));
     }
     CO_RETURN_IF_ERROR(co_await AppendToNewSegment(record.SerializeAsString()));

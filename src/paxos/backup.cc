@@ -1,0 +1,165 @@
+#include "paxos/backup.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "common/status.h"
+#include "paxos/log_store.h"
+#include "paxos/snapshot_io.h"
+#include "paxos/state_loader.h"
+
+namespace rackfs {
+namespace paxos {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRetryDelay = 100ms;
+
+// Asks `address` for a read index, unless `read_index` is known, and downloads a snapshot from it.
+Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_client,
+                                             const PaxosOptions& options, Address address,
+                                             LogIndex& read_index, Disk& output, std::string path) {
+  wire::ReadIndexRequest request;
+  *request.mutable_envelope() = MakeEnvelope(options.cluster_id);
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await rpc_client.Call(kReadIndexMethod, address, request,
+                                               {.deadline = runtime.GetTime() + kCallTimeout}));
+  if (read_index == 0) read_index = reply.header.index();
+  SnapshotDownload download(runtime, rpc_client,
+                            {.address = address,
+                             .envelope = request.envelope(),
+                             .minimum_index = read_index,
+                             .bytes_per_second = options.settings.snapshot_transfer_rate,
+                             .timeout = kCallTimeout});
+  co_return co_await download.Run(nullptr, output, std::move(path));
+}
+
+Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::string path) {
+  CO_RETURN_IF_ERROR(co_await disk.RenameFile(std::move(temporary_path), path));
+  const std::string directory = std::filesystem::path(path).parent_path();
+  co_return co_await disk.SyncDirectory(directory.empty() ? "." : directory);
+}
+
+absl::Status ValidateNewGroup(const PaxosOptions& options) {
+  RETURN_IF_ERROR(ValidateMembers(options.initial_members));
+  if (Membership{.members = options.initial_members}.HasMember(options.name)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("restored master must be one of the new members: name=%s", options.name));
+}
+
+// Appends the chosen entry that starts a new restore epoch. The clock makes the epochs of two
+// restores from one backup differ.
+Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
+                                                 const PaxosOptions& options, StoredState state) {
+  const uint64_t restore_epoch =
+      std::max(GetRestoreEpoch(state.acceptor.promised_ballot) + 1,
+               static_cast<uint64_t>(std::max<int64_t>(runtime.GetUnixTimeMs(), 0)) / 1000);
+  wire::ControlEntry control;
+  *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
+  *control.mutable_membership() = Encode(Membership{.members = options.initial_members});
+  MemoryLog& log = state.acceptor.log;
+  const LogIndex index = log.Append(MakeControlEntry(control));
+
+  wire::LogRecord record;
+  *record.mutable_promised_ballot() = control.ballot();
+  record.set_integrity(wire::INTEGRITY_INTACT);
+  record.set_commit_index(index);
+  log.ReadSpan(index - 1, SIZE_MAX, *record.mutable_span());
+  LogStore store(runtime, disk, std::move(state.manifest), /*segment_bytes=*/0);
+  CO_RETURN_IF_ERROR(co_await store.Append(std::move(record), index));
+  co_return restore_epoch;
+}
+
+}  // namespace
+}  // namespace paxos
+
+Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
+                                              PaxosOptions options, Disk& output, std::string path,
+                                              TimePoint deadline) {
+  const std::vector<Member>& members = options.initial_members;
+  CO_RETURN_IF_ERROR(paxos::ValidateMembers(members));
+  const std::string temporary_path = path + ".tmp";
+  LogIndex read_index = 0;
+  std::optional<Address> leader_hint;
+  for (size_t attempt = 0;; ++attempt) {
+    const auto info =
+        co_await paxos::TryExport(runtime, rpc_client, options,
+                                  leader_hint.value_or(members[attempt % members.size()].address),
+                                  read_index, output, temporary_path);
+    if (info.ok()) {
+      CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
+      co_return BackupInfo{info->last.index, info->file_bytes};
+    }
+    const absl::Status& status = info.status();
+    const bool is_retryable =
+        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
+    if (!is_retryable || runtime.GetTime() >= deadline) {
+      co_return AddContext(status, "export backup");
+    }
+    leader_hint = GetLeaderHint(status);
+    co_await runtime.Sleep(paxos::kRetryDelay);
+  }
+}
+
+Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtime, Disk& disk,
+                                                                 PaxosOptions options) {
+  CO_ASSIGN_OR_RETURN(
+      const paxos::StoredState state,
+      co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
+  const paxos::LogPosition last = state.acceptor.log.GetLastPosition();
+  co_return MasterDirectoryInfo{last.ballot, last.index,
+                                state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED};
+}
+
+Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
+                                                 std::string backup_path, Disk& disk,
+                                                 PaxosOptions options) {
+  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
+  CO_ASSIGN_OR_RETURN(
+      paxos::StoredState state,
+      co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
+  if (state.acceptor.log.GetLastIndex() > 0 ||
+      state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "data directory already holds master state; move it away first: name=%s", options.name));
+  }
+  CO_ASSIGN_OR_RETURN(auto file, co_await backup_disk.OpenFile(backup_path, {}));
+  CO_ASSIGN_OR_RETURN(const paxos::SnapshotInfo info,
+                      co_await paxos::CopySnapshot(runtime, paxos::MakeFileSource(std::move(file)),
+                                                   nullptr, disk, paxos::kIncomingSnapshotPath));
+  if (info.cluster_id != options.cluster_id) {
+    (co_await disk.RemoveFile(paxos::kIncomingSnapshotPath)).IgnoreError();
+    co_return absl::FailedPreconditionError(
+        absl::StrFormat("backup belongs to another cluster: expected=%s actual=%s",
+                        options.cluster_id, info.cluster_id));
+  }
+  const uint64_t file_id = runtime.GetRandom();
+  CO_RETURN_IF_ERROR(
+      co_await disk.RenameFile(paxos::kIncomingSnapshotPath, paxos::GetSnapshotPath(file_id)));
+  state.manifest.snapshot_file_id = file_id;
+  state.acceptor.log.Reset(info.last, info.membership);
+  state.acceptor.promised_ballot = std::max(state.acceptor.promised_ballot, info.last.ballot);
+  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state));
+}
+
+Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
+                                                   PaxosOptions options, bool allow_damage) {
+  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
+  CO_ASSIGN_OR_RETURN(
+      paxos::StoredState state,
+      co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
+  const LogIndex last_index = state.acceptor.log.GetLastIndex();
+  if (state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED && !allow_damage) {
+    co_return absl::DataLossError(absl::StrFormat(
+        "master state is damaged: name=%s last_valid_log_index=%d", options.name, last_index));
+  }
+  if (last_index == 0) {
+    co_return absl::FailedPreconditionError(
+        absl::StrFormat("data directory holds no master state: name=%s", options.name));
+  }
+  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state));
+}
+
+}  // namespace rackfs

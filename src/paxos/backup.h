@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "paxos/paxos_options.h"
+#include "rpc/rpc_client.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+// Operator procedures. Reference parameters must outlive each call.
+
+namespace rackfs {
+
+struct BackupInfo {
+  LogIndex log_index = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
+// every command acknowledged before the call. `rpc_client` must hold the cluster key. Retries until
+// `deadline`, but completes a transfer that is making progress. Ignores `options.name`.
+Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
+                                              PaxosOptions options, Disk& output, std::string path,
+                                              TimePoint deadline);
+
+struct MasterDirectoryInfo {
+  // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.
+  Ballot last_ballot;
+  LogIndex last_log_index = 0;
+  // The values above describe only the part before the damage.
+  bool is_damaged = false;
+};
+
+// Verifies the directory of the stopped master `options.name`.
+Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtime, Disk& disk,
+                                                                 PaxosOptions options);
+
+// A restore makes `disk`, the directory of the stopped master `options.name`, the seed of a new
+// group with the members `options.initial_members`, and returns the new Leadership::restore_epoch.
+// Run it for exactly one master, and empty the directories of the other members. The group starts
+// once all members run. Masters of the old group and of the new one refuse each other.
+
+// Restores from the file `backup_path` of `backup_disk`. Returns FailedPrecondition if `disk`
+// already holds a master's state, or if the backup belongs to another cluster.
+Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
+                                                 std::string backup_path, Disk& disk,
+                                                 PaxosOptions options);
+
+// Restores from the state that `disk` holds, including entries that were not yet chosen. Returns
+// DataLoss if it is damaged, unless `allow_damage` is set, and FailedPrecondition if it is empty.
+Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
+                                                   PaxosOptions options, bool allow_damage);
+
+}  // namespace rackfs

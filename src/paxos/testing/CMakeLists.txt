@@ -1,0 +1,1 @@
+rackfs_add_module(paxos_testing DEPENDS rackfs_paxos rackfs_simulated_runtime GTest::gtest)
