@@ -1,0 +1,104 @@
+#include "chunkserver/chunkserver.h"
+
+#include "chunkserver/client_handlers.h"
+#include "chunkserver/disk_loader.h"
+#include "chunkserver/fetch_service.h"
+#include "chunkserver/heartbeat_sender.h"
+#include "chunkserver/leader_handlers.h"
+#include "common/metrics.h"
+
+namespace rackfs {
+namespace {
+
+RpcServerOptions GetRpcServerOptions(const ServerContext& server) {
+  const ChunkserverOptions& options = server.options;
+  return {.address = options.listen_address.empty() ? options.address : options.listen_address,
+          .use_encryption = options.use_encryption,
+          .max_bytes_in_flight = server.limits.request_bytes};
+}
+
+void ExportDiskMetrics(const ServedDisk& disk, const proto::DiskHealth& health) {
+  const prometheus::Labels labels = {{"disk", disk.path}};
+  GetGauge("rackfs_chunkserver_disk_available_bytes", "Free space of the disk.", labels)
+      .Set(static_cast<double>(health.available_bytes()));
+  GetGauge("rackfs_chunkserver_disk_unhealthy", "1 while the disk is stalled or failing.", labels)
+      .Set(health.is_unhealthy() ? 1 : 0);
+}
+
+void PublishStatus(ServerContext& server) {
+  proto::Heartbeat heartbeat;
+  for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
+    proto::DiskHealth health = disk->monitor.GetHealth();
+    health.set_disk_id(disk->id);
+    ExportDiskMetrics(*disk, health);
+    if (!disk->monitor.HasFailed()) *heartbeat.add_disks() = std::move(health);
+  }
+  heartbeat.set_has_findings(server.findings.HasFindings());
+  if (server.fence.GetState().has_highest_stamp()) {
+    *heartbeat.mutable_highest_stamp() = server.fence.GetState().highest_stamp();
+  }
+  heartbeat.set_client_read_bytes(server.client_reads.GetBytes());
+  heartbeat.set_client_write_bytes(server.client_writes.GetBytes());
+  heartbeat.set_repair_bytes(server.repair_writes.GetBytes());
+  heartbeat.set_scrub_bytes(server.scrub_reads.GetBytes());
+  server.exchange.PublishStatus({std::move(heartbeat), server.runtime.GetTime()});
+}
+
+Task<> RunPeriodicWork(ServerContext& server, FetchService& fetch_service) {
+  while (true) {
+    co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
+    PublishStatus(server);
+    fetch_service.EvictIdleWindows();
+    const RateLimit host_cap = GetBackgroundCap(
+        server.options.settings, server.options.bandwidth.host_bandwidth /
+                                     server.exchange.GetMasterView().host_server_count);
+    server.ingress_cap.SetLimit(host_cap);
+    server.egress_cap.SetLimit(host_cap);
+  }
+}
+
+}  // namespace
+
+struct Chunkserver::Components {
+  Components(Runtime& runtime, Runtime& second_runtime, ClusterKeys keys,
+             ChunkserverOptions options)
+      : server(runtime, std::move(keys), std::move(options)),
+        rpc_server(runtime, server.keys, GetRpcServerOptions(server)),
+        fetch_service(server, rpc_server),
+        heartbeat_runtime(second_runtime),
+        heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.boot_id,
+                         server.exchange) {}
+
+  ServerContext server;
+  RpcServer rpc_server;
+  FetchService fetch_service;
+  Runtime& heartbeat_runtime;
+  HeartbeatSender heartbeat_sender;
+};
+
+Chunkserver::Chunkserver(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKeys keys,
+                         ChunkserverOptions options)
+    : components_(std::make_unique<Components>(runtime, heartbeat_runtime, std::move(keys),
+                                               std::move(options))) {
+  RegisterClientHandlers(components_->server, components_->rpc_server);
+  RegisterLeaderHandlers(components_->server, components_->rpc_server);
+}
+
+Chunkserver::~Chunkserver() = default;
+
+Task<absl::Status> Chunkserver::Start() {
+  ServerContext& server = components_->server;
+  CO_RETURN_IF_ERROR(co_await LoadDisks(server));
+  CO_RETURN_IF_ERROR(components_->rpc_server.Start());
+  for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
+    server.runtime.Spawn(disk->monitor.RunChecks());
+  }
+  PublishStatus(server);
+  server.runtime.Spawn(RunPeriodicWork(server, components_->fetch_service));
+  components_->heartbeat_runtime.Post([components = components_.get()] {
+    components->heartbeat_runtime.Spawn(components->heartbeat_sender.SendHeartbeats());
+  });
+  co_return absl::OkStatus();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,109 @@
+#include "chunkserver/device.h"
+
+#include <vector>
+
+#include "chunkserver/replica_index.h"
+#include "chunkserver/replica_name.h"
+#include "common/metrics.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kClientSlotCount = 16;
+constexpr int kReadAttemptCount = 3;
+
+}  // namespace
+
+Device::Device(Runtime& runtime, Disk& disk)
+    : runtime_(runtime),
+      disk_(disk),
+      client_slots_(runtime, kClientSlotCount),
+      directory_sync_mutex_(runtime, 1) {}
+
+Task<Semaphore::Permit> Device::AcquireClientSlot() {
+  ++slot_waiter_count_;
+  Semaphore::Permit slot = co_await client_slots_.Acquire();
+  --slot_waiter_count_;
+  co_return slot;
+}
+
+Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
+  auto file = co_await Run(disk_.OpenFile(std::move(path), {.mode = mode, .use_direct_io = true}));
+  if (absl::IsNotFound(file.status())) CO_RETURN_IF_ERROR(co_await CheckReadable());
+  co_return file;
+}
+
+Task<absl::Status> Device::RemoveFile(std::string path) {
+  const absl::Status status = co_await Run(disk_.RemoveFile(std::move(path)));
+  if (absl::IsNotFound(status)) co_return co_await CheckReadable();
+  co_return status;
+}
+
+Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
+                                                 IoPriority priority) {
+  Semaphore::Permit slot;
+  if (priority == IoPriority::kClient) slot = co_await AcquireClientSlot();
+  absl::StatusOr<Buffer> data = co_await ReadWithRetries(file, offset, length);
+  if (!absl::IsInternal(data.status())) co_return data;
+
+  std::vector<Buffer> sectors;
+  for (uint64_t position = offset; position < offset + length; position += kSectorBytes) {
+    data = co_await ReadWithRetries(file, position, kSectorBytes);
+    if (absl::IsInternal(data.status())) {
+      CO_RETURN_IF_ERROR(co_await CheckReadable());
+      // A failure of the whole disk may have ended just before that check.
+      data = co_await Run(file.Read(position, kSectorBytes));
+      if (absl::IsInternal(data.status())) data = Buffer::AllocateZeroed(kSectorBytes);
+    }
+    CO_RETURN_IF_ERROR(data.status());
+    sectors.push_back(*data);
+    if (data->size() < kSectorBytes) break;
+  }
+  co_return Buffer::Concatenate(sectors);
+}
+
+Task<absl::StatusOr<Buffer>> Device::ReadWithRetries(File& file, uint64_t offset, uint64_t length) {
+  for (int attempt = 1;; ++attempt) {
+    absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, length));
+    if (!absl::IsInternal(data.status()) || attempt == kReadAttemptCount) co_return data;
+  }
+}
+
+Task<absl::Status> Device::SyncReplicaDirectory() {
+  if (!next_directory_sync_) next_directory_sync_ = std::make_shared<std::optional<absl::Status>>();
+  const std::shared_ptr<std::optional<absl::Status>> shared_result = next_directory_sync_;
+  const Semaphore::Permit lock = co_await directory_sync_mutex_.Acquire();
+  std::optional<absl::Status>& result = *shared_result;
+  if (!result) {
+    next_directory_sync_.reset();
+    result = co_await Run(disk_.SyncDirectory(kReplicaDirectory));
+  }
+  co_return *result;
+}
+
+Task<absl::Status> Device::CheckReadable() {
+  const auto file = co_await Run(disk_.OpenFile(kIdentityPath, {.use_direct_io = true}));
+  absl::Status status = file.status();
+  if (status.ok()) status = (co_await Run((*file)->Read(0, kSectorBytes))).status();
+  if (status.ok()) co_return status;
+  ++error_count_;
+  co_return absl::UnavailableError(absl::StrFormat("disk is not readable: %s", status.message()));
+}
+
+Duration Device::GetLongestDelay() const {
+  return start_times_.empty() ? Duration::zero() : runtime_.GetTime() - start_times_.front();
+}
+
+uint32_t Device::GetQueueLength() const {
+  return static_cast<uint32_t>(start_times_.size()) + slot_waiter_count_;
+}
+
+void Device::CountError(const absl::Status& status) {
+  if (!absl::IsInternal(status)) return;
+  static prometheus::Counter& counter =
+      GetCounter("rackfs_chunkserver_disk_errors_total", "Disk operations that failed.");
+  counter.Increment();
+  ++error_count_;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,94 @@
+#include "chunkserver/disk_loader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/disk_identity.h"
+
+namespace rackfs {
+namespace {
+
+using LoadResult = absl::StatusOr<std::unique_ptr<ServedDisk>>;
+
+// One of several disks is omitted if it takes this multiple of the stall timeout to load.
+constexpr int kLoadTimeoutFactor = 3;
+
+constexpr int kLoadAttemptCount = 3;
+constexpr Duration kRetryDelay = 200ms;
+
+Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& server, Disk& disk) {
+  auto identity = co_await ReadDiskIdentity(disk);
+  if (!absl::IsNotFound(identity.status())) co_return identity;
+  if (!server.options.format_empty_disks) {
+    co_return absl::NotFoundError(
+        "the directory has no identity file, so its mount may be missing; a new disk must be "
+        "formatted first");
+  }
+  // A transient ENOENT must not give a disk a second identity.
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, co_await disk.ListDirectory("."));
+  if (std::ranges::count(entries, kIdentityPath, &DirectoryEntry::name) > 0) co_return identity;
+  co_return co_await FormatDisk(server.runtime, disk, server.options.cluster_id);
+}
+
+// FailedPrecondition means that the configuration is wrong, rather than the disk.
+Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, server.runtime.OpenDisk(path));
+  CO_ASSIGN_OR_RETURN(const proto::DiskIdentity identity,
+                      co_await ReadOrCreateIdentity(server, *disk));
+  if (identity.cluster_id() != server.options.cluster_id) {
+    co_return absl::FailedPreconditionError(
+        absl::StrFormat("the disk belongs to another cluster: expected_cluster_id=%s "
+                        "actual_cluster_id=%s",
+                        server.options.cluster_id, identity.cluster_id()));
+  }
+  auto served_disk =
+      std::make_unique<ServedDisk>(server, std::move(disk), std::move(path), identity.disk_id());
+  CO_RETURN_IF_ERROR(co_await served_disk->LoadState());
+  co_return served_disk;
+}
+
+Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
+  for (int attempt = 1;; ++attempt) {
+    LoadResult disk = co_await LoadDisk(server, path);
+    const bool is_transient = absl::IsInternal(disk.status()) || absl::IsUnavailable(disk.status());
+    if (!is_transient || attempt == kLoadAttemptCount) co_return disk;
+    co_await server.runtime.Sleep(kRetryDelay);
+  }
+}
+
+absl::Status AddDisk(ServerContext& server, std::unique_ptr<ServedDisk> disk) {
+  if (const auto twin = server.FindDisk(disk->id); twin.ok()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the disk is a copy of %s: disk_id=%016x", (*twin)->path, disk->id));
+  }
+  RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
+  server.disks.push_back(std::move(disk));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<absl::Status> LoadDisks(ServerContext& server) {
+  const std::vector<std::string>& paths = server.options.disk_directories;
+  std::vector<Promise<LoadResult>> loads;
+  loads.reserve(paths.size());
+  for (const std::string& path : paths) {
+    loads.push_back(StartTask(server.runtime, LoadDiskWithRetries(server, path)));
+  }
+  const TimePoint deadline =
+      paths.size() == 1
+          ? kNoDeadline
+          : server.runtime.GetTime() + kLoadTimeoutFactor * server.options.settings.stall_timeout;
+  absl::Status last_error = absl::InvalidArgumentError("disk_directories is empty");
+  for (size_t index = 0; index < paths.size(); ++index) {
+    LoadResult disk = (co_await loads[index].TakeValue(deadline))
+                          .value_or(absl::DeadlineExceededError("the disk is stalled"));
+    const absl::Status status = disk.ok() ? AddDisk(server, *std::move(disk)) : disk.status();
+    if (status.ok()) continue;
+    last_error = AddContext(status, absl::StrFormat("cannot use disk %s", paths[index]));
+    if (absl::IsFailedPrecondition(status)) co_return last_error;
+    spdlog::error("{}", last_error.ToString());
+  }
+  co_return server.disks.empty() ? last_error : absl::OkStatus();
+}
+
+}  // namespace rackfs

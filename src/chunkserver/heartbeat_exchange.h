@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "common/clock.h"
+#include "common/mutex.h"
+#include "proto/heartbeat.pb.h"
+
+namespace rackfs {
+
+// What heartbeat replies have said.
+struct MasterView {
+  // The masters' Unix time minus the monotonic time of this process.
+  std::optional<int64_t> clock_offset_ms;
+  uint32_t host_server_count = 1;
+};
+
+struct PublishedStatus {
+  proto::Heartbeat heartbeat;
+  TimePoint time;
+};
+
+// The only state that the main thread and the heartbeat thread share. Thread-safe.
+class HeartbeatExchange {
+ public:
+  void PublishStatus(PublishedStatus status) {
+    const MutexLock lock(mutex_);
+    status_ = std::move(status);
+  }
+  PublishedStatus GetStatus() {
+    const MutexLock lock(mutex_);
+    return status_;
+  }
+
+  void PublishMasterView(MasterView view) {
+    const MutexLock lock(mutex_);
+    master_view_ = view;
+  }
+  MasterView GetMasterView() {
+    const MutexLock lock(mutex_);
+    return master_view_;
+  }
+
+ private:
+  Mutex mutex_;
+  PublishedStatus status_ ABSL_GUARDED_BY(mutex_);
+  MasterView master_view_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

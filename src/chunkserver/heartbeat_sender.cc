@@ -1,0 +1,102 @@
+#include "chunkserver/heartbeat_sender.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/signed_message.h"
+
+namespace rackfs {
+namespace {
+
+// A reply to an earlier heartbeat than this many may be a replay, and is ignored.
+constexpr uint64_t kMaxReplyAge = 64;
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
+                                 const ChunkserverOptions& options, uint64_t boot_id,
+                                 HeartbeatExchange& exchange)
+    : runtime_(runtime),
+      keys_(std::move(keys)),
+      options_(options),
+      boot_id_(boot_id),
+      exchange_(exchange) {}
+
+Task<> HeartbeatSender::SendHeartbeats() {
+  const std::unique_ptr<DatagramSocket> socket = co_await OpenSocket();
+  runtime_.Spawn(ReceiveReplies(*socket));
+  const ChunkserverSettings& settings = options_.settings;
+  while (true) {
+    auto [heartbeat, publication_time] = exchange_.GetStatus();
+    heartbeat.set_format_version(kHeartbeatFormatVersion);
+    heartbeat.set_name(options_.name);
+    heartbeat.set_address(options_.address);
+    heartbeat.set_boot_id(boot_id_);
+    heartbeat.set_sequence(++sequence_);
+    heartbeat.set_is_stalled(runtime_.GetTime() - publication_time >
+                             settings.heartbeat_interval + settings.stall_timeout);
+    const std::string datagram =
+        keys_.Sign(SignaturePurpose::kHeartbeat, heartbeat.SerializeAsString());
+    for (const Address& address : GetMasterAddresses()) socket->Send(address, datagram);
+    // The jitter separates the heartbeats of servers that started together.
+    co_await runtime_.Sleep(settings.heartbeat_interval -
+                            runtime_.AddJitter(settings.heartbeat_interval / 16));
+  }
+}
+
+Task<std::unique_ptr<DatagramSocket>> HeartbeatSender::OpenSocket() {
+  while (true) {
+    auto socket = runtime_.GetNetwork().OpenDatagramSocket("");
+    if (socket.ok()) co_return *std::move(socket);
+    spdlog::error("cannot open the heartbeat socket: {}", socket.status().ToString());
+    co_await runtime_.Sleep(options_.settings.stall_timeout);
+  }
+}
+
+Task<> HeartbeatSender::ReceiveReplies(DatagramSocket& socket) {
+  while (true) {
+    const Datagram datagram = co_await socket.Receive();
+    const auto reply = ParseSignedMessage<proto::HeartbeatReply>(
+        keys_, SignaturePurpose::kHeartbeatReply, datagram.bytes);
+    if (reply && reply->format_version() == kHeartbeatFormatVersion &&
+        reply->boot_id() == boot_id_ && IsRecent(reply->sequence())) {
+      HandleReply(*reply);
+    }
+  }
+}
+
+void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
+  MasterReply& entry = replies_[reply.master_name()];
+  if (reply.sequence() <= entry.sequence) return;
+  entry = {.sequence = reply.sequence(),
+           .clock_offset_ms =
+               reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch()),
+           .host_server_count = reply.host_server_count(),
+           .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()}};
+  std::erase_if(replies_, [this](const auto& item) { return !IsRecent(item.second.sequence); });
+
+  // Any master may have issued a token, so it expires by the earliest of their clocks.
+  int64_t clock_offset_ms = std::numeric_limits<int64_t>::max();
+  uint32_t host_server_count = 1;
+  for (const auto& [name, master] : replies_) {
+    clock_offset_ms = std::min(clock_offset_ms, master.clock_offset_ms);
+    host_server_count = std::max(host_server_count, master.host_server_count);
+  }
+  exchange_.PublishMasterView({clock_offset_ms, host_server_count});
+}
+
+bool HeartbeatSender::IsRecent(uint64_t sequence) const {
+  return sequence <= sequence_ && sequence_ - sequence <= kMaxReplyAge;
+}
+
+std::set<Address> HeartbeatSender::GetMasterAddresses() const {
+  std::set<Address> addresses(options_.master_addresses.begin(), options_.master_addresses.end());
+  for (const auto& [name, master] : replies_) {
+    addresses.insert(master.master_addresses.begin(), master.master_addresses.end());
+  }
+  return addresses;
+}
+
+}  // namespace rackfs

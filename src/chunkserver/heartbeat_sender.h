@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "chunkserver/chunkserver_options.h"
+#include "chunkserver/heartbeat_exchange.h"
+#include "rpc/credentials.h"
+#include "runtime/runtime.h"
+
+namespace rackfs {
+
+// Sends the status that the main thread publishes to every master, and publishes what they reply.
+//
+// Thread ownership: belongs to `runtime`, apart from its construction.
+// Lifetime: `options` and `exchange` must outlive it, and it must outlive Runtime::Shutdown().
+class HeartbeatSender {
+ public:
+  HeartbeatSender(Runtime& runtime, ClusterKeys keys, const ChunkserverOptions& options,
+                  uint64_t boot_id, HeartbeatExchange& exchange);
+
+  // Never returns.
+  Task<> SendHeartbeats();
+
+ private:
+  struct MasterReply {
+    uint64_t sequence = 0;
+    int64_t clock_offset_ms = 0;
+    uint32_t host_server_count = 0;
+    std::vector<Address> master_addresses;
+  };
+
+  Task<std::unique_ptr<DatagramSocket>> OpenSocket();
+  Task<> ReceiveReplies(DatagramSocket& socket);
+  void HandleReply(const proto::HeartbeatReply& reply);
+  bool IsRecent(uint64_t sequence) const;
+  std::set<Address> GetMasterAddresses() const;
+
+  Runtime& runtime_;
+  const ClusterKeys keys_;
+  const ChunkserverOptions& options_;
+  const uint64_t boot_id_;
+  HeartbeatExchange& exchange_;
+  uint64_t sequence_ = 0;
+  // By master name. An old reply is removed only when another arrives.
+  std::map<std::string, MasterReply> replies_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include <absl/status/statusor.h>
+
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+struct RateLimit {
+  // Zero disables the limiter.
+  uint64_t bytes_per_second = 0;
+  // The bound on the bytes transferred in any one-second window. Zero for none.
+  uint64_t window_bytes = 0;
+};
+
+// Paces transfers in FIFO order. A token bucket spaces their starts evenly. Because delayed
+// transfers can complete together, a transfer also counts against `window_bytes` from its start
+// until one second after its completion, which bounds every window whatever the delays are.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive its permits.
+class RateLimiter {
+  struct Completer {
+    void operator()(RateLimiter* limiter) const { limiter->CompleteTransfer(bytes); }
+    uint64_t bytes;
+  };
+
+ public:
+  // Its destruction marks the completion of the transfer.
+  using Permit = std::unique_ptr<RateLimiter, Completer>;
+
+  RateLimiter(Runtime& runtime, RateLimit limit);
+
+  void SetLimit(RateLimit limit) { limit_ = limit; }
+
+  // Waits until a transfer of `bytes` may start. Returns DeadlineExceeded at `deadline`. A transfer
+  // above `window_bytes` gets a window to itself.
+  Task<absl::StatusOr<Permit>> Acquire(uint64_t bytes, TimePoint deadline);
+
+  // Waits until the time that the granted transfers take at the limiter's rate has passed.
+  Task<> WaitUntilIdle(TimePoint deadline);
+
+  // Returns a transfer size that keeps pacing smooth: a power of two within the bounds.
+  uint64_t GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes) const;
+
+ private:
+  struct Completion {
+    TimePoint expiry;
+    uint64_t bytes;
+  };
+
+  // Returns the earliest time at which a transfer of `bytes` might start.
+  TimePoint GetStartTime(uint64_t bytes);
+  void CompleteTransfer(uint64_t bytes);
+
+  Runtime& runtime_;
+  RateLimit limit_;
+  Semaphore queue_mutex_;
+  ConditionVariable completion_;
+  TimePoint next_start_time_;
+  std::deque<Completion> completions_;
+  // The bytes of running transfers and of `completions_`.
+  uint64_t counted_bytes_ = 0;
+};
+
+}  // namespace rackfs

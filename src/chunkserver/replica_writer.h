@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "chunkserver/replica.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Returns the refusal of a write to a replica that will never accept one again.
+absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause);
+
+// Creates a replica file and appends to it with group commit: records that arrive during a write
+// share the next write, and writes that complete during a sync share the next sync. The first
+// failure is final, because the file system may have dropped the data that it could not sync.
+//
+// Thread ownership: belongs to the device's runtime. Lifetime: create it with std::make_shared.
+class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
+ public:
+  // `replica` must be empty and have no file. Its length follows the durable prefix.
+  explicit ReplicaWriter(std::shared_ptr<Replica> replica);
+
+  // Queues `data`, whose blocks the caller has verified against `checksums`, and holds
+  // `buffer_permit` until it is written. Does nothing for a repetition of an earlier append.
+  // Returns OutOfRange if `offset` lies beyond the end, and AlreadyExists for any other overlap.
+  absl::Status Append(uint64_t offset, const Buffer& data, std::span<const uint32_t> checksums,
+                      Semaphore::Permit buffer_permit);
+
+  // Returns OK once the first `length` bytes and the directory entry are durable.
+  Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
+
+  // Fails pending and later appends with `reason`, unless the writer has already stopped.
+  void Stop(absl::Status reason);
+
+  bool IsStopped() const { return !status_.ok(); }
+  bool IsIdle() const { return !is_writing_ && !is_syncing_; }
+  Task<> WaitUntilIdle();
+
+ private:
+  struct QueuedRecord {
+    Record record;
+    std::vector<Buffer> parts;
+    Semaphore::Permit buffer_permit;
+  };
+
+  absl::Status CheckRepetition(uint64_t offset, uint64_t length,
+                               std::span<const uint32_t> checksums) const;
+  void StartSyncing();
+
+  // `self` keeps the writer alive while these run.
+  Task<> RunWrites(std::shared_ptr<ReplicaWriter> self);
+  Task<> RunSyncs(std::shared_ptr<ReplicaWriter> self);
+
+  Task<absl::Status> CreateFile();
+  Task<absl::Status> WriteBatch();
+  Task<absl::Status> SyncWrittenRecords();
+
+  const std::shared_ptr<Replica> replica_;
+  Device& device_;
+  std::deque<QueuedRecord> queue_;
+  uint64_t written_length_ = 0;
+  bool is_directory_synced_ = false;
+  bool is_writing_ = false;
+  bool is_syncing_ = false;
+  absl::Status status_;
+  ConditionVariable progress_;
+};
+
+}  // namespace rackfs

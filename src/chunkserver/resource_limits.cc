@@ -1,0 +1,58 @@
+#include "chunkserver/resource_limits.h"
+
+#include <algorithm>
+
+namespace rackfs {
+namespace {
+
+// Each of the two caches; together with the connections this stays below 20,000 descriptors.
+constexpr size_t kMaxOpenReplicaCount = 4096;
+
+// The rest of the cap is for the acknowledgements of traffic in the opposite direction.
+constexpr double kUsableCapFraction = 0.98;
+
+// The leader budgets 90% of each cap, so a request may exceed its rate by this factor in a window.
+constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
+
+}  // namespace
+
+ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
+  // The rest is for idle pooled buffers, connections and the inventory.
+  const uint64_t sixteenth = options.settings.memory_limit_bytes / 16;
+  const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
+  const uint64_t request_bytes = 6 * sixteenth;
+  return {.request_bytes = request_bytes,
+          .read_ahead_bytes = sixteenth,
+          .client_buffer_bytes = disk_count == 1 ? request_bytes : request_bytes / 2,
+          .background_read_bytes = std::max(sixteenth / disk_count, 2 * kMiB),
+          .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, 2 * kMiB),
+          .replica_cache = {.max_replica_count = kMaxOpenReplicaCount / disk_count,
+                            .max_index_bytes = 3 * sixteenth / 2 / disk_count}};
+}
+
+RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second) {
+  if (!settings.enable_pacing) return {};
+  return {.bytes_per_second = bytes_per_second,
+          .window_bytes =
+              static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor)};
+}
+
+RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth) {
+  if (!settings.enable_pacing) return {};
+  const auto cap = static_cast<uint64_t>(static_cast<double>(bandwidth) *
+                                         kBackgroundBandwidthFraction * kUsableCapFraction) +
+                   1;
+  return {.bytes_per_second = cap, .window_bytes = cap};
+}
+
+uint64_t EstimateWireBytes(uint64_t payload_bytes) {
+  // TCP, IP and Ethernet headers add 4.6% at an MTU of 1,500 bytes, and TLS adds 0.2%.
+  constexpr uint64_t kMessageHeaderBytes = 256;
+  return payload_bytes + payload_bytes / 20 + kMessageHeaderBytes;
+}
+
+uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length) {
+  return ((offset + length - 1) / kBlockBytes - offset / kBlockBytes + 1) * kBlockBytes;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "chunkserver/chunkserver_options.h"
+#include "chunkserver/rate_limiter.h"
+#include "chunkserver/replica_cache.h"
+
+namespace rackfs {
+
+// The division of a server's memory and descriptors.
+struct ResourceLimits {
+  uint64_t request_bytes = 0;
+  uint64_t read_ahead_bytes = 0;
+
+  // These apply to each disk, so that a slow disk cannot take the share of the others.
+  uint64_t client_buffer_bytes = 0;
+  uint64_t background_read_bytes = 0;
+  uint64_t repair_buffer_bytes = 0;
+  ReplicaCacheLimits replica_cache;
+};
+
+ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options);
+
+// Returns the limit for `bytes_per_second` of repair traffic that the leader has budgeted.
+RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second);
+
+// Returns the limit for background traffic on a link or disk of capacity `bandwidth`.
+RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth);
+
+// Returns an upper estimate of the bytes on the network for one transfer of `payload_bytes`.
+uint64_t EstimateWireBytes(uint64_t payload_bytes);
+
+// Returns the bytes of the whole blocks that a read of this range of a chunk must verify.
+uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length);
+
+}  // namespace rackfs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "chunkserver/disk_monitor.h"
+#include "chunkserver/replica_store.h"
+#include "chunkserver/resource_limits.h"
+
+namespace rackfs {
+
+struct ServerContext;
+
+// The components and budgets of one disk. Members are destroyed before the ones that they use.
+//
+// Thread ownership: belongs to the server's runtime. Lifetime: must outlive Runtime::Shutdown().
+struct ServedDisk {
+  ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk, std::string directory,
+             DiskId disk_id);
+
+  // Reads the fence and the inventory. The fence of the server is not changed.
+  Task<absl::Status> LoadState();
+
+  // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
+  absl::StatusOr<Semaphore::Permit> AdmitClientRequest(uint64_t bytes);
+
+  const DiskId id;
+  const std::string path;
+  const std::shared_ptr<Disk> disk;
+  Device device;
+  Semaphore client_buffers;
+  // A repair waits for the reads of other servers, so the two must not share a budget.
+  Semaphore background_read_buffers;
+  Semaphore repair_buffers;
+  // Covers the reads and writes of repairs.
+  RateLimiter background_cap;
+  FenceFile fence_file;
+  DiskMonitor monitor;
+  ReplicaStore store;
+};
+
+}  // namespace rackfs

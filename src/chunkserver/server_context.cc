@@ -1,0 +1,37 @@
+#include "chunkserver/server_context.h"
+
+#include "common/metrics.h"
+
+namespace rackfs {
+
+TrafficCounter::TrafficCounter(const std::string& kind)
+    : metric_(GetCounter("rackfs_chunkserver_bytes_total",
+                         "Payload bytes that this chunkserver has read or written.",
+                         {{"kind", kind}})) {}
+
+void TrafficCounter::AddBytes(uint64_t bytes) {
+  bytes_ += bytes;
+  metric_.Increment(static_cast<double>(bytes));
+}
+
+ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
+                             ChunkserverOptions server_options)
+    : runtime(main_runtime),
+      keys(std::move(cluster_keys)),
+      options(std::move(server_options)),
+      limits(ComputeResourceLimits(options)),
+      boot_id(runtime.GetRandom() | 1),
+      ingress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
+      egress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
+      rpc_client(runtime,
+                 {.key = keys.GetServerKey(), .require_encryption = options.use_encryption}) {}
+
+absl::StatusOr<ServedDisk*> ServerContext::FindDisk(DiskId disk_id) const {
+  for (const std::unique_ptr<ServedDisk>& disk : disks) {
+    if (disk->id == disk_id) return disk.get();
+  }
+  return absl::UnavailableError(
+      absl::StrFormat("no such disk: server=%s disk_id=%016x", options.name, disk_id));
+}
+
+}  // namespace rackfs

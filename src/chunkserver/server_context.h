@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include <absl/status/statusor.h>
+#include <prometheus/counter.h>
+
+#include "chunkserver/heartbeat_exchange.h"
+#include "chunkserver/served_disk.h"
+#include "rpc/credentials.h"
+#include "rpc/rpc_client.h"
+
+namespace rackfs {
+
+// Counts the payload bytes of one kind of traffic, for the heartbeat and as a metric.
+class TrafficCounter {
+ public:
+  explicit TrafficCounter(const std::string& kind);
+
+  void AddBytes(uint64_t bytes);
+  uint64_t GetBytes() const { return bytes_; }
+
+ private:
+  prometheus::Counter& metric_;
+  uint64_t bytes_ = 0;
+};
+
+// The state that the request handlers of a chunkserver share.
+//
+// Thread ownership: belongs to `runtime`, except `options` and `exchange`.
+// Lifetime: must outlive Runtime::Shutdown().
+struct ServerContext {
+  ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys, ChunkserverOptions server_options);
+
+  // Returns Unavailable if the server has no such disk, which says nothing about its replicas.
+  absl::StatusOr<ServedDisk*> FindDisk(DiskId disk_id) const;
+
+  Runtime& runtime;
+  const ClusterKeys keys;
+  const ChunkserverOptions options;
+  const ResourceLimits limits;
+  const uint64_t boot_id;
+  HeartbeatExchange exchange;
+  StampFence fence;
+  FindingQueue findings;
+  // This server's share of the host's background cap.
+  RateLimiter ingress_cap;
+  RateLimiter egress_cap;
+  TrafficCounter client_reads{"client_read"};
+  TrafficCounter client_writes{"client_write"};
+  TrafficCounter repair_writes{"repair"};
+  TrafficCounter scrub_reads{"scrub"};
+  RpcClient rpc_client;
+  std::vector<std::unique_ptr<ServedDisk>> disks;
+};
+
+}  // namespace rackfs
