@@ -7,6 +7,7 @@ set_source_files_properties(command.cc PROPERTIES
 add_subdirectory(node)
 add_subdirectory(local_cluster)
 add_subdirectory(commands)
+add_subdirectory(bench)
 
 add_executable(rackfs EXCLUDE_FROM_ALL rackfs_main.cc)
-target_link_libraries(rackfs PRIVATE rackfs_cli_commands)
+target_link_libraries(rackfs PRIVATE rackfs_cli_commands rackfs_bench)

@@ -1,0 +1,1 @@
+rackfs_add_module(bench DEPENDS rackfs_cli)

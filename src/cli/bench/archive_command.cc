@@ -1,0 +1,74 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/bench/archive_benchmark.h"
+#include "cli/bench/bench_commands.h"
+#include "cli/bench/report.h"
+#include "cli/client_command.h"
+#include "cli/exit_status.h"
+#include "cli/interruption.h"
+#include "common/constants.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kMaxTeamCount = 256;
+constexpr uint64_t kMaxFilesPerTeam = 10'000;
+
+absl::Status ValidateArguments(const ArchiveLayout& layout, const ArchiveLoad& load) {
+  if (layout.team_count == 0 || layout.team_count > kMaxTeamCount || layout.files_per_team == 0 ||
+      layout.files_per_team > kMaxFilesPerTeam || layout.record_bytes == 0 ||
+      layout.record_bytes > kMaxAtomicWriteBytes || layout.initial_file_bytes == 0 ||
+      load.offered_bytes_per_second == 0 || load.duration <= 0s) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "every value must be positive, with --teams <= %d, --files <= %d and --request-size <= %d",
+        kMaxTeamCount, kMaxFilesPerTeam, kMaxAtomicWriteBytes));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RunLoad(ArchiveDataset& dataset, const ArchiveLayout& layout, const ArchiveLoad& load,
+                     bool is_json) {
+  const std::stop_token stop_token = InterceptTerminationSignals();
+  RETURN_IF_ERROR(dataset.CreateFiles());
+  // Scripts wait for this line before they inject a fault.
+  PrintError("load started");
+  Json report;
+  const absl::Status status = RunArchiveLoad(dataset, layout, load, stop_token, report);
+  report["is_verified"] = status.ok();
+  PrintReport(report, is_json);
+  return MarkPartiallyApplied(status, "the load has run");
+}
+
+}  // namespace
+
+void AddArchiveCommand(Command& bench) {
+  Command& command = bench.AddCommand(
+      "archive",
+      "Offer 70% reads and 30% appends from Zipf-skewed teams, and verify every byte read");
+  const auto& duration = command.AddDurationOption(
+      "--duration", "Length of the load (default 10s); SIGINT ends it early");
+  const auto& rate = command.AddRateOption("--rate", "Offered load (default 200MB/s)");
+  const auto& seed = command.AddCountOption("--seed", "Seed of the arrivals and data (default 1)");
+  const auto& team_count = command.AddCountOption("--teams", "Teams (default 8)");
+  const auto& file_count = command.AddCountOption("--files", "Files per team (default 4)");
+  const auto& file_bytes =
+      command.AddSizeOption("--file-size", "Initial size of each file (default 32MiB)");
+  const auto& record_bytes =
+      command.AddSizeOption("--request-size", "Size of each read and append (default 4MiB)");
+  const auto& keep_files = command.AddFlag("--keep", "Keep the files and keys afterwards");
+  const auto& is_json = command.AddJsonFlag();
+  SetClientConfigAction(command, [&](ClientConfig config) {
+    const ArchiveLayout layout = {team_count.value_or(8), file_count.value_or(4),
+                                  file_bytes.value_or(32 * kMiB), record_bytes.value_or(4 * kMiB)};
+    const ArchiveLoad load = {seed.value_or(1), rate.value_or(200'000'000), duration.value_or(10s)};
+    RETURN_IF_ERROR(ValidateArguments(layout, load));
+
+    ArchiveDataset dataset(std::move(config), layout, load.seed);
+    absl::Status status = RunLoad(dataset, layout, load, is_json);
+    if (!keep_files) status.Update(dataset.RemoveFiles());
+    return status;
+  });
+}
+
+}  // namespace rackfs

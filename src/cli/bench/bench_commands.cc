@@ -1,0 +1,10 @@
+#include "cli/bench/bench_commands.h"
+
+namespace rackfs {
+
+void AddBenchCommands(Command& root) {
+  Command& bench = root.AddCommand("bench", "Run a benchmark against the cluster");
+  AddArchiveCommand(bench);
+}
+
+}  // namespace rackfs
