@@ -5,6 +5,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/bench/bench_commands.h"
 #include "cli/commands/commands.h"
 #include "cli/interruption.h"
 
@@ -47,6 +48,10 @@ void AddCommands(Command& root) {
   root.BeginSection("Servers");
   AddClusterCommands(root);
   AddServerCommands(root);
+  AddMountCommand(root);
+
+  root.BeginSection("Benchmarks");
+  AddBenchCommands(root);
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ void AddStatusCommand(Command& root);
 // drain, maintenance, background, remove-server, replace-master, accept-restore
 void AddAdministrationCommands(Command& root);
 void AddTeamCommands(Command& root);
+void AddMountCommand(Command& root);
 // cluster up, ps, down
 void AddClusterCommands(Command& root);
 // master, chunkserver, settings

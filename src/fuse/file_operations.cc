@@ -1,0 +1,148 @@
+// The operations of FileSystem on open files.
+#include <fcntl.h>
+
+#include <climits>
+
+#include "common/status.h"
+#include "fuse/file_system.h"
+#include "fuse/read_cursor.h"
+
+namespace rackfs {
+
+struct FileSystem::Descriptor {
+  std::shared_ptr<WriteQueue> writes;
+  uint64_t initial_failure_count;
+  bool is_writable;
+  ReadCursor reads;
+};
+
+absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name,
+                                    mode_t mode, fuse_file_info* file) {
+  const DirectoryTable::Link link(parent, name);
+  PublishOptions target;
+  ASSIGN_OR_RETURN(target.path, directories_.GetPath(link));
+  SetModeAttribute(mode, target.attributes);
+  absl::StatusOr<FileInfo> created = client_.WriteFile(target, {}).Get();
+  if (absl::IsAlreadyExists(created.status()) && (file->flags & O_EXCL) == 0) {
+    // Another client created the file after the kernel's lookup.
+    created = (file->flags & O_TRUNC) != 0 ? client_.Truncate(target.path, 0).Get()
+                                           : client_.OpenOrCreateFile(target.path).Get();
+  }
+  RETURN_IF_ERROR(created.status());
+  const fuse_entry_param entry = AddEntry(link, *created);
+  AttachDescriptor(entry.ino, *file);
+  // The kernel sends no release for an open that it has abandoned.
+  if (fuse_reply_create(request, &entry, file) != 0) DetachDescriptor(entry.ino, *file);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if ((file->flags & O_TRUNC) != 0) {
+    DrainWrites(inode);
+    RETURN_IF_ERROR(client_.Truncate(GetReference(inode), 0).Get().status());
+  }
+  AttachDescriptor(inode, *file);
+  if (fuse_reply_open(request, file) != 0) DetachDescriptor(inode, *file);
+  return absl::OkStatus();
+}
+
+// NOLINTBEGIN(readability-convert-member-functions-to-static): operations are member pointers.
+
+absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size_t size,
+                                  off_t offset, fuse_file_info* file) {
+  Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  descriptor.writes->Drain();
+  ASSIGN_OR_RETURN(std::vector<Buffer> parts, descriptor.reads.Read(offset, size));
+  // The reply header takes one more vector.
+  if (parts.size() >= IOV_MAX) parts = {Buffer::Concatenate(parts)};
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Buffer& part : parts) vectors.push_back({part.data(), part.size()});
+  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, const char* data,
+                                   size_t size, off_t offset, fuse_file_info* file) {
+  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  // For O_APPEND the kernel passes the size that it last saw, which another client may have
+  // changed.
+  const bool is_append = (file->flags & O_APPEND) != 0;
+  RETURN_IF_ERROR(descriptor.writes->Write(
+      descriptor.initial_failure_count, is_append ? std::nullopt : std::optional<uint64_t>(offset),
+      {data, size}));
+  if ((file->flags & O_DSYNC) != 0) {
+    RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
+  }
+  fuse_reply_write(request, size);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if (GetHandle<Descriptor>(*file)->is_writable) return SyncFile(request, inode, 0, file);
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int /*is_data_only*/,
+                                  fuse_file_info* file) {
+  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+// NOLINTEND(readability-convert-member-functions-to-static)
+
+absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  DetachDescriptor(inode, *file);
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::FlushAllFiles() {
+  const MutexLock lock(mutex_);
+  absl::Status status;
+  for (const auto& [inode, open_inode] : open_inodes_) {
+    status.Update(open_inode.writes->Flush(open_inode.writes->GetFailureCount()));
+  }
+  return status;
+}
+
+void FileSystem::DrainWrites(fuse_ino_t inode) {
+  std::shared_ptr<WriteQueue> writes;
+  {
+    const MutexLock lock(mutex_);
+    const auto open_inode = open_inodes_.find(inode);
+    if (open_inode == open_inodes_.end()) return;
+    writes = open_inode->second.writes;
+  }
+  writes->Drain();
+}
+
+void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
+  std::shared_ptr<WriteQueue> writes;
+  {
+    const MutexLock lock(mutex_);
+    OpenInode& open_inode = open_inodes_[inode];
+    if (open_inode.descriptor_count++ == 0) {
+      open_inode.writes = std::make_shared<WriteQueue>(client_, GetReference(inode));
+    }
+    writes = open_inode.writes;
+  }
+  file.direct_io = 1;
+  file.fh = reinterpret_cast<uintptr_t>(new Descriptor{writes,
+                                                       writes->GetFailureCount(),
+                                                       (file.flags & O_ACCMODE) != O_RDONLY,
+                                                       {client_, GetReference(inode)}});
+}
+
+void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {
+  const std::unique_ptr<Descriptor> descriptor(GetHandle<Descriptor>(file));
+  // An asynchronous write can complete after the flush of close().
+  if (descriptor->is_writable) descriptor->writes->Drain();
+  const MutexLock lock(mutex_);
+  if (--open_inodes_[inode].descriptor_count == 0) open_inodes_.erase(inode);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <unordered_map>
+
+#include "common/mutex.h"
+#include "fuse/directory_table.h"
+#include "fuse/posix_mapping.h"
+#include "fuse/write_queue.h"
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+// The FUSE operations. Each has the parameters of its fuse_lowlevel_ops member, and either replies
+// to `request` and returns OK, or returns the error for the caller to reply with.
+//
+// The kernel caches neither names, attributes nor data, so every call sees what other clients have
+// had acknowledged.
+//
+// Thread ownership: thread-safe; calls block. Lifetime: `client` must outlive it.
+class FileSystem {
+ public:
+  // `root` describes the directory `root_path` of the cluster.
+  FileSystem(Client& client, std::string root_path, const FileInfo& root)
+      : client_(client), root_file_id_(root.file_id), directories_(std::move(root_path)) {}
+
+  // Names, in namespace_operations.cc.
+  absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);
+  absl::Status ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count);
+  absl::Status GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
+                             int field_mask, fuse_file_info* file);
+  absl::Status CreateDirectory(fuse_req_t request, fuse_ino_t parent, const char* name,
+                               mode_t mode);
+  absl::Status CreateSymlink(fuse_req_t request, const char* target, fuse_ino_t parent,
+                             const char* name);
+  absl::Status ReadSymlink(fuse_req_t request, fuse_ino_t inode);
+  absl::Status RemoveFile(fuse_req_t request, fuse_ino_t parent, const char* name);
+  absl::Status RemoveDirectory(fuse_req_t request, fuse_ino_t parent, const char* name);
+  absl::Status RenameEntry(fuse_req_t request, fuse_ino_t parent, const char* name,
+                           fuse_ino_t new_parent, const char* new_name, unsigned flags);
+  absl::Status OpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status ReadDirectory(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                             fuse_file_info* file);
+  absl::Status ReleaseDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status GetCapacity(fuse_req_t request, fuse_ino_t inode);
+
+  // Data, in file_operations.cc.
+  absl::Status CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                          fuse_file_info* file);
+  absl::Status OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status ReadFile(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                        fuse_file_info* file);
+  absl::Status WriteFile(fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
+                         off_t offset, fuse_file_info* file);
+  absl::Status FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status SyncFile(fuse_req_t request, fuse_ino_t inode, int is_data_only,
+                        fuse_file_info* file);
+  absl::Status ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+
+  // Completes the writes of the descriptors that are still open when the mount ends.
+  absl::Status FlushAllFiles();
+
+ private:
+  struct Descriptor;
+
+  FileReference GetReference(fuse_ino_t inode) const {
+    return FileReference::FromId(inode == kRootInode ? root_file_id_ : inode - 1);
+  }
+
+  // Counts the lookup that a reply with the result gives to the kernel.
+  fuse_entry_param AddEntry(const DirectoryTable::Link& link, const FileInfo& file);
+
+  absl::Status RemoveEntry(fuse_req_t request, const DirectoryTable::Link& link, EntryKind kind);
+
+  // Completes this mount's pending writes to `inode`, if it has any.
+  void DrainWrites(fuse_ino_t inode);
+
+  void AttachDescriptor(fuse_ino_t inode, fuse_file_info& file);
+  void DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file);
+
+  Client& client_;
+  const uint64_t root_file_id_;
+  DirectoryTable directories_;
+
+  struct OpenInode {
+    std::shared_ptr<WriteQueue> writes;
+    size_t descriptor_count = 0;
+  };
+
+  Mutex mutex_;
+  std::unordered_map<fuse_ino_t, OpenInode> open_inodes_ ABSL_GUARDED_BY(mutex_);
+};
+
+// Returns the object whose address an open operation stored in `file`.
+template <typename Handle>
+Handle* GetHandle(const fuse_file_info& file) {
+  return reinterpret_cast<Handle*>(file.fh);  // NOLINT(performance-no-int-to-ptr)
+}
+
+}  // namespace rackfs

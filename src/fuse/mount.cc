@@ -1,0 +1,110 @@
+#include "fuse/mount.h"
+
+#include <cerrno>
+#include <filesystem>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+#include "fuse/file_system.h"
+
+namespace rackfs {
+namespace {
+
+// Each request blocks one thread.
+constexpr unsigned kMaxThreadCount = 64;
+
+// Adapts a FileSystem method to its fuse_lowlevel_ops member, from which `Parameters` are deduced.
+template <auto kOperation, typename... Parameters>
+void DispatchOperation(fuse_req_t request, Parameters... parameters) {
+  auto* file_system = static_cast<FileSystem*>(fuse_req_userdata(request));
+  const absl::Status status = (file_system->*kOperation)(request, parameters...);
+  if (status.ok()) return;
+  const int error_number = ConvertToErrno(status);
+  if (error_number == EIO) spdlog::error("operation failed with EIO: {}", status.ToString());
+  fuse_reply_err(request, error_number);
+}
+
+void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->max_write = kMiB;
+  // ReadCursor recognizes a sequential reader by the order of its requests. Without kernel
+  // caching there is nothing to invalidate, and the kernel clears set-user-ID bits itself.
+  connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV);
+}
+
+constexpr fuse_lowlevel_ops kOperations = {
+    .init = ConfigureConnection,
+    .lookup = DispatchOperation<&FileSystem::LookUpName>,
+    .forget = DispatchOperation<&FileSystem::ForgetInode>,
+    .getattr = DispatchOperation<&FileSystem::GetAttributes>,
+    .setattr = DispatchOperation<&FileSystem::SetAttributes>,
+    .readlink = DispatchOperation<&FileSystem::ReadSymlink>,
+    .mkdir = DispatchOperation<&FileSystem::CreateDirectory>,
+    .unlink = DispatchOperation<&FileSystem::RemoveFile>,
+    .rmdir = DispatchOperation<&FileSystem::RemoveDirectory>,
+    .symlink = DispatchOperation<&FileSystem::CreateSymlink>,
+    .rename = DispatchOperation<&FileSystem::RenameEntry>,
+    .open = DispatchOperation<&FileSystem::OpenFile>,
+    .read = DispatchOperation<&FileSystem::ReadFile>,
+    .write = DispatchOperation<&FileSystem::WriteFile>,
+    .flush = DispatchOperation<&FileSystem::FlushFile>,
+    .release = DispatchOperation<&FileSystem::ReleaseFile>,
+    .fsync = DispatchOperation<&FileSystem::SyncFile>,
+    .opendir = DispatchOperation<&FileSystem::OpenDirectory>,
+    .readdir = DispatchOperation<&FileSystem::ReadDirectory>,
+    .releasedir = DispatchOperation<&FileSystem::ReleaseDirectory>,
+    .statfs = DispatchOperation<&FileSystem::GetCapacity>,
+    .create = DispatchOperation<&FileSystem::CreateFile>,
+};
+
+absl::Status RunSession(fuse_session* session, const MountOptions& options) {
+  if (fuse_set_signal_handlers(session) != 0)
+    return absl::InternalError("cannot set signal handlers");
+  const absl::Cleanup remove_handlers = [&] { fuse_remove_signal_handlers(session); };
+  if (fuse_session_mount(session, options.mount_point.c_str()) != 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "cannot mount at %s; check /dev/fuse and the fuse3 package", options.mount_point));
+  }
+  const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
+  if (options.on_mounted) options.on_mounted();
+
+  const std::unique_ptr<fuse_loop_config, decltype(&fuse_loop_cfg_destroy)> config(
+      fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
+  fuse_loop_cfg_set_max_threads(config.get(), kMaxThreadCount);
+  // A positive result is the number of the signal that ended the loop.
+  const int result = fuse_session_loop_mt(session, config.get());
+  return result >= 0 ? absl::OkStatus() : absl::ErrnoToStatus(-result, "serve FUSE requests");
+}
+
+}  // namespace
+
+absl::Status ServeMount(Client& client, const MountOptions& options) {
+  if (std::error_code error; !std::filesystem::is_directory(options.mount_point, error)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("mount point is not a directory: %s", options.mount_point));
+  }
+  ASSIGN_OR_RETURN(const FileInfo root, client.GetFileInfo(options.root_path).Get());
+  if (!root.is_directory) {
+    return absl::FailedPreconditionError(absl::StrFormat("not a directory: %s", options.root_path));
+  }
+  FileSystem file_system(client, options.root_path, root);
+
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };
+  for (const char* argument :
+       {"rackfs", "-ofsname=rackfs,subtype=rackfs", options.is_read_only ? "-oro" : "-orw"}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
+      fuse_session_new(&arguments, &kOperations, sizeof(kOperations), &file_system),
+      fuse_session_destroy);
+  if (session == nullptr) return absl::InternalError("cannot create the FUSE session");
+
+  absl::Status status = RunSession(session.get(), options);
+  status.Update(file_system.FlushAllFiles());
+  return status;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,205 @@
+// The operations of FileSystem on names, attributes and directories.
+#include <cstdio>
+
+#include <absl/time/clock.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+#include "fuse/directory_cursor.h"
+#include "fuse/file_system.h"
+
+namespace rackfs {
+namespace {
+
+constexpr mode_t kDefaultDirectoryMode = 0755;
+constexpr uint64_t kCapacityUnitBytes = 4096;
+
+// "." and ".." precede the listed entries.
+constexpr off_t kDotEntryCount = 2;
+
+FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
+  FileUpdate update;
+  if ((field_mask & FUSE_SET_ATTR_MODE) != 0)
+    SetModeAttribute(values.st_mode, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_UID) != 0) SetUserAttribute(values.st_uid, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_GID) != 0)
+    SetGroupAttribute(values.st_gid, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_MTIME_NOW) != 0) {
+    update.modification_time_unix_ns = absl::GetCurrentTimeNanos();
+  } else if ((field_mask & FUSE_SET_ATTR_MTIME) != 0) {
+    update.modification_time_unix_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));
+  }
+  return update;
+}
+
+}  // namespace
+
+fuse_entry_param FileSystem::AddEntry(const DirectoryTable::Link& link, const FileInfo& file) {
+  const fuse_ino_t inode = GetInode(file.file_id);
+  if (file.is_directory) directories_.AddLookup(inode, link);
+  return {.ino = inode, .attr = ConvertToStat(file, inode)};
+}
+
+absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  const DirectoryTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(path).Get());
+  const fuse_entry_param entry = AddEntry(link, file);
+  fuse_reply_entry(request, &entry);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
+  directories_.ForgetLookups(inode, lookup_count);
+  fuse_reply_none(request);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode,
+                                       fuse_file_info* /*file*/) {
+  DrainWrites(inode);
+  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetReference(inode)).Get());
+  const struct stat attributes = ConvertToStat(file, inode);
+  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
+                                       int field_mask, fuse_file_info* file) {
+  DrainWrites(inode);
+  if ((field_mask & FUSE_SET_ATTR_SIZE) != 0) {
+    RETURN_IF_ERROR(client_.Truncate(GetReference(inode), values->st_size).Get().status());
+  }
+  FileUpdate update = BuildUpdate(*values, field_mask);
+  if (update.set_attributes.empty() && !update.modification_time_unix_ns) {
+    return GetAttributes(request, inode, file);
+  }
+  ASSIGN_OR_RETURN(const FileInfo updated,
+                   client_.UpdateFile(GetReference(inode), std::move(update)).Get());
+  const struct stat attributes = ConvertToStat(updated, inode);
+  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, const char* name,
+                                         mode_t mode) {
+  const DirectoryTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  ASSIGN_OR_RETURN(FileInfo directory, client_.CreateDirectory(path).Get());
+  if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
+    FileUpdate update;
+    SetModeAttribute(mode, update.set_attributes);
+    ASSIGN_OR_RETURN(directory,
+                     client_.UpdateFile(FileReference::FromId(directory.file_id), update).Get());
+  }
+  const fuse_entry_param entry = AddEntry(link, directory);
+  fuse_reply_entry(request, &entry);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, fuse_ino_t parent,
+                                       const char* name) {
+  const DirectoryTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  ASSIGN_OR_RETURN(
+      const FileInfo file,
+      client_.WriteFile({.path = path, .attributes = {{kSymlinkAttribute, target}}}, {}).Get());
+  const fuse_entry_param entry = AddEntry(link, file);
+  fuse_reply_entry(request, &entry);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t inode) {
+  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetReference(inode)).Get());
+  const auto target = file.attributes.find(kSymlinkAttribute);
+  if (target == file.attributes.end()) return absl::InvalidArgumentError("not a symbolic link");
+  fuse_reply_readlink(request, target->second.c_str());
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::RemoveFile(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  return RemoveEntry(request, {parent, name}, EntryKind::kFile);
+}
+
+absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  return RemoveEntry(request, {parent, name}, EntryKind::kDirectory);
+}
+
+absl::Status FileSystem::RemoveEntry(fuse_req_t request, const DirectoryTable::Link& link,
+                                     EntryKind kind) {
+  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  RETURN_IF_ERROR(client_.Remove(path, {.expected_kind = kind}).Get());
+  directories_.RemoveLink(link);
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, const char* name,
+                                     fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+  if ((flags & ~unsigned{RENAME_NOREPLACE}) != 0) {
+    return absl::InvalidArgumentError("RENAME_EXCHANGE and RENAME_WHITEOUT are not supported");
+  }
+  const DirectoryTable::Link source(parent, name);
+  const DirectoryTable::Link destination(new_parent, new_name);
+  ASSIGN_OR_RETURN(const std::string source_path, directories_.GetPath(source));
+  ASSIGN_OR_RETURN(const std::string destination_path, directories_.GetPath(destination));
+  RETURN_IF_ERROR(client_.Rename(source_path, destination_path, {.overwrite = flags == 0}).Get());
+  directories_.MoveLink(source, destination);
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t /*inode*/,
+                                       fuse_file_info* file) {
+  file->fh = reinterpret_cast<uintptr_t>(new DirectoryCursor(client_));
+  // The kernel sends no release for an open that it has abandoned.
+  if (fuse_reply_open(request, file) != 0) delete GetHandle<DirectoryCursor>(*file);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, size_t size,
+                                       off_t offset, fuse_file_info* file) {
+  DirectoryCursor& cursor = *GetHandle<DirectoryCursor>(*file);
+  if (offset == 0) cursor.Rewind();
+  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(inode));
+  std::vector<char> reply(size);
+  size_t reply_size = 0;
+  for (;; ++offset) {
+    const char* name = offset == 0 ? "." : "..";
+    struct stat attributes = {.st_ino = inode, .st_mode = S_IFDIR};
+    if (offset >= kDotEntryCount) {
+      ASSIGN_OR_RETURN(const FileInfo* entry, cursor.GetEntry(path, offset - kDotEntryCount));
+      if (entry == nullptr) break;
+      name = entry->name.c_str();
+      attributes = ConvertToStat(*entry, GetInode(entry->file_id));
+    }
+    const size_t entry_size = fuse_add_direntry(request, reply.data() + reply_size,
+                                                size - reply_size, name, &attributes, offset + 1);
+    if (entry_size > size - reply_size) break;
+    reply_size += entry_size;
+  }
+  fuse_reply_buf(request, reply.data(), reply_size);
+  return absl::OkStatus();
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): operations are member pointers.
+absl::Status FileSystem::ReleaseDirectory(fuse_req_t request, fuse_ino_t /*inode*/,
+                                          fuse_file_info* file) {
+  delete GetHandle<DirectoryCursor>(*file);
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::GetCapacity(fuse_req_t request, fuse_ino_t /*inode*/) {
+  ASSIGN_OR_RETURN(const Capacity capacity, client_.GetCapacity().Get());
+  const struct statvfs result = {.f_bsize = kCapacityUnitBytes,
+                                 .f_frsize = kCapacityUnitBytes,
+                                 .f_blocks = capacity.capacity_bytes / kCapacityUnitBytes,
+                                 .f_bfree = capacity.available_bytes / kCapacityUnitBytes,
+                                 .f_bavail = capacity.available_bytes / kCapacityUnitBytes,
+                                 .f_namemax = kMaxNameBytes};
+  fuse_reply_statfs(request, &result);
+  return absl::OkStatus();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,111 @@
+#include "fuse/posix_mapping.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+
+#include <absl/strings/str_format.h>
+#include <absl/time/time.h>
+
+#include "rackfs/errors.h"
+
+namespace rackfs {
+namespace {
+
+constexpr const char* kModeAttribute = "posix.mode";
+constexpr const char* kUserAttribute = "posix.uid";
+constexpr const char* kGroupAttribute = "posix.gid";
+
+// Programs size their reads and writes by this value, and each read costs a master round trip.
+constexpr blksize_t kPreferredIoBytes = 1 << 20;
+
+uint32_t ParseAttribute(const FileInfo& file, const char* key, int base, uint32_t default_value) {
+  uint32_t value = default_value;
+  if (const auto entry = file.attributes.find(key); entry != file.attributes.end()) {
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), value, base);
+  }
+  return value;
+}
+
+}  // namespace
+
+int ConvertToErrno(const absl::Status& status) {
+  switch (GetReason(status)) {
+    case ErrorReason::kIsDirectory:
+      return EISDIR;
+    case ErrorReason::kNotDirectory:
+      return ENOTDIR;
+    case ErrorReason::kDirectoryNotEmpty:
+      return ENOTEMPTY;
+    case ErrorReason::kRetentionLocked:
+      return EPERM;
+    case ErrorReason::kQuotaExceeded:
+      return EDQUOT;
+    case ErrorReason::kNoSpace:
+      return ENOSPC;
+    case ErrorReason::kNameTooLong:
+      return ENAMETOOLONG;
+    default:
+      break;
+  }
+  switch (status.code()) {
+    case absl::StatusCode::kOk:
+      return 0;
+    case absl::StatusCode::kNotFound:
+      return ENOENT;
+    case absl::StatusCode::kAlreadyExists:
+      return EEXIST;
+    case absl::StatusCode::kPermissionDenied:
+    case absl::StatusCode::kUnauthenticated:
+      return EACCES;
+    case absl::StatusCode::kInvalidArgument:
+      return EINVAL;
+    case absl::StatusCode::kOutOfRange:
+      return EFBIG;
+    default:
+      // Includes retryable refusals: programs answer EAGAIN on a blocking file with a busy loop.
+      return EIO;
+  }
+}
+
+struct stat ConvertToStat(const FileInfo& file, uint64_t inode) {
+  struct stat result = {};
+  result.st_ino = inode;
+  // One link tells `find` that the link count says nothing about subdirectories.
+  result.st_nlink = 1;
+  result.st_uid = ParseAttribute(file, kUserAttribute, 10, getuid());
+  result.st_gid = ParseAttribute(file, kGroupAttribute, 10, getgid());
+  result.st_mode =
+      ParseAttribute(file, kModeAttribute, 8, file.is_directory ? 0755 : 0644) & ALLPERMS;
+  const auto symlink_target = file.attributes.find(kSymlinkAttribute);
+  if (file.is_directory) {
+    result.st_mode |= S_IFDIR;
+  } else if (symlink_target != file.attributes.end()) {
+    result.st_mode = S_IFLNK | ACCESSPERMS;
+    result.st_size = static_cast<off_t>(symlink_target->second.size());
+  } else {
+    result.st_mode |= S_IFREG;
+    result.st_size = static_cast<off_t>(file.size);
+  }
+  result.st_blksize = kPreferredIoBytes;
+  result.st_blocks = (result.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_mtim = absl::ToTimespec(absl::FromUnixNanos(file.modification_time_unix_ns));
+  result.st_atim = result.st_mtim;
+  result.st_ctim = result.st_mtim;
+  return result;
+}
+
+void SetModeAttribute(mode_t mode, Attributes& attributes) {
+  attributes[kModeAttribute] = absl::StrFormat("%o", mode & ALLPERMS);
+}
+
+void SetUserAttribute(uid_t user_id, Attributes& attributes) {
+  attributes[kUserAttribute] = std::to_string(user_id);
+}
+
+void SetGroupAttribute(gid_t group_id, Attributes& attributes) {
+  attributes[kGroupAttribute] = std::to_string(group_id);
+}
+
+}  // namespace rackfs

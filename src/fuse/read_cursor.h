@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/mutex.h"
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+// The reads of one descriptor. Sequential reads are served from a stream with read-ahead, after the
+// masters have confirmed that the bytes of the file are unchanged.
+//
+// Thread ownership: thread-safe; calls block. Lifetime: `client` must outlive it.
+class ReadCursor {
+ public:
+  ReadCursor(Client& client, FileReference file) : client_(client), file_(std::move(file)) {}
+
+  // Returns the parts of the range, which is shorter than `length` only at the end of the file.
+  absl::StatusOr<std::vector<Buffer>> Read(uint64_t offset, uint64_t length);
+
+ private:
+  // Returns nullopt if the stream cannot supply the current bytes.
+  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Client& client_;
+  const FileReference file_;
+
+  Mutex mutex_;
+  // The end of the previous read, and the bytes of the sequential run that it belongs to.
+  uint64_t next_offset_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t sequential_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<ReadStream> stream_ ABSL_GUARDED_BY(mutex_);
+  // The bytes at next_offset_ that the stream has already returned.
+  Buffer remainder_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

@@ -1,0 +1,81 @@
+#include "fuse/write_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+// A record append waits for its acknowledgement, so it is batched more than a pipelined write.
+constexpr size_t kSequentialBatchBytes = 1 * kMiB;
+constexpr size_t kAppendBatchBytes = 4 * kMiB;
+constexpr size_t kMaxBufferedWriteCount = 4096;
+
+}  // namespace
+
+uint64_t WriteQueue::GetFailureCount() const {
+  const MutexLock lock(mutex_);
+  return failure_count_;
+}
+
+absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> offset,
+                               std::string_view bytes) {
+  const MutexLock lock(mutex_);
+  if (offset != next_offset_) DrainLocked();
+  RETURN_IF_ERROR(GetFailureSince(failure_count));
+  if (offset) {
+    if (!writer_) writer_ = client_.OpenWriterAt(file_, *offset);
+    next_offset_ = *offset + bytes.size();
+  }
+  buffered_writes_.push_back(Buffer::CopyFrom(bytes));
+  buffered_bytes_ += bytes.size();
+  if (buffered_bytes_ >= (offset ? kSequentialBatchBytes : kAppendBatchBytes) ||
+      buffered_writes_.size() >= kMaxBufferedWriteCount) {
+    SubmitBuffer();
+  }
+  return GetFailureSince(failure_count);
+}
+
+absl::Status WriteQueue::Flush(uint64_t failure_count) {
+  const MutexLock lock(mutex_);
+  DrainLocked();
+  return GetFailureSince(failure_count);
+}
+
+void WriteQueue::Drain() {
+  const MutexLock lock(mutex_);
+  DrainLocked();
+}
+
+void WriteQueue::DrainLocked() {
+  SubmitBuffer();
+  if (writer_) RecordResult(writer_->Close().Get().status());
+  writer_.reset();
+  next_offset_.reset();
+}
+
+void WriteQueue::SubmitBuffer() {
+  if (buffered_bytes_ == 0) return;
+  Buffer data = Buffer::Concatenate(buffered_writes_);
+  buffered_writes_.clear();
+  buffered_bytes_ = 0;
+  RecordResult(writer_ ? writer_->Write(std::move(data)).Get()
+                       : client_.AppendRecord(file_, std::move(data)).Get().status());
+}
+
+void WriteQueue::RecordResult(const absl::Status& status) {
+  if (status.ok()) return;
+  spdlog::error("write failed: file_id={} error={}", file_.file_id, status.ToString());
+  ++failure_count_;
+  last_failure_ = status;
+  writer_.reset();
+  next_offset_.reset();
+}
+
+absl::Status WriteQueue::GetFailureSince(uint64_t failure_count) const {
+  return failure_count == failure_count_ ? absl::OkStatus() : last_failure_;
+}
+
+}  // namespace rackfs
