@@ -23,7 +23,7 @@ struct RpcServerOptions {
   bool use_encryption = true;
   // Bounds the request and reply bytes of kClient methods that are in memory.
   uint64_t max_bytes_in_flight = 128 * kMiB;
-  // Bounds the concurrent handlers of kClient methods.
+  // Bounds the concurrent handlers of kClient methods. One team can use 7/8 of each bound.
   uint64_t max_requests_in_flight = 4096;
   // A request that cannot be admitted within this time is refused with ErrorReason::kOverloaded.
   Duration max_queue_delay = 20ms;

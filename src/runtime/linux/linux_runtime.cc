@@ -65,6 +65,7 @@ void LinuxRuntime::RunTask(Task<> task) {
   RACKFS_CHECK(!IsShutDown());
   bool is_complete = false;
   Spawn(RunAndSetFlag(std::move(task), is_complete));
+  // NOLINTNEXTLINE(bugprone-infinite-loop): the spawned task sets the flag.
   while (!is_complete) state_->io_context.run_one();
 }
 

@@ -77,7 +77,7 @@ class Acceptor {
       absl::StatusOr<std::shared_ptr<Stream>> stream =
           co_await EstablishStream(workers_, *std::move(socket), {.resolve_key = resolve_key_},
                                    use_encryption_, loop_.runtime.GetTime() + kHandshakeTimeout);
-      if (stream.ok() && socket_->CheckOpen().ok()) streams_.push_back(*std::move(stream));
+      if (stream.ok() && socket_->CheckOpen().ok()) streams_.push_back(*stream);
       // Other failures are mostly port probes and clients that gave up.
       if (absl::IsUnauthenticated(stream.status())) {
         LogWarning(fmt::format("refused connection: peer={} cause={}", FormatEndpoint(peer),

@@ -52,7 +52,7 @@ class TlsTransport : public Transport {
 
   Mutex mutex_;
   SslPointer ssl_ ABSL_GUARDED_BY(mutex_);
-  // Written by OpenSSL, which can also do so during a read.
+  // Guarded by `mutex_`. OpenSSL appends to it, also during a read.
   std::string new_ciphertext_;
   uint64_t bytes_since_key_update_ ABSL_GUARDED_BY(mutex_) = 0;
 
