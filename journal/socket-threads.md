@@ -27,7 +27,7 @@ has three alternating 1 s runs in GB/s, then their median CPU microseconds per c
 I expected a handoff to cost about 15 µs and so to be negligible per MiB. On this machine it is not: a call with one in
 flight takes 85 to 98 µs of CPU time across two cores and 27 µs pinned to one, and half of its profile is in the kernel's
 task switch and wakeup. Always offloading therefore made a single stream a third slower at nearly twice the CPU time. The
-adaptive rule keeps a single stream on the loop, and has 4 times the throughput of one loop with 8 servers.
+adaptive rule keeps a single stream on the loop, and has 3.5 to 5.6 times the median throughput with 8 servers.
 `SO_RCVLOWAT` by itself gains 8 to 24% of median throughput in three of the four parallel loads, and nothing in the first.
 With one TLS stream, options 1 and 3 do the same work, so their difference shows the noise of the machine.
 
