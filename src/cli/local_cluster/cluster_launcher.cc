@@ -121,10 +121,12 @@ absl::Status StopNodes(const std::vector<LocalNode>& nodes) {
 }
 
 absl::Status StartAndAwaitNodes(const ClusterDirectory& directory,
-                                const std::vector<LocalNode>& nodes, Duration timeout) {
+                                const std::vector<LocalNode>& nodes, size_t required_count,
+                                Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   ASSIGN_OR_RETURN(const std::vector<LocalNode> running_nodes, StartNodes(nodes, deadline));
-  if (CanAcceptWrites(nodes) && !CanAcceptWrites(running_nodes)) {
+  if (running_nodes.size() < required_count ||
+      (CanAcceptWrites(nodes) && !CanAcceptWrites(running_nodes))) {
     return absl::FailedPreconditionError("too few nodes started for the cluster to accept writes");
   }
   if (!CanAcceptWrites(nodes)) {
@@ -146,18 +148,24 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   const bool is_new = !directory.HasCluster();
   if (is_new) RETURN_IF_ERROR(directory.CreateCluster(shape, options.settings));
-  ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, directory.LoadNodes());
+  ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, directory.LoadNodes());
   RETURN_IF_ERROR(ValidateOptions(nodes, options));
   RETURN_IF_ERROR(SaveSettings(nodes, options.settings));
 
-  std::erase_if(nodes, [&](const LocalNode& node) {
-    return std::ranges::count(options.excluded_racks, node.config.rack) > 0;
-  });
-  absl::Status status = StartAndAwaitNodes(directory, nodes, options.timeout);
-  if (status.ok()) return status;
-  if (!is_new) return AddHint(status, "`rackfs cluster down` stops the nodes that are running");
-  status.Update(StopNodes(nodes));
-  return status;
+  std::vector<LocalNode> included_nodes;
+  std::vector<LocalNode> excluded_nodes;
+  for (const LocalNode& node : nodes) {
+    const bool is_excluded = std::ranges::count(options.excluded_racks, node.config.rack) > 0;
+    (is_excluded ? excluded_nodes : included_nodes).push_back(node);
+  }
+  if (is_new) {
+    // A new master group forms only if all of its members run.
+    const absl::Status status = StartAndAwaitNodes(directory, nodes, nodes.size(), options.timeout);
+    RETURN_IF_ERROR(StopNodes(status.ok() ? excluded_nodes : nodes));
+    if (!status.ok() || excluded_nodes.empty()) return status;
+  }
+  return AddHint(StartAndAwaitNodes(directory, included_nodes, 0, options.timeout),
+                 "`rackfs cluster down` stops the nodes that are running");
 }
 
 absl::Status StopLocalCluster(const ClusterDirectory& directory) {

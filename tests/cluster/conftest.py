@@ -1,0 +1,59 @@
+import os
+import re
+import shutil
+import uuid
+
+import pytest
+
+from local_cluster import LocalCluster
+
+CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Cc]heck failed|terminate called")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("root") and os.geteuid() != 0:
+        pytest.skip("needs root")
+
+
+def remove_cluster(cluster):
+    """Stops `cluster`, deletes its data, and fails if one of its nodes has crashed."""
+    cluster.stop_nodes()
+    # pytest shows this output only for a failed test.
+    print(cluster.format_logs())
+    crashes = [line for line in cluster.format_logs(line_count=1000).splitlines()
+               if CRASH_PATTERN.search(line)]
+    shutil.rmtree(cluster.directory, ignore_errors=True)
+    assert not crashes
+
+
+@pytest.fixture(autouse=True)
+def remove_temporary_files(tmp_path):
+    yield
+    shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """A cluster for one test, which the test starts."""
+    new_cluster = LocalCluster(tmp_path / "cluster")
+    yield new_cluster
+    remove_cluster(new_cluster)
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """A running cluster with 1 MiB chunks, for tests that inject no faults."""
+    new_cluster = LocalCluster(tmp_path_factory.mktemp("shared_cluster"))
+    try:
+        new_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+        yield new_cluster
+    finally:
+        remove_cluster(new_cluster)
+
+
+@pytest.fixture
+def directory(shared_cluster):
+    """A new directory in `shared_cluster`."""
+    path = f"/{uuid.uuid4().hex}"
+    shared_cluster.run_command("mkdir", path)
+    return path

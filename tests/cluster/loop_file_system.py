@@ -1,0 +1,36 @@
+"""An ext4 file system in an image file, on which a power cut discards unsynced writes."""
+
+import fcntl
+import os
+import struct
+import subprocess
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+class LoopFileSystem:
+    def __init__(self, image_file, mount_point, size):
+        self.image_file = image_file
+        self.mount_point = mount_point
+        with open(image_file, "wb") as image:
+            image.truncate(size)
+        subprocess.run(["mkfs.ext4", "-q", image_file], check=True)
+        mount_point.mkdir(parents=True)
+
+    def mount_image(self):
+        # The long commit interval keeps the journal from making unsynced changes durable.
+        subprocess.run(["mount", "-o", "loop,commit=600", self.image_file, self.mount_point],
+                       check=True)
+
+    def unmount_image(self):
+        if os.path.ismount(self.mount_point):
+            subprocess.run(["umount", self.mount_point], check=True)
+
+    def cut_power(self):
+        """Fails all further I/O without writing the journal or the page cache."""
+        descriptor = os.open(self.mount_point, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(descriptor)

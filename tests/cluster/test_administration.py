@@ -1,0 +1,76 @@
+"""drain, maintenance, background and the reclamation of space."""
+
+import time
+
+from local_cluster import MIB, generate_bytes, wait_until
+from workload import Workload
+
+CONTENT = generate_bytes(24 * MIB)
+
+
+def test_drained_server_is_safe_to_remove(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    cluster.write_file("/file", CONTENT)
+
+    with Workload(cluster) as workload:
+        workload.wait_for_steps(3)
+        assert b"safe to remove" in cluster.run_command("drain", "chunkserver4")
+        cluster.signal_nodes(name="chunkserver4")
+        assert cluster.find_underreplicated_chunks(["/file"]) == []
+        workload.wait_for_steps(3)
+    cluster.run_command("remove-server", "chunkserver4")
+
+    workload.verify_results()
+    assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
+
+
+def test_drain_of_one_of_three_racks_fails(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/file", CONTENT)
+
+    assert "rack9" in cluster.get_error("drain", "rack9")
+    assert "racks" in cluster.get_error("drain", "rack3", "--timeout=2s")
+    cluster.run_command("drain", "--cancel", "rack3")
+
+    cluster.write_file("/after", CONTENT)
+    assert cluster.find_underreplicated_chunks(["/file", "/after"]) == []
+
+
+def test_maintenance_postpones_death(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1",
+                        settings={"liveness.dead_timeout": "1s"})
+    cluster.run_command("maintenance", "rack4", "--for=10m")
+    cluster.signal_nodes(rack="rack4")
+    time.sleep(4)
+    assert cluster.get_report("status")["chunkservers"]["dead"] == 0
+
+    cluster.run_command("maintenance", "rack4", "--for=0")
+
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 1)
+
+
+def test_paused_repair_resumes(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"liveness.dead_timeout": "1s"})
+    cluster.write_file("/file", CONTENT)
+    assert b"repair 0%, rebalance 100%" in cluster.run_command("background", "--set", "repair=0")
+    cluster.signal_nodes(rack="rack4")
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 1)
+    time.sleep(2)
+
+    assert cluster.get_report("status")["safety"]["tolerated_rack_failures"] == 1
+    assert cluster.get_report("fsck")["under_replicated_files"] == 1
+    cluster.run_command("background", "--set", "repair=100%")
+    wait_until(lambda: cluster.find_underreplicated_chunks(["/file"]) == [])
+
+
+def test_purge_empties_disks(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"gc.deletion_delay": "100ms"})
+    cluster.write_file("/file", CONTENT)
+    cluster.run_command("snapshot", "/file", "/snapshot")
+    cluster.run_command("rm", "/file")
+    cluster.run_command("rm", "--purge", "/snapshot")
+    cluster.run_command("trash", "purge", "/")
+
+    wait_until(lambda: cluster.audit_disks() == [])

@@ -1,0 +1,102 @@
+"""Bit flips in the replica files of a running cluster."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BLOCK_BYTES, MIB, generate_bytes, wait_until
+
+CONTENT = generate_bytes(3 * MIB)
+DAMAGED_OFFSET = MIB + 5 * BLOCK_BYTES + 100
+
+
+@pytest.fixture
+def replica_files(cluster):
+    """Stores /file, and returns the three files that hold its byte DAMAGED_OFFSET."""
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    cluster.write_file("/file", CONTENT)
+    [chunk_id] = [extent["chunk_id"] for extent in cluster.get_report("locate", "/file")
+                  if 0 <= DAMAGED_OFFSET - extent["offset"] < extent["length"]]
+
+    def find_sealed_files():
+        files = [Path(node.data_directory, replica["path"]) for node, replica in cluster.audit_disks()
+                 if replica["chunk_id"] == chunk_id and replica["is_sealed"]]
+        return files if len(files) == 3 else None
+
+    return wait_until(find_sealed_files)
+
+
+def flip_bit(replica_file, file_offset):
+    """Flips one bit of the byte that `replica_file` stores for `file_offset` of CONTENT."""
+    with open(replica_file, "r+b", buffering=0) as file:
+        file.seek(file.read().index(CONTENT[file_offset:file_offset + 32]))
+        file.write(bytes([CONTENT[file_offset] ^ 1]))
+        os.fsync(file.fileno())
+
+
+@pytest.mark.parametrize("intact_index", range(3))
+def test_read_is_correct_with_two_damaged_replicas(cluster, replica_files, intact_index):
+    for replica_file in set(replica_files) - {replica_files[intact_index]}:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    for _ in range(5):
+        assert cluster.read_file("/file") == CONTENT
+
+
+def test_replicas_damaged_in_different_blocks_are_read_and_repaired(cluster, replica_files):
+    for index, replica_file in enumerate(replica_files):
+        flip_bit(replica_file, DAMAGED_OFFSET + index * BLOCK_BYTES)
+    assert len(cluster.find_underreplicated_chunks(["/file"])) == 1
+
+    assert cluster.read_file("/file") == CONTENT
+
+    cluster.run_command("fsck", "--deep")
+    wait_until(lambda: cluster.find_underreplicated_chunks(["/file"]) == [])
+
+
+def test_block_damaged_in_all_replicas_is_error_without_wrong_bytes(cluster, replica_files, tmp_path):
+    for replica_file in replica_files:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    result = cluster.try_command("cat", "/file")
+
+    assert result.returncode == 1
+    assert len(result.stdout) <= DAMAGED_OFFSET and CONTENT.startswith(result.stdout)
+    assert "fsck" in cluster.get_error("get", "/file", tmp_path / "copy")
+    assert list(tmp_path.iterdir()) == [cluster.directory]
+    next_offset = DAMAGED_OFFSET + BLOCK_BYTES
+    assert cluster.run_command("cat", "/file", "--offset", next_offset) == CONTENT[next_offset:]
+
+
+def test_fsck_names_file_range_and_disks_of_lost_block(cluster, replica_files):
+    cluster.write_file("/intact", b"content")
+    for replica_file in replica_files:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    result = cluster.try_command("fsck", "--deep", "--json")
+
+    assert result.returncode == 1
+    report = json.loads(result.stdout)
+    assert (report["checked_files"], report["lost_files"]) == (2, 1)
+    [affected_file] = report["affected_files"]
+    [lost_range] = affected_file["lost_ranges"]
+    assert affected_file["path"] == "/file"
+    assert 0 <= DAMAGED_OFFSET - lost_range["offset"] < lost_range["length"] <= BLOCK_BYTES
+    assert ({problem["replica"]["disk_path"] for problem in affected_file["problems"]}
+            == {node.data_directory for node in cluster.get_nodes(role="chunkserver")})
+    assert b"/file: bytes" in cluster.try_command("fsck", "--deep", "/file").stdout
+    cluster.run_command("fsck", "--deep", "/intact")
+
+
+def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
+    cluster.stop_nodes()
+    directories = [node.data_directory for node in cluster.get_nodes(role="chunkserver")]
+    cluster.run_command("audit", *directories)
+    flip_bit(replica_files[0], DAMAGED_OFFSET)
+
+    result = cluster.try_command("audit", *directories)
+
+    assert result.returncode == 1
+    assert f"{replica_files[0]}: bytes" in result.stdout.decode()

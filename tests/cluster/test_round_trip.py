@@ -1,0 +1,82 @@
+"""Files of boundary sizes and of 10 GiB come back identical, with bounded client memory."""
+
+import filecmp
+import os
+import subprocess
+
+import pytest
+
+from local_cluster import BLOCK_BYTES, GIB, MIB, generate_bytes
+
+MAX_CLIENT_MEMORY_BYTES = 512 * MIB
+
+
+def generate_blocks(size):
+    """Yields `size` incompressible bytes, in blocks of 1 MiB that all differ."""
+    pool = memoryview(generate_bytes(2 * MIB))
+    for index, offset in enumerate(range(0, size, MIB)):
+        yield pool[index * 97 % MIB:][:min(MIB, size - offset)]
+
+
+def assert_success_within_memory_limit(process):
+    _, wait_status, usage = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(wait_status)
+    assert process.returncode == 0
+    print(f"{process.args[1]}: peak_memory_mib={usage.ru_maxrss >> 10}")
+    assert usage.ru_maxrss * 1024 < MAX_CLIENT_MEMORY_BYTES
+
+
+def assert_file_round_trip(cluster, tmp_path, size):
+    source, copy = tmp_path / "source", tmp_path / "copy"
+    with open(source, "wb") as file:
+        file.writelines(generate_blocks(size))
+
+    assert_success_within_memory_limit(cluster.start_command("put", source, "/file"))
+    assert_success_within_memory_limit(cluster.start_command("get", "/file", copy))
+
+    assert filecmp.cmp(source, copy, shallow=False), f"size={size}"
+    cluster.run_command("checksum", "/file", source)
+    cluster.run_command("rm", "--purge", "/file")
+    source.unlink()
+    copy.unlink()
+
+
+def assert_pipe_round_trip(cluster, size):
+    upload = cluster.start_command("put", "-", "/stream", stdin=subprocess.PIPE)
+    with upload.stdin:
+        upload.stdin.writelines(generate_blocks(size))
+    assert_success_within_memory_limit(upload)
+
+    download = cluster.start_command("cat", "/stream", stdout=subprocess.PIPE)
+    with download.stdout:
+        for index, block in enumerate(generate_blocks(size)):
+            is_identical = download.stdout.read(len(block)) == bytes(block)
+            assert is_identical, f"size={size} block_index={index}"
+        assert download.stdout.read() == b""
+    assert_success_within_memory_limit(download)
+    cluster.run_command("rm", "--purge", "/stream")
+
+
+@pytest.fixture(params=[MIB, 256 * MIB], ids=["1MiB", "256MiB"])
+def chunk_bytes(request, cluster):
+    """Starts `cluster` with this chunk size."""
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size", request.param,
+                        settings={"gc.deletion_delay": "100ms"})
+    return request.param
+
+
+def test_sizes_around_block_and_chunk_boundaries(cluster, chunk_bytes, tmp_path):
+    for boundary in [1, BLOCK_BYTES, chunk_bytes]:
+        for size in [boundary - 1, boundary, boundary + 1]:
+            assert_file_round_trip(cluster, tmp_path, size)
+            assert_pipe_round_trip(cluster, size)
+
+
+@pytest.mark.large
+def test_ten_gibibytes_through_pipes(cluster, chunk_bytes):
+    assert_pipe_round_trip(cluster, 10 * GIB)
+
+
+@pytest.mark.large
+def test_file_of_four_times_memory_limit(cluster, chunk_bytes, tmp_path):
+    assert_file_round_trip(cluster, tmp_path, 4 * MAX_CLIENT_MEMORY_BYTES + 1)
