@@ -31,6 +31,7 @@ class LoopFileSystem:
         """Fails all further I/O without writing the journal or the page cache."""
         descriptor = os.open(self.mount_point, os.O_RDONLY)
         try:
-            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+            flags = struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
         finally:
             os.close(descriptor)

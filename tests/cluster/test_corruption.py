@@ -21,7 +21,8 @@ def replica_files(cluster):
                   if 0 <= DAMAGED_OFFSET - extent["offset"] < extent["length"]]
 
     def find_sealed_files():
-        files = [Path(node.data_directory, replica["path"]) for node, replica in cluster.audit_disks()
+        files = [Path(node.data_directory, replica["path"])
+                 for node, replica in cluster.audit_disks()
                  if replica["chunk_id"] == chunk_id and replica["is_sealed"]]
         return files if len(files) == 3 else None
 
@@ -56,7 +57,7 @@ def test_replicas_damaged_in_different_blocks_are_read_and_repaired(cluster, rep
     wait_until(lambda: cluster.find_underreplicated_chunks(["/file"]) == [])
 
 
-def test_block_damaged_in_all_replicas_is_error_without_wrong_bytes(cluster, replica_files, tmp_path):
+def test_block_damaged_in_all_replicas_is_never_output(cluster, replica_files, tmp_path):
     for replica_file in replica_files:
         flip_bit(replica_file, DAMAGED_OFFSET)
 

@@ -32,7 +32,8 @@ def tree(tmp_path):
 
 
 def read_tree(root):
-    return {path.relative_to(root): path.is_file() and path.read_bytes() for path in root.rglob("*")}
+    return {path.relative_to(root): path.is_file() and path.read_bytes()
+            for path in root.rglob("*")}
 
 
 def test_directory_as_destination_receives_source_name(shared_cluster, directory, source, tmp_path):
