@@ -1,0 +1,42 @@
+// libFuzzer target for log segments and log spans. Configure with -DRACKFS_BUILD_FUZZERS=ON.
+
+#include "common/check.h"
+#include "paxos/log_format.h"
+#include "paxos/memory_log.h"
+
+namespace rackfs::paxos {
+namespace {
+
+// Mutations almost never produce a valid checksum, so the input is also used to damage a valid
+// segment, whose parsed records must then be a prefix of the original ones.
+void CheckSegment(std::string_view input) {
+  RACKFS_CHECK(ParseLogSegment(1, input).valid_length <= input.size());
+  if (input.size() < 2) return;
+  std::string bytes(EncodeLogRecord(1, 0, input).GetView());
+  bytes += EncodeLogRecord(1, bytes.size(), input).GetView();
+  RACKFS_CHECK(ParseLogSegment(1, bytes).records.size() == 2);
+  const size_t offset = static_cast<uint8_t>(input[0]) * bytes.size() / 256;
+  bytes.replace(offset, input.size() - 1, input.substr(1));
+  for (const std::string& record : ParseLogSegment(1, bytes).records) RACKFS_CHECK(record == input);
+}
+
+// A log that accepts a span must then hold exactly its entries.
+void CheckSpan(std::string_view input) {
+  wire::LogSpan span;
+  span.set_entries(input.data(), input.size());
+  MemoryLog log;
+  if (!log.Merge(span, /*commit_index=*/0)) return;
+  wire::LogSpan stored_span;
+  log.ReadSpan(0, SIZE_MAX, stored_span);
+  RACKFS_CHECK(stored_span.entries() == input);
+}
+
+}  // namespace
+}  // namespace rackfs::paxos
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  rackfs::paxos::CheckSegment(input);
+  rackfs::paxos::CheckSpan(input);
+  return 0;
+}

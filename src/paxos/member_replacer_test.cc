@@ -1,0 +1,71 @@
+#include "paxos/testing/group_test_fixture.h"
+
+namespace rackfs::paxos {
+namespace {
+
+class MemberReplacerTest : public GroupTest {
+ protected:
+  absl::Status ReplaceMember(const std::string& old_name, const Member& new_member) {
+    SimulatedMaster& leader = group_.WaitForLeader();
+    return world_.RunTask(*leader.process,
+                          leader.node->ReplaceMember(old_name, new_member, world_.GetTime() + 10s));
+  }
+
+  size_t GetMemberCount() { return group_.WaitForLeader().node->GetMemberStatuses().size(); }
+};
+
+TEST_F(MemberReplacerTest, ReplacesEveryMasterInTurn) {
+  settings_.snapshot_log_bytes = 16 * kKiB;
+  StartGroup(300);
+  for (size_t index = 0; index < 5; ++index) {
+    SimulatedMaster& learner = group_.AddMaster();
+    group_.Start(learner);
+    ASSERT_OK(ReplaceMember(masters_[index].member.name, learner.member));
+    ASSERT_TRUE(group_.WaitUntilConverged());
+    EXPECT_OK(ReplaceMember(masters_[index].member.name, learner.member));
+    group_.CommitCommands(1);
+  }
+  CutAllPower();
+  StartMasters({5, 6, 7, 8});
+  EXPECT_EQ(GetLeaderCommandCount(), 305U);
+  EXPECT_EQ(GetMemberCount(), 5U);
+}
+
+TEST_F(MemberReplacerTest, ReplacesDeadMasterWhileAnotherIsDown) {
+  StartGroup(1);
+  const std::vector<SimulatedMaster*> followers = group_.GetFollowers();
+  followers[0]->host.CutPower();
+  followers[1]->host.CutPower();
+  SimulatedMaster& learner = group_.AddMaster();
+  group_.Start(learner);
+  ASSERT_OK(ReplaceMember(followers[0]->member.name, learner.member));
+  followers[2]->host.CutPower();
+  EXPECT_OK(group_.Propose(group_.WaitForLeader(), "command"));
+}
+
+TEST_F(MemberReplacerTest, ShrinksAndGrows) {
+  StartGroup(1);
+  ASSERT_OK(ReplaceMember(group_.GetFollowers()[0]->member.name, {}));
+  EXPECT_EQ(GetMemberCount(), 4U);
+  SimulatedMaster& learner = group_.AddMaster();
+  group_.Start(learner);
+  ASSERT_OK(ReplaceMember("", learner.member));
+  EXPECT_EQ(GetMemberCount(), 5U);
+}
+
+TEST_F(MemberReplacerTest, KeepsMembersIfNewMasterIsNotRunning) {
+  StartGroup(1);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(ReplaceMember("m0", group_.AddMaster().member)));
+  EXPECT_TRUE(group_.WaitUntilConverged());
+}
+
+TEST_F(MemberReplacerTest, RefusesInvalidChanges) {
+  StartGroup(1);
+  EXPECT_TRUE(absl::IsNotFound(ReplaceMember("unknown", {"new", "new:1", "rack-new"})));
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"new", "new:1", "rack-m1"})));
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"new", "m1:7000", "rack-new"})));
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"m0", "new:1", "rack-m0"})));
+}
+
+}  // namespace
+}  // namespace rackfs::paxos
