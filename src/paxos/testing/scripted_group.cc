@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "common/constants.h"
 #include "common/testing.h"
 
 namespace rackfs::paxos {
