@@ -129,7 +129,6 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   Message<proto::WriteChunkResponse> reply;
   reply.header.add_disk_latencies_us(static_cast<uint32_t>(latency / 1us));
   if (downstream) {
-    // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
     CO_ASSIGN_OR_RETURN(const auto downstream_reply, *co_await downstream->TakeValue());
     reply.header.MergeFrom(downstream_reply.header);
   }

@@ -1,5 +1,6 @@
 #include "chunkserver/device.h"
 
+#include <cerrno>
 #include <vector>
 
 #include "chunkserver/replica_index.h"
@@ -10,32 +11,49 @@ namespace rackfs {
 namespace {
 
 constexpr uint64_t kClientSlotCount = 16;
+
+// During a repair, an operation takes this many slots while the device's delay exceeds the target.
+constexpr uint64_t kThrottledSlotCost = 4;
+constexpr Duration kTargetDelay = 10ms;
+
 constexpr int kReadAttemptCount = 3;
+
+bool IsEnoent(const absl::Status& status) {
+  return GetDetail(status, ErrorDetail::kErrno) == ENOENT;
+}
 
 }  // namespace
 
 Device::Device(Runtime& runtime, Disk& disk)
     : runtime_(runtime),
       disk_(disk),
+      slot_queue_mutex_(runtime, 1),
       client_slots_(runtime, kClientSlotCount),
       directory_sync_mutex_(runtime, 1) {}
 
 Task<Semaphore::Permit> Device::AcquireClientSlot() {
   ++slot_waiter_count_;
-  Semaphore::Permit slot = co_await client_slots_.Acquire();
+  const Semaphore::Permit lock = co_await slot_queue_mutex_.Acquire();
+  const bool is_throttled =
+      runtime_.GetTime() < repair_end_time_ && GetLongestDelay() > kTargetDelay;
+  Semaphore::Permit slot = co_await client_slots_.Acquire(is_throttled ? kThrottledSlotCost : 1);
   --slot_waiter_count_;
   co_return slot;
 }
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
-  auto file = co_await Run(disk_.OpenFile(std::move(path), {.mode = mode, .use_direct_io = true}));
-  if (absl::IsNotFound(file.status())) CO_RETURN_IF_ERROR(co_await CheckReadable());
+  const OpenOptions options{.mode = mode, .use_direct_io = true};
+  auto file = co_await Run(disk_.OpenFile(path, options));
+  if (!IsEnoent(file.status())) co_return file;
+  CO_RETURN_IF_ERROR(co_await CheckReadable());
+  file = co_await Run(disk_.OpenFile(path, options));
+  if (IsEnoent(file.status())) co_return absl::NotFoundError(file.status().message());
   co_return file;
 }
 
 Task<absl::Status> Device::RemoveFile(std::string path) {
   const absl::Status status = co_await Run(disk_.RemoveFile(std::move(path)));
-  if (absl::IsNotFound(status)) co_return co_await CheckReadable();
+  if (IsEnoent(status)) co_return co_await CheckReadable();
   co_return status;
 }
 
@@ -98,12 +116,16 @@ uint32_t Device::GetQueueLength() const {
   return static_cast<uint32_t>(start_times_.size()) + slot_waiter_count_;
 }
 
-void Device::CountError(const absl::Status& status) {
-  if (!absl::IsInternal(status)) return;
+absl::Status Device::HandleError(const absl::Status& error) {
+  if (absl::IsNotFound(error)) {
+    return WithDetail(absl::UnavailableError(error.message()), ErrorDetail::kErrno, ENOENT);
+  }
+  if (!absl::IsInternal(error)) return error;
   static prometheus::Counter& counter =
       GetCounter("rackfs_chunkserver_disk_errors_total", "Disk operations that failed.");
   counter.Increment();
   ++error_count_;
+  return error;
 }
 
 }  // namespace rackfs

@@ -32,20 +32,25 @@ class Device {
   Disk& GetDisk() const { return disk_; }
 
   // Runs an operation of the disk or of one of its files, and records its duration and errors.
+  // ENOENT becomes Unavailable, because callers take NotFound as proof that a replica is absent.
   template <typename Result>
   Task<Result> Run(Task<Result> operation) {
     const auto entry = start_times_.insert(start_times_.end(), runtime_.GetTime());
     const absl::Cleanup remove_entry = [&] { start_times_.erase(entry); };
     Result result = co_await operation;
+    if (result.ok()) co_return result;
     if constexpr (std::is_same_v<Result, absl::Status>) {
-      CountError(result);
+      co_return HandleError(result);
     } else {
-      CountError(result.status());
+      co_return HandleError(result.status());
     }
-    co_return result;
   }
 
   Task<Semaphore::Permit> AcquireClientSlot();
+
+  // For the next second, admits fewer client operations whenever the device is slow to complete
+  // them. The rate that a repair achieves within its cap falls with the latency of its I/O.
+  void PrioritizeRepair() { repair_end_time_ = runtime_.GetTime() + 1s; }
 
   // Opens `path` for direct I/O. Returns NotFound only if the rest of the disk is accessible.
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode);
@@ -71,14 +76,16 @@ class Device {
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
-  void CountError(const absl::Status& status);
+  absl::Status HandleError(const absl::Status& error);
   Task<absl::StatusOr<Buffer>> ReadWithRetries(File& file, uint64_t offset, uint64_t length);
 
   Runtime& runtime_;
   Disk& disk_;
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
+  Semaphore slot_queue_mutex_;
   Semaphore client_slots_;
+  TimePoint repair_end_time_;
   uint32_t slot_waiter_count_ = 0;
   Semaphore directory_sync_mutex_;
   // The result of the next directory sync to start, shared by the callers that wait for it.

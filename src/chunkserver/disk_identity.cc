@@ -3,6 +3,7 @@
 #include <span>
 
 #include "chunkserver/device.h"
+#include "chunkserver/fence_file.h"
 #include "chunkserver/replica_name.h"
 #include "common/status.h"
 #include "runtime/file_utilities.h"
@@ -35,6 +36,7 @@ Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& dis
   identity.set_disk_id(disk_id);
   identity.set_cluster_id(std::move(cluster_id));
   CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(kReplicaDirectory));
+  CO_RETURN_IF_ERROR(co_await FenceFile::AllocateFile(disk));
   CO_RETURN_IF_ERROR(co_await disk.SyncDirectory("."));
   CO_RETURN_IF_ERROR(
       co_await WriteChecksummedFile(disk, kIdentityPath, identity.SerializeAsString()));

@@ -51,6 +51,14 @@ std::optional<proto::FenceState> DecodeSector(std::string_view sector) {
 FenceFile::FenceFile(Device& device, const StampFence& fence)
     : device_(device), fence_(fence), write_mutex_(device.GetRuntime(), 1) {}
 
+Task<absl::Status> FenceFile::AllocateFile(Disk& disk) {
+  const auto file = co_await disk.OpenFile(kFencePath, {.mode = OpenMode::kCreateNew});
+  if (absl::IsAlreadyExists(file.status())) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(file.status());
+  CO_RETURN_IF_ERROR(co_await (*file)->Write(0, std::vector(kSectorCount, EncodeSector({}))));
+  co_return co_await (*file)->Sync();
+}
+
 Task<absl::Status> FenceFile::LoadState() {
   const auto file = co_await device_.OpenFile(kFencePath, OpenMode::kReadOnly);
   if (absl::IsNotFound(file.status())) co_return absl::OkStatus();
@@ -90,7 +98,7 @@ Task<absl::Status> FenceFile::WriteState() {
   }
   CO_RETURN_IF_ERROR(file.status());
   const proto::FenceState state = fence_.GetState();
-  // The first update of a process writes both sectors, which allocates them.
+  // The first update of a process writes both sectors, which replaces a damaged or absent one.
   for (uint64_t count = is_initialized_ ? 1 : kSectorCount; count > 0; --count) {
     CO_RETURN_IF_ERROR(co_await device_.Run(
         (*file)->Write(next_sector_index_ * kSectorBytes, {EncodeSector(state)})));

@@ -24,7 +24,7 @@ Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, ChunkId chunk_i
   if (offset < replica->length) {
     const uint64_t bytes =
         EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));
-    CO_ASSIGN_OR_RETURN(rate_permit, co_await disk.background_cap.Acquire(bytes, deadline));
+    CO_ASSIGN_OR_RETURN(rate_permit, co_await disk.AdmitRepairIo(bytes, deadline));
   }
   const Semaphore::Permit buffer_permit =
       co_await disk.background_read_buffers.Acquire(length, deadline);

@@ -150,7 +150,6 @@ Task<> RepairJob::FinishRecord(Copy& copy, RecordHeader& header, std::vector<Pen
                                [[maybe_unused]] Semaphore::Permit buffer_permit) {
   std::vector<Buffer> parts;
   for (const PendingPiece& pending_piece : pieces) {
-    // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
     absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
     copy.status.Update(piece.status());
     if (piece.ok()) parts.push_back(*std::move(piece));
@@ -166,7 +165,7 @@ Task<absl::Status> RepairJob::WriteRecord(Copy& copy, RecordHeader& header, Buff
   header.checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
   CO_ASSIGN_OR_RETURN(
       const RateLimiter::Permit permit,
-      co_await disk_.background_cap.Acquire(record.GetFileEnd() - record.file_offset, deadline_));
+      co_await disk_.AdmitRepairIo(record.GetFileEnd() - record.file_offset, deadline_));
   CO_RETURN_IF_ERROR(co_await disk_.device.Run(copy.file.Write(
       record.file_offset, EncodeRecord(copy.chunk_id, record, header.checksums, data))));
   server_.repair_writes.AddBytes(data.size());

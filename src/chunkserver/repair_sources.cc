@@ -77,7 +77,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t 
   if (offset < local_replica_->length) {
     CO_ASSIGN_OR_RETURN(
         const RateLimiter::Permit permit,
-        co_await disk_.background_cap.Acquire(EstimateDiskReadBytes(offset, length), deadline_));
+        co_await disk_.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline_));
     CO_ASSIGN_OR_RETURN(
         range, co_await ReadBlocks(*local_replica_, offset, length, IoPriority::kBackground));
   }

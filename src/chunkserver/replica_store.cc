@@ -117,17 +117,20 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
         "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
         chunk_id, committed.length(), name.length));
   }
-  if (const absl::Status status = co_await SealReplicaFile(*replica, committed); !status.ok()) {
-    // The next attempt starts from what the device holds.
-    readable_replicas_.Erase(chunk_id);
-    co_return status;
-  }
   const ReplicaName sealed_name{
       .chunk_id = chunk_id, .length = static_cast<uint32_t>(committed.length()), .is_sealed = true};
-  CO_RETURN_IF_ERROR(co_await device_.Run(
-      device_.GetDisk().RenameFile(name.FormatPath(), sealed_name.FormatPath())));
-  inventory_.at(chunk_id).name = sealed_name;
-  co_return absl::OkStatus();
+  absl::Status status = co_await SealReplicaFile(*replica, committed);
+  if (status.ok()) {
+    status = co_await device_.Run(
+        device_.GetDisk().RenameFile(name.FormatPath(), sealed_name.FormatPath()));
+  }
+  if (status.ok()) {
+    inventory_.at(chunk_id).name = sealed_name;
+  } else {
+    // The next attempt starts from what the device holds.
+    readable_replicas_.Erase(chunk_id);
+  }
+  co_return status;
 }
 
 Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deletion_index) {

@@ -42,4 +42,10 @@ absl::StatusOr<Semaphore::Permit> ServedDisk::AdmitClientRequest(uint64_t bytes)
                              std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
 }
 
+Task<absl::StatusOr<RateLimiter::Permit>> ServedDisk::AdmitRepairIo(uint64_t bytes,
+                                                                    TimePoint deadline) {
+  device.PrioritizeRepair();
+  return background_cap.Acquire(bytes, deadline);
+}
+
 }  // namespace rackfs

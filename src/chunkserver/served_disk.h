@@ -26,6 +26,9 @@ struct ServedDisk {
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
   absl::StatusOr<Semaphore::Permit> AdmitClientRequest(uint64_t bytes);
 
+  // Waits until a repair may read or write `bytes` within the background cap of the disk.
+  Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
+
   const DiskId id;
   const std::string path;
   const std::shared_ptr<Disk> disk;
@@ -34,7 +37,6 @@ struct ServedDisk {
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;
-  // Covers the reads and writes of repairs.
   RateLimiter background_cap;
   FenceFile fence_file;
   DiskMonitor monitor;
