@@ -1,0 +1,1 @@
+rackfs_add_module(http DEPENDS rackfs_linux_runtime OpenSSL::SSL)

@@ -1,0 +1,112 @@
+#include "http/connection.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <vector>
+
+#include <openssl/err.h>
+
+#include "common/check.h"
+#include "common/constants.h"
+#include "common/status.h"
+
+namespace rackfs::http {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr Duration kLingerTimeout = 5s;
+
+}  // namespace
+
+Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout)
+    : socket_(std::move(socket)),
+      tls_(tls_context != nullptr ? SSL_new(tls_context) : nullptr, SSL_free),
+      timeout_(timeout),
+      wait_budget_(timeout) {
+  if (tls_context == nullptr) return;
+  RACKFS_CHECK(tls_ != nullptr && SSL_set_fd(tls_.get(), socket_.GetValue()) == 1);
+  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_set_read_ahead(tls_.get(), 1);
+  SSL_set_accept_state(tls_.get());
+}
+
+absl::Status Connection::WaitForEvents(int events) {
+  pollfd request{.fd = socket_.GetValue(), .events = static_cast<int16_t>(events)};
+  const TimePoint start_time = steady_clock::now();
+  const int result =
+      poll(&request, 1, std::clamp<int64_t>(ToMilliseconds(wait_budget_), 0, INT32_MAX));
+  wait_budget_ -= steady_clock::now() - start_time;
+  if (result != 0 && wait_budget_ > 0s) return absl::OkStatus();
+  return absl::DeadlineExceededError("the HTTP peer is idle or too slow");
+}
+
+absl::StatusOr<size_t> Connection::TransferBytes(int events, absl::FunctionRef<ssize_t()> call) {
+  for (;;) {
+    if (tls_) ERR_clear_error();
+    const ssize_t result = call();
+    if (result > 0) {
+      wait_budget_ =
+          std::min(timeout_, wait_budget_ + result * (Duration(1s) / kMinBytesPerSecond));
+      return result;
+    }
+    bool would_block = result < 0 && (errno == EAGAIN || errno == EINTR);
+    if (tls_) {
+      const int error = SSL_get_error(tls_.get(), result);
+      would_block = error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE;
+      events = error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
+    }
+    if (!would_block) return absl::AbortedError("the HTTP connection is closed");
+    RETURN_IF_ERROR(WaitForEvents(events));
+  }
+}
+
+absl::StatusOr<size_t> Connection::ReadSome(std::span<char> output) {
+  return TransferBytes(POLLIN, [&]() -> ssize_t {
+    if (tls_) return SSL_read(tls_.get(), output.data(), std::min(output.size(), kGiB));
+    return read(socket_.GetValue(), output.data(), output.size());
+  });
+}
+
+absl::StatusOr<size_t> Connection::WriteSome(std::string_view first, std::string_view second) {
+  return TransferBytes(POLLOUT, [&]() -> ssize_t {
+    if (tls_) {
+      const std::string_view bytes = first.empty() ? second : first;
+      return SSL_write(tls_.get(), bytes.data(), std::min(bytes.size(), kGiB));
+    }
+    const std::array<iovec, 2> parts = {{{const_cast<char*>(first.data()), first.size()},
+                                         {const_cast<char*>(second.data()), second.size()}}};
+    return writev(socket_.GetValue(), parts.data(), parts.size());
+  });
+}
+
+absl::Status Connection::WriteAll(std::string_view first, std::string_view second) {
+  while (!first.empty() || !second.empty()) {
+    ASSIGN_OR_RETURN(const size_t byte_count, WriteSome(first, second));
+    const size_t first_count = std::min(byte_count, first.size());
+    first.remove_prefix(first_count);
+    second.remove_prefix(byte_count - first_count);
+  }
+  return absl::OkStatus();
+}
+
+void Connection::CloseGracefully() {
+  if (tls_) SSL_shutdown(tls_.get());
+  shutdown(socket_.GetValue(), SHUT_WR);
+  const TimePoint deadline = steady_clock::now() + std::min(timeout_, kLingerTimeout);
+  std::vector<char> discarded_bytes(64 * kKiB);
+  do {
+    wait_budget_ = deadline - steady_clock::now();
+  } while (WaitForEvents(POLLIN).ok() &&
+           read(socket_.GetValue(), discarded_bytes.data(), discarded_bytes.size()) > 0);
+}
+
+void Connection::Interrupt() const { shutdown(socket_.GetValue(), SHUT_RDWR); }
+
+}  // namespace rackfs::http

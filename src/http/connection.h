@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+#include <openssl/ssl.h>
+
+#include "common/clock.h"
+#include "runtime/linux/system_call.h"
+
+namespace rackfs::http {
+
+// A TCP or TLS connection with blocking calls. Waiting for the peer consumes a time budget of at
+// most `timeout`, and transferred bytes refill it, so a silent peer and a peer that is slower than
+// kMinBytesPerSecond both get DeadlineExceeded.
+//
+// Thread ownership: one thread, which must block SIGPIPE. Interrupt() is thread-safe.
+class Connection {
+ public:
+  static constexpr int64_t kMinBytesPerSecond = 1024;
+
+  // `socket` is non-blocking. `tls_context` is null for plain TCP.
+  Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+
+  // Returns at least one byte, or an error. The end of the stream is Aborted.
+  absl::StatusOr<size_t> ReadSome(std::span<char> output);
+
+  // Writes `first` and then `second`.
+  absl::Status WriteAll(std::string_view first, std::string_view second = {});
+
+  void ResetTimeout() { wait_budget_ = timeout_; }
+
+  // Ends the output and discards input for a few seconds. Closing with unread input would reset the
+  // connection, and the peer could lose the last response.
+  void CloseGracefully();
+
+  // Makes pending and later calls fail.
+  void Interrupt() const;
+
+ private:
+  // Repeats a call that has the result convention of read(), or of SSL_read() with TLS, until it
+  // transfers bytes. `events` is what a plain socket is polled for.
+  absl::StatusOr<size_t> TransferBytes(int events, absl::FunctionRef<ssize_t()> call);
+  absl::Status WaitForEvents(int events);
+  absl::StatusOr<size_t> WriteSome(std::string_view first, std::string_view second);
+
+  const FileDescriptor socket_;
+  const std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
+  const Duration timeout_;
+  Duration wait_budget_;
+};
+
+}  // namespace rackfs::http

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "http/connection.h"
+#include "http/exchange.h"
+
+namespace rackfs::http {
+
+// Parses the HTTP/1.1 requests of `connection` and passes each to `handler`. Returns when the
+// connection cannot carry another request, or after one request unless `allows_keep_alive`.
+void ServeRequests(Connection& connection, const Handler& handler, bool allows_keep_alive);
+
+}  // namespace rackfs::http

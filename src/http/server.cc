@@ -1,0 +1,170 @@
+#include "http/server.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <spdlog/spdlog.h>
+
+#include "common/status.h"
+#include "http/request_loop.h"
+#include "runtime/linux/resolver.h"
+
+namespace rackfs::http {
+namespace {
+
+namespace asio = boost::asio;
+using std::chrono::steady_clock;
+
+// Connections above the limit that are being refused or closed. Further ones are reset.
+constexpr size_t kMaxExcessConnectionCount = 128;
+constexpr Duration kExcessConnectionTimeout = 2s;
+// A connection that has been idle for less time is probably about to send a request.
+constexpr Duration kMinIdleTimeForEviction = 1s;
+constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr TimePoint kNotIdle = TimePoint::max();
+
+// One connection and its thread.
+struct Worker {
+  Worker(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout)
+      : connection(std::move(socket), tls_context, timeout) {}
+
+  void ServeConnection(const Handler& handler, bool allows_keep_alive) {
+    const auto handle_request = [&](Exchange& exchange) {
+      // The connection may have been evicted since its header arrived.
+      if (idle_since.exchange(kNotIdle) == kNotIdle) return;
+      handler(exchange);
+      idle_since = steady_clock::now();
+    };
+    ServeRequests(connection, handle_request, allows_keep_alive);
+    is_finished = true;
+    connection.Interrupt();
+  }
+
+  Connection connection;
+  bool is_admitted = false;
+  std::atomic<TimePoint> idle_since = steady_clock::now();
+  std::atomic<bool> is_finished = false;
+  std::jthread thread;
+};
+
+class ThreadedServer : public Server {
+ public:
+  explicit ThreadedServer(ServerOptions options) : options_(std::move(options)) {}
+
+  ~ThreadedServer() override {
+    if (!accept_thread_.joinable()) return;
+    accept_thread_.request_stop();
+    shutdown(acceptor_.native_handle(), SHUT_RDWR);
+    accept_thread_.join();
+    for (const Worker& worker : workers_) worker.connection.Interrupt();
+  }
+
+  absl::Status LoadCertificate() try {
+    if (options_.certificate_path.empty() && options_.private_key_path.empty()) return {};
+    tls_context_.emplace(asio::ssl::context::tls_server);
+    SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
+    tls_context_->use_certificate_chain_file(options_.certificate_path);
+    tls_context_->use_private_key_file(options_.private_key_path, asio::ssl::context::pem);
+    return absl::OkStatus();
+  } catch (const boost::system::system_error& error) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat(R"(cannot load the certificate "%s" with the private key "%s": %s)",
+                        options_.certificate_path, options_.private_key_path, error.what()));
+  }
+
+  absl::Status StartListening() try {
+    ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
+                     ResolveAddressBlocking(options_.address));
+    acceptor_ = asio::ip::tcp::acceptor(io_context_, endpoints.front());
+    // Accepted sockets inherit this option.
+    acceptor_.set_option(asio::ip::tcp::no_delay(true));
+    accept_thread_ = std::jthread([this](std::stop_token token) { AcceptConnections(token); });
+    return absl::OkStatus();
+  } catch (const boost::system::system_error& error) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("cannot listen on %s: %s", options_.address, error.code().message()));
+  }
+
+  std::string GetUrl() const override {
+    return (tls_context_ ? "https://" : "http://") + FormatEndpoint(acceptor_.local_endpoint());
+  }
+
+ private:
+  void AcceptConnections(const std::stop_token& stop_token) {
+    // OpenSSL writes without MSG_NOSIGNAL. The workers inherit this mask.
+    sigset_t blocked_signals;
+    sigemptyset(&blocked_signals);
+    sigaddset(&blocked_signals, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
+
+    while (!stop_token.stop_requested()) {
+      FileDescriptor socket(
+          accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
+      if (!socket.IsValid()) {
+        std::this_thread::sleep_for(kAcceptRetryDelay);
+      } else if (workers_.size() < options_.max_connection_count + kMaxExcessConnectionCount) {
+        StartWorker(std::move(socket));
+      }
+    }
+  }
+
+  void StartWorker(FileDescriptor socket) {
+    const size_t admitted_count = std::ranges::count(workers_, true, &Worker::is_admitted);
+    const bool is_admitted = admitted_count < options_.max_connection_count || EvictIdleWorker();
+    Worker& worker = workers_.emplace_back(
+        std::move(socket), tls_context_ ? tls_context_->native_handle() : nullptr,
+        is_admitted ? options_.timeout : kExcessConnectionTimeout);
+    worker.is_admitted = is_admitted;
+    const Handler& handler = is_admitted ? options_.handler : options_.overload_handler;
+    try {
+      worker.thread =
+          std::jthread(&Worker::ServeConnection, &worker, std::cref(handler), is_admitted);
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot start a thread for an HTTP connection: {}", error.what());
+      workers_.pop_back();
+    }
+  }
+
+  bool EvictIdleWorker() {
+    const auto get_idle_start = [](const Worker& worker) {
+      return worker.is_admitted ? worker.idle_since.load() : kNotIdle;
+    };
+    const auto worker = std::ranges::min_element(workers_, {}, get_idle_start);
+    if (worker == workers_.end()) return false;
+    TimePoint idle_since = get_idle_start(*worker);
+    if (idle_since > steady_clock::now() - kMinIdleTimeForEviction ||
+        !worker->idle_since.compare_exchange_strong(idle_since, kNotIdle)) {
+      return false;
+    }
+    worker->is_admitted = false;
+    worker->connection.Interrupt();
+    return true;
+  }
+
+  const ServerOptions options_;
+  std::optional<asio::ssl::context> tls_context_;
+  asio::io_context io_context_;
+  asio::ip::tcp::acceptor acceptor_{io_context_};
+  // Belongs to `accept_thread_` while that runs.
+  std::list<Worker> workers_;
+  std::jthread accept_thread_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Start(ServerOptions options) {
+  auto server = std::make_unique<ThreadedServer>(std::move(options));
+  RETURN_IF_ERROR(server->LoadCertificate());
+  RETURN_IF_ERROR(server->StartListening());
+  return server;
+}
+
+}  // namespace rackfs::http
