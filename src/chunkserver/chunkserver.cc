@@ -5,7 +5,6 @@
 #include "chunkserver/fetch_service.h"
 #include "chunkserver/heartbeat_sender.h"
 #include "chunkserver/leader_handlers.h"
-#include "common/metrics.h"
 
 namespace rackfs {
 namespace {
@@ -17,21 +16,14 @@ RpcServerOptions GetRpcServerOptions(const ServerContext& server) {
           .max_bytes_in_flight = server.limits.request_bytes};
 }
 
-void ExportDiskMetrics(const ServedDisk& disk, const proto::DiskHealth& health) {
-  const prometheus::Labels labels = {{"disk", disk.path}};
-  GetGauge("rackfs_chunkserver_disk_available_bytes", "Free space of the disk.", labels)
-      .Set(static_cast<double>(health.available_bytes()));
-  GetGauge("rackfs_chunkserver_disk_unhealthy", "1 while the disk is stalled or failing.", labels)
-      .Set(health.is_unhealthy() ? 1 : 0);
-}
-
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
-    proto::DiskHealth health = disk->monitor.GetHealth();
+    disk->monitor.ExportMetrics();
+    if (disk->monitor.HasFailed()) continue;
+    proto::DiskHealth& health = *heartbeat.add_disks();
+    health = disk->monitor.GetHealth();
     health.set_disk_id(disk->id);
-    ExportDiskMetrics(*disk, health);
-    if (!disk->monitor.HasFailed()) *heartbeat.add_disks() = std::move(health);
   }
   heartbeat.set_has_findings(server.findings.HasFindings());
   if (server.fence.GetState().has_highest_stamp()) {

@@ -185,7 +185,7 @@ TEST_F(DiskFaultTest, CompletelyFullDiskStillRestartsReadsSealsAndDeletes) {
   ExpectNeighborUnaffected();
 }
 
-TEST_F(DiskFaultTest, ServesAThousandStreams) {
+TEST_F(ChunkserverTest, ServesAThousandStreams) {
   std::vector<TestChunk> chunks;
   while (chunks.size() < 1000) chunks.push_back(MakeChunk(200));
   for (const uint64_t offset : {0, 100}) {

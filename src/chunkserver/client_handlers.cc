@@ -66,7 +66,8 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
     const Message<proto::WriteChunkRequest>& request) {
   const uint64_t offset = request.header.offset();
   ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(disk_id));
-  ASSIGN_OR_RETURN(Semaphore::Permit permit, disk->AdmitClientRequest(request.payload.size()));
+  ASSIGN_OR_RETURN(Semaphore::Permit permit,
+                   disk->AdmitClientRequest(std::max(request.payload.size(), kSectorBytes)));
   const std::vector<uint32_t> checksums = ComputeBlockChecksums(offset, request.payload.GetView());
   if (!std::ranges::equal(checksums, request.header.block_crc32cs())) {
     return absl::DataLossError(

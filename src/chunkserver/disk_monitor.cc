@@ -23,7 +23,11 @@ DiskMonitor::DiskMonitor(Device& device, FenceFile& fence_file, const StampFence
       fence_file_(fence_file),
       fence_(fence),
       path_(std::move(path)),
-      settings_(settings) {}
+      settings_(settings),
+      available_bytes_metric_(GetGauge("rackfs_chunkserver_disk_available_bytes",
+                                       "Free space of the disk.", {{"disk", path_}})),
+      unhealthy_metric_(GetGauge("rackfs_chunkserver_disk_unhealthy",
+                                 "1 while the disk is stalled or failing.", {{"disk", path_}})) {}
 
 Task<> DiskMonitor::RunChecks() {
   while (true) {
@@ -81,12 +85,21 @@ proto::DiskHealth DiskMonitor::GetHealth() const {
   proto::DiskHealth health;
   health.set_capacity_bytes(space_.capacity_bytes);
   health.set_available_bytes(space_.available_bytes);
-  health.set_is_unhealthy(first_probe_failure_time_ || !CheckResponsive().ok());
+  health.set_is_unhealthy(IsUnhealthy());
   // New chunks stop before writes do, so that open chunks can usually be completed.
   health.set_accepts_writes(!health.is_unhealthy() &&
                             space_.available_bytes > 2 * GetReserveBytes());
   health.set_queue_length(device_.GetQueueLength());
   return health;
+}
+
+void DiskMonitor::ExportMetrics() const {
+  available_bytes_metric_.Set(static_cast<double>(space_.available_bytes));
+  unhealthy_metric_.Set(IsUnhealthy() ? 1 : 0);
+}
+
+bool DiskMonitor::IsUnhealthy() const {
+  return first_probe_failure_time_ || !CheckResponsive().ok();
 }
 
 uint64_t DiskMonitor::GetReserveBytes() const {

@@ -7,6 +7,7 @@
 #include "chunkserver/chunkserver_options.h"
 #include "chunkserver/device.h"
 #include "chunkserver/fence_file.h"
+#include "common/metrics.h"
 #include "proto/heartbeat.pb.h"
 
 namespace rackfs {
@@ -35,9 +36,11 @@ class DiskMonitor {
 
   // Sets all fields but the disk id.
   proto::DiskHealth GetHealth() const;
+  void ExportMetrics() const;
 
  private:
   Task<> ProbeDisk();
+  bool IsUnhealthy() const;
   uint64_t GetReserveBytes() const;
 
   Device& device_;
@@ -46,6 +49,8 @@ class DiskMonitor {
   const StampFence& fence_;
   const std::string path_;
   const ChunkserverSettings settings_;
+  prometheus::Gauge& available_bytes_metric_;
+  prometheus::Gauge& unhealthy_metric_;
   DiskSpace space_;
   uint64_t probed_error_count_ = 0;
   std::optional<TimePoint> first_probe_failure_time_;

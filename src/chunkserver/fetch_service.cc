@@ -15,20 +15,24 @@ constexpr uint64_t kMaxWindowBytes = 1 * kMiB;
 constexpr uint64_t kFetchesPerWindow = 16;
 constexpr Duration kWindowIdleTimeout = 1s;
 
+// Read-ahead records no finding, because it can reach the torn tail of an unsealed replica.
+enum class ReadPurpose { kRequest, kReadAhead };
+
 Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, ChunkId chunk_id, uint64_t offset,
-                                               uint64_t length, TimePoint deadline) {
+                                               uint64_t length, TimePoint deadline,
+                                               ReadPurpose purpose) {
   // An absent replica, or the range beyond its end, must not use the budget.
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
                       co_await disk.store.GetReplica(chunk_id));
-  RateLimiter::Permit rate_permit;
+  RateLimiter::Permit permit;
   if (offset < replica->length) {
     const uint64_t bytes =
         EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));
-    CO_ASSIGN_OR_RETURN(rate_permit, co_await disk.AdmitRepairIo(bytes, deadline));
+    CO_ASSIGN_OR_RETURN(permit, co_await disk.AdmitRepairIo(bytes, deadline));
   }
-  const Semaphore::Permit buffer_permit =
-      co_await disk.background_read_buffers.Acquire(length, deadline);
-  if (!buffer_permit) co_return absl::DeadlineExceededError("deadline passed before the disk read");
+  if (purpose == ReadPurpose::kReadAhead) {
+    co_return co_await ReadBlocks(*replica, offset, length, IoPriority::kBackground);
+  }
   co_return co_await disk.store.ReadRange(chunk_id, offset, length, IoPriority::kBackground);
 }
 
@@ -69,10 +73,14 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   CO_RETURN_IF_ERROR(ValidateRange(header.offset(), header.length(), kMaxFrameBytes));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server_.FindDisk(header.disk_id()));
   CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
+  const Semaphore::Permit buffer_permit =
+      co_await disk->background_read_buffers.Acquire(header.length(), context.deadline);
+  if (!buffer_permit) co_return absl::DeadlineExceededError("deadline passed before the disk read");
   BlockRange range = co_await ReadThroughWindow(*disk, header, context.deadline);
   if (range.data.empty()) {
-    CO_ASSIGN_OR_RETURN(range, co_await ReadWithinCap(*disk, header.chunk_id(), header.offset(),
-                                                      header.length(), context.deadline));
+    CO_ASSIGN_OR_RETURN(
+        range, co_await ReadWithinCap(*disk, header.chunk_id(), header.offset(), header.length(),
+                                      context.deadline, ReadPurpose::kRequest));
   }
   const auto egress_permit =
       co_await server_.egress_cap.Acquire(EstimateWireBytes(range.data.size()), context.deadline);
@@ -96,8 +104,8 @@ Task<BlockRange> FetchService::ReadThroughWindow(ServedDisk& disk,
                                       window_end - request.offset(), server_.runtime.GetTime(),
                                       ConditionVariable(server_.runtime));
     AddWindow(window);
-    window->blocks =
-        co_await ReadWithinCap(disk, window->chunk_id, window->offset, window->length, deadline);
+    window->blocks = co_await ReadWithinCap(disk, window->chunk_id, window->offset, window->length,
+                                            deadline, ReadPurpose::kReadAhead);
     window->loaded.NotifyAll();
   }
   if (!window->blocks) co_await window->loaded.Wait(deadline);

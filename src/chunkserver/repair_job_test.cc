@@ -171,6 +171,14 @@ TEST_F(RepairTest, ReplacesAShortUnsealedReplica) {
   EXPECT_TRUE(HasContent(first_, chunk));
 }
 
+TEST_F(RepairTest, ReadAheadIntoATornTailIsNotAFinding) {
+  const TestChunk chunk = WriteChunk({&second_}, MakeChunk(2 * kBlockBytes), kBlockBytes);
+  RestartNode(second_);
+  ASSERT_OK(second_.disk->FlipBit(second_.FindReplicaPath(chunk), 2 * kBlockBytes));
+  EXPECT_EQ(Await(Repair(first_, chunk.GetPrefix(kBlockBytes), {&second_})), kOk);
+  EXPECT_THAT(GetFindings(second_), IsEmpty());
+}
+
 TEST_F(RepairTest, SkipsASilentSource) {
   const TestChunk chunk = WriteSealedChunk({&second_, &third_}, 8 * kMiB);
   second_.host->CutPower();

@@ -99,7 +99,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* input, size_t size) {
   const rackfs::ReplicaName name{.chunk_id = rackfs::kChunkId,
                                  .length = static_cast<uint32_t>(data.size()),
                                  .is_sealed = size % 2 == 0};
-  world.RunTask(process, CheckReplica(process.GetRuntime(), name, file, data, is_forged));
+  world.RunTask(process, rackfs::CheckReplica(process.GetRuntime(), name, file, data, is_forged));
   rackfs::ParseReplicaDirectory({{.name = std::string(input, input + size)}});
   return 0;
 }

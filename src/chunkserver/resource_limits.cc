@@ -24,8 +24,8 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   return {.request_bytes = request_bytes,
           .read_ahead_bytes = sixteenth,
           .client_buffer_bytes = disk_count == 1 ? request_bytes : request_bytes / 2,
-          .background_read_bytes = std::max(sixteenth / disk_count, 2 * kMiB),
-          .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, 2 * kMiB),
+          .background_read_bytes = std::max(sixteenth / disk_count, kMaxFrameBytes),
+          .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, kMaxFrameBytes),
           .replica_cache = {.max_replica_count = kMaxOpenReplicaCount / disk_count,
                             .max_index_bytes = 3 * sixteenth / 2 / disk_count}};
 }
