@@ -19,7 +19,9 @@
 
 namespace rackfs {
 
-struct MetadataTables;
+namespace metadata {
+struct Tables;
+}  // namespace metadata
 
 // The replicated state of the masters: namespace, teams, sessions and the ClusterState. It applies
 // serialized proto::Command messages, and is deterministic and I/O-free.
@@ -68,12 +70,17 @@ class MetadataState : public StateMachine {
       FileId file_id, uint64_t file_offset,
       absl::FunctionRef<bool(uint64_t file_offset, const proto::Extent&)> visitor) const;
 
+  // Calls `visitor` for the files, including staged and trashed ones, in `slot_count` slots of the
+  // inode table from `cursor` on. Returns the next cursor, or zero, the first one, at the end.
+  uint64_t ScanFiles(uint64_t cursor, size_t slot_count,
+                     absl::FunctionRef<void(const proto::FileInfo&)> visitor) const;
+
   // True if `command` would do work at `time_unix_ms`. The leader polls this and, while it is true,
   // proposes one MaintainNamespace after another without delay.
   bool NeedsMaintenance(int64_t time_unix_ms, const proto::MaintainNamespace& command) const;
 
  private:
-  std::unique_ptr<MetadataTables> tables_;
+  std::unique_ptr<metadata::Tables> tables_;
   ClusterObserver* cluster_observer_ = nullptr;
 };
 

@@ -1,0 +1,118 @@
+#include "metadata/client_commands.h"
+
+#include "common/error_proto.h"
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/mutation.h"
+
+namespace rackfs::metadata {
+namespace {
+
+std::string EncodeRefusal(const absl::Status& status) {
+  proto::MutationResponse response;
+  *response.mutable_error() = EncodeError(status);
+  return response.SerializeAsString();
+}
+
+TeamId GetCaller(const proto::ClientCommand& command) {
+  return command.is_server() ? kAdministratorTeamId : command.team_id();
+}
+
+absl::Status Authenticate(const Tables& tables, const proto::ClientCommand& command) {
+  return tables.teams.Authenticate({command.is_server(), command.team_id(), command.key_id()});
+}
+
+std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
+  if (const absl::Status status = Authenticate(tables, command); !status.ok()) {
+    return EncodeRefusal(status);
+  }
+  if (tables.sessions.GetSessionCount(GetCaller(command)) >= kMaxTeamSessions) {
+    return EncodeRefusal(MakeOverloadedError(
+        absl::StrFormat("the team has reached its limit of %d sessions", kMaxTeamSessions),
+        kRetryDelay));
+  }
+  proto::MutationResponse response;
+  response.set_session_id(tables.IssueSequence());
+  tables.sessions.AddSession(response.session_id(), GetCaller(command));
+  return response.SerializeAsString();
+}
+
+// These refusals are not recorded: every later copy of the request is refused as well.
+absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& command) {
+  const proto::MutationRequest& request = command.request();
+  const Session* session = tables.sessions.FindSession(request.session_id());
+  if (session == nullptr || session->team_id != GetCaller(command)) {
+    return WithReason(absl::FailedPreconditionError(absl::StrFormat(
+                          "session %d has expired or does not exist", request.session_id())),
+                      ErrorReason::kSessionExpired);
+  }
+  if (request.sequence() == 0 || request.first_pending_sequence() > request.sequence() ||
+      request.sequence() - request.first_pending_sequence() > kMaxPendingSequences) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "sequence must be positive and 0 to %d above first_pending_sequence: sequence=%d "
+        "first_pending_sequence=%d",
+        kMaxPendingSequences, request.sequence(), request.first_pending_sequence()));
+  }
+  if (request.sequence() < session->first_pending_sequence) {
+    return WithReason(absl::UnknownError(absl::StrFormat(
+                          "the result has been discarded: sequence=%d first_pending_sequence=%d",
+                          request.sequence(), session->first_pending_sequence)),
+                      ErrorReason::kOutcomeUnknown);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
+                            int64_t time_unix_ms, proto::MutationResponse& response) {
+  const SessionId session_id = command.request().session_id();
+  RETURN_IF_ERROR(Authenticate(tables, command));
+  if (command.request().has_close_session()) {
+    EndSession(tables, session_id, time_unix_ms);
+    return absl::OkStatus();
+  }
+  if (tables.sessions.FindSession(session_id)->result_bytes > kMaxSessionResultBytes) {
+    return MakeOverloadedError(absl::StrFormat("the pending results of the session exceed %d bytes",
+                                               kMaxSessionResultBytes),
+                               kRetryDelay);
+  }
+  return Mutation(tables, GetCaller(command), session_id, time_unix_ms, response)
+      .Execute(command.request());
+}
+
+}  // namespace
+
+std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
+                               int64_t time_unix_ms, google::protobuf::Arena& arena) {
+  const proto::MutationRequest& request = command.request();
+  if (request.has_open_session()) return OpenSession(tables, command);
+  if (const absl::Status status = ValidateSequence(tables, command); !status.ok()) {
+    return EncodeRefusal(status);
+  }
+
+  // The lookup precedes authentication: after a revocation, a retry must still learn that its first
+  // attempt took effect.
+  Session& session = tables.sessions.GetMutable(request.session_id());
+  session.AdvanceFirstPending(request.first_pending_sequence());
+  if (const auto result = session.results.find(request.sequence());
+      result != session.results.end()) {
+    return result->second;
+  }
+
+  auto& response = *google::protobuf::Arena::CreateMessage<proto::MutationResponse>(&arena);
+  const absl::Status status = ExecuteRequest(tables, command, time_unix_ms, response);
+  std::string result = status.ok() ? response.SerializeAsString() : EncodeRefusal(status);
+  const bool is_closed = status.ok() && request.has_close_session();
+  if (!is_closed) session.AddResult(request.sequence(), result);
+  return result;
+}
+
+void EndSession(Tables& tables, SessionId session_id, int64_t time_unix_ms) {
+  if (tables.sessions.FindSession(session_id) == nullptr) return;
+  tables.sessions.RemoveSession(session_id);
+  tables.cluster.ReleaseSessionChunks(session_id);
+  const auto& staging = tables.inodes.GetIndexes().session_staging;
+  FileTree tree(tables, time_unix_ms);
+  while (staging.contains(session_id)) tree.ReleaseInode(*staging.at(session_id).begin());
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,267 @@
+// The operations of Mutation that change the extents or the properties of a file.
+#include <algorithm>
+
+#include "common/crc32c.h"
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/mutation.h"
+
+namespace rackfs::metadata {
+namespace {
+
+absl::Status CheckFileRange(uint64_t offset, uint64_t length) {
+  if (offset <= kMaxFileBytes && length <= kMaxFileBytes - offset) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the file would exceed the size limit of %d bytes: offset=%d length=%d",
+                      kMaxFileBytes, offset, length));
+}
+
+absl::Status CheckSegmentCount(size_t segment_count) {
+  if (segment_count <= kMaxFileSegments) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("the file would have too many extents: the limit is %d segments of up to %d",
+                      kMaxFileSegments, kMaxSegmentExtents));
+}
+
+Usage MakeFileUsage(uint64_t size) {
+  return {.byte_count = static_cast<int64_t>(size), .file_count = 1};
+}
+
+// Returns nullopt if the CRC of an extent is unknown.
+std::optional<uint32_t> ComposeCrc32c(std::span<const Extent> extents) {
+  uint32_t crc32c = 0;
+  for (const Extent& extent : extents) {
+    const std::optional<uint32_t> part =
+        extent.IsHole() ? ComputeZerosCrc32c(extent.GetLength()) : extent.GetCrc32c();
+    if (!part) return std::nullopt;
+    crc32c = CombineCrc32c(crc32c, *part, extent.GetLength());
+  }
+  return crc32c;
+}
+
+bool IsSameRange(const Extent& extent, const proto::Extent& expected) {
+  return extent.GetChunkId() == expected.chunk_id() &&
+         extent.GetChunkOffset() == expected.chunk_offset() &&
+         extent.GetLength() == expected.length();
+}
+
+}  // namespace
+
+absl::Status Mutation::Commit(const proto::Commit& request) {
+  RETURN_IF_ERROR(CheckItemCount("extents", request.extents_size()));
+  RETURN_IF_ERROR(CheckItemCount("chunks", request.chunks_size()));
+  RETURN_IF_ERROR(CheckItemCount("full_chunk_ids", request.full_chunk_ids_size()));
+  RETURN_IF_ERROR(tables_.cluster.ValidateCommit(session_id_, request));
+  absl::InlinedVector<Extent, 4> extents;
+  for (const proto::Extent& extent : request.extents()) extents.emplace_back(extent);
+
+  if (request.has_create()) {
+    RETURN_IF_ERROR(CommitToNewFile(request.create(), extents));
+  } else if (extents.empty() || request.placement_case() == proto::Commit::PLACEMENT_NOT_SET) {
+    return absl::InvalidArgumentError("a commit to an existing file needs extents and a placement");
+  } else if (request.has_compact()) {
+    RETURN_IF_ERROR(CompactFile(request, extents));
+  } else {
+    RETURN_IF_ERROR(CommitToFile(request, extents));
+  }
+  tables_.cluster.ApplyCommit(session_id_, request);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CommitToNewFile(const proto::PublishOptions& options,
+                                       std::span<const Extent> extents) {
+  ASSIGN_OR_RETURN(const Publication publication, PlanPublication(options));
+  RETURN_IF_ERROR(CheckQuota(publication.destination, MakeFileUsage(GetTotalLength(extents))));
+  ExtentList list;
+  tables_.extents.WriteExtents(list, 0, extents);
+  PublishFile(tree_.CreateFile(std::move(list)), publication);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CommitToFile(const proto::Commit& request, std::span<const Extent> extents) {
+  ASSIGN_OR_RETURN(const ResolvedFile file, ResolveUnlockedFile(request.file()));
+  const FileContent& content = tables_.inodes[file.slot].GetFile();
+  const uint64_t size = content.extents.GetSize();
+  if (const proto::Commit::Append& append = request.append();
+      request.has_append() &&
+      (append.expected_size() != size || append.expected_version() != content.version)) {
+    return MakeFileChangedError(absl::StrFormat(
+        "%s has changed: expected_size=%d actual_size=%d expected_version=%d actual_version=%d",
+        DescribeFile(request.file()), append.expected_size(), size, append.expected_version(),
+        content.version));
+  }
+  const uint64_t offset = request.has_write_at() ? request.write_at().offset() : size;
+  const uint64_t length = GetTotalLength(extents);
+  RETURN_IF_ERROR(CheckFileRange(offset, length));
+  RETURN_IF_ERROR(CheckGrowth(file, offset + length, extents.size()));
+
+  tree_.ModifyContent(file.slot, /*is_rewrite=*/offset < size, [&](ExtentList& list) {
+    tables_.extents.WriteExtents(list, offset, extents);
+  });
+  response_.set_offset(offset);
+  SetResultFile(file.slot);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const Extent> extents) {
+  const proto::Commit::Compact& compact = request.compact();
+  RETURN_IF_ERROR(CheckAdministrator(caller_, "compaction"));
+  RETURN_IF_ERROR(CheckItemCount("expected_extents", compact.expected_extents_size()));
+  ASSIGN_OR_RETURN(const ResolvedFile file,
+                   ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+
+  const uint64_t length = GetTotalLength(extents);
+  std::vector<Extent> old_extents;
+  tables_.extents.VisitExtents(tables_.inodes[file.slot].GetFile().extents, compact.offset(),
+                               length, [&](uint64_t, const Extent& extent) {
+                                 old_extents.push_back(extent);
+                                 return std::ssize(old_extents) <= compact.expected_extents_size();
+                               });
+  if (GetTotalLength(old_extents) != length ||
+      !std::ranges::equal(old_extents, compact.expected_extents(), IsSameRange)) {
+    return MakeFileChangedError(
+        absl::StrFormat("%s does not have the expected extents: offset=%d length=%d",
+                        DescribeFile(request.file()), compact.offset(), length));
+  }
+  if (const auto crc32c = ComposeCrc32c(old_extents); crc32c && crc32c != ComposeCrc32c(extents)) {
+    return absl::DataLossError(absl::StrFormat(
+        "the compacted copy of %s has a different CRC32C: offset=%d length=%d expected_crc32c=%08x",
+        DescribeFile(request.file()), compact.offset(), length, *crc32c));
+  }
+  if (extents.size() >= old_extents.size()) RETURN_IF_ERROR(CheckGrowth(file, 0, extents.size()));
+
+  // The bytes stay the same, so a pending tree snapshot needs no copy.
+  tables_.extents.WriteExtents(tables_.inodes.GetMutable(file.slot).GetFile().extents,
+                               compact.offset(), extents);
+  response_.set_offset(compact.offset());
+  SetResultFile(file.slot);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CheckGrowth(const ResolvedFile& file, uint64_t end_offset,
+                                   size_t extent_count) const {
+  const ExtentList& list = tables_.inodes[file.slot].GetFile().extents;
+  RETURN_IF_ERROR(CheckSegmentCount(list.segments.size() + extent_count / kMaxSegmentExtents + 2));
+  if (end_offset <= list.GetSize()) return absl::OkStatus();
+  return tables_.teams.CheckQuota(
+      file.team_id, {.byte_count = static_cast<int64_t>(end_offset - list.GetSize())});
+}
+
+absl::Status Mutation::Truncate(const proto::Truncate& request) {
+  ASSIGN_OR_RETURN(const ResolvedFile file, ResolveUnlockedFile(request.file()));
+  RETURN_IF_ERROR(CheckFileRange(0, request.size()));
+  const uint64_t size = tables_.inodes[file.slot].GetFile().extents.GetSize();
+  if (request.size() > size) RETURN_IF_ERROR(CheckGrowth(file, request.size(), 1));
+  if (request.size() != size) {
+    tree_.ModifyContent(file.slot, /*is_rewrite=*/request.size() < size, [&](ExtentList& list) {
+      tables_.extents.ResizeList(list, request.size());
+    });
+  }
+  SetResultFile(file.slot);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
+  ASSIGN_OR_RETURN(const ConcatenationPlan plan, PlanConcatenation(request));
+  ASSIGN_OR_RETURN(const std::vector<InodeSlot> discarded_slots,
+                   ResolveDiscardedFiles(request.discarded_file_ids()));
+  // Discarded parts offset the new file, so completing an upload needs no quota beyond them.
+  const auto get_added_usage = [&](TeamId team_id) {
+    Usage usage = MakeFileUsage(plan.size);
+    for (const InodeSlot slot : discarded_slots) {
+      const Inode& inode = tables_.inodes[slot];
+      if (inode.detachment->team_id == team_id) usage += -inode.GetUsage();
+    }
+    return usage;
+  };
+
+  if (request.has_target()) {
+    ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
+    const Destination& destination = publication.destination;
+    RETURN_IF_ERROR(CheckQuota(destination, get_added_usage(destination.path.team_id)));
+    PublishFile(tree_.CreateFile(tables_.extents.BuildList(plan)), publication);
+  } else {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveStagingFile(tables_, caller_, request.staging_file_id()));
+    if (std::ranges::binary_search(discarded_slots, file.slot)) {
+      return absl::InvalidArgumentError("discarded_file_ids contains the destination");
+    }
+    RETURN_IF_ERROR(tables_.teams.CheckQuota(
+        file.team_id, get_added_usage(file.team_id) - tables_.inodes[file.slot].GetUsage()));
+    tree_.ModifyContent(file.slot, /*is_rewrite=*/true, [&](ExtentList& list) {
+      ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
+      tables_.extents.ClearList(old_list);
+    });
+    SetResultFile(file.slot);
+  }
+  for (const InodeSlot slot : discarded_slots) tree_.ReleaseInode(slot);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(
+    const proto::Concatenate& request) const {
+  RETURN_IF_ERROR(CheckItemCount("sources", request.sources_size()));
+  ConcatenationPlan plan;
+  for (const proto::Concatenate::Source& source : request.sources()) {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveFile(tables_, caller_, source.file(), proto::ACCESS_LEVEL_READ));
+    const FileContent& content = tables_.inodes[file.slot].GetFile();
+    if (source.has_expected_version() && source.expected_version() != content.version) {
+      return MakeFileChangedError(
+          absl::StrFormat("%s has changed: expected_version=%d actual_version=%d",
+                          DescribeFile(source.file()), source.expected_version(), content.version));
+    }
+    const uint64_t size = content.extents.GetSize();
+    if (source.offset() > size || source.length() > size - source.offset()) {
+      return absl::OutOfRangeError(
+          absl::StrFormat("the range exceeds %s: offset=%d length=%d size=%d",
+                          DescribeFile(source.file()), source.offset(), source.length(), size));
+    }
+    const uint64_t length = source.has_length() ? source.length() : size - source.offset();
+    RETURN_IF_ERROR(CheckFileRange(plan.size, length));
+    tables_.extents.PlanRange(content.extents, source.offset(), length, plan);
+    RETURN_IF_ERROR(CheckSegmentCount(plan.segment_count));
+    if (plan.copied_extent_count > kMaxCopiedExtents) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the concatenation would copy more than %d extents; split it into several requests",
+          kMaxCopiedExtents));
+    }
+  }
+  return plan;
+}
+
+absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
+  ASSIGN_OR_RETURN(const ResolvedFile file,
+                   ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_WRITE));
+  const Inode& inode = tables_.inodes[file.slot];
+  if (request.has_retain_until_unix_ms()) {
+    if (inode.IsDirectory()) return MakeIsDirectoryError(DescribeFile(request.file()));
+    if (file.state == InodeState::kStaged) {
+      return absl::FailedPreconditionError("a staging file cannot have a retention lock");
+    }
+  }
+  const bool only_extends_lock = request.set_attributes().empty() &&
+                                 request.removed_attribute_keys().empty() &&
+                                 !request.has_modification_time_unix_ns() &&
+                                 request.retain_until_unix_ms() >= inode.retain_until_unix_ms;
+  if (!inode.IsDirectory() && IsLocked(file.slot) && !only_extends_lock) {
+    return MakeLockedError(file.slot, DescribeFile(request.file()));
+  }
+  ASSIGN_OR_RETURN(EncodedAttributes attributes,
+                   EncodeAttributes(request.set_attributes(), inode.attributes,
+                                    request.removed_attribute_keys()));
+
+  Inode& modified = tree_.ModifyInode(file.slot);
+  modified.attributes = std::move(attributes);
+  if (request.has_modification_time_unix_ns()) {
+    modified.modification_time_unix_ns = request.modification_time_unix_ns();
+  }
+  if (request.retain_until_unix_ms() > modified.retain_until_unix_ms) {
+    tree_.ExtendRetention(file.slot, request.retain_until_unix_ms());
+  }
+  if (file.state == InodeState::kStaged) tree_.TouchStagingFile(file.slot);
+  SetResultFile(file.slot);
+  return absl::OkStatus();
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "common/copy_on_write.h"
+#include "metadata/cluster/cluster_state.h"
+#include "metadata/extent.h"
+
+namespace rackfs::metadata {
+
+using SegmentSlot = uint32_t;
+
+// Up to kMaxSegmentExtents consecutive extents, which files can share. A free slot has none.
+struct Segment {
+  std::vector<Extent> extents;
+  uint32_t reference_count = 0;
+  bool has_hole = false;
+};
+
+struct SegmentReference {
+  // The file offset after the last byte of the segment.
+  uint64_t end_offset = 0;
+  SegmentSlot slot = 0;
+};
+
+// The content of one file. Only ExtentStore changes it.
+struct ExtentList {
+  uint64_t GetSize() const { return segments.empty() ? 0 : segments.back().end_offset; }
+
+  absl::InlinedVector<SegmentReference, 1> segments;
+  uint32_t extent_count = 0;
+};
+
+// The content of a file that is yet to be built from ranges of other files.
+struct ConcatenationPlan {
+  struct SharedSegment {
+    SegmentSlot slot = 0;
+    uint64_t length = 0;
+  };
+
+  std::vector<std::variant<Extent, SharedSegment>> pieces;
+  uint64_t size = 0;
+  size_t copied_extent_count = 0;
+  // An upper bound for the resulting list.
+  size_t segment_count = 0;
+};
+
+// The extents of all files, in reference-counted segments. A segment holds the chunk references of
+// its extents once, however many files share it, and is changed in place only if it is not shared.
+// Unreferenced segments keep their chunk references until ReleaseSegments().
+//
+// Lifetime: `cluster` must outlive the store.
+class ExtentStore {
+ public:
+  using Segments = CopyOnWriteArray<Segment, 256>;
+  using Visitor = absl::FunctionRef<bool(uint64_t file_offset, const Extent&)>;
+
+  explicit ExtentStore(ClusterState& cluster) : cluster_(cluster) {}
+
+  // Visits the extents of a range, cut at its ends and at the end of the list, until `visitor`
+  // returns false. `visitor` must not change the store.
+  void VisitExtents(const ExtentList& list, uint64_t offset, uint64_t length,
+                    Visitor visitor) const;
+
+  // Takes time proportional to the number of segments.
+  bool ContainsHole(const ExtentList& list) const;
+
+  // Replaces the bytes at `offset` with `extents`. A gap after the end of `list` becomes a hole.
+  void WriteExtents(ExtentList& list, uint64_t offset, std::span<const Extent> extents);
+
+  // Removes the bytes after `size`, or appends a hole.
+  void ResizeList(ExtentList& list, uint64_t size);
+
+  // Adds a range, which must lie within `source`, to `plan`.
+  void PlanRange(const ExtentList& source, uint64_t offset, uint64_t length,
+                 ConcatenationPlan& plan) const;
+  ExtentList BuildList(const ConcatenationPlan& plan);
+
+  ExtentList CopyList(const ExtentList& list);
+  void ClearList(ExtentList& list);
+
+  size_t GetUnreferencedCount() const { return unreferenced_slots_.size(); }
+
+  // Frees unreferenced segments while `budget` is positive, and subtracts their extents from it.
+  void ReleaseSegments(int64_t& budget);
+
+  const Segments& GetSegments() const { return segments_; }
+  Segments::Capture CaptureSegments() { return segments_.CaptureElements(); }
+
+  // To load a snapshot, add every slot, then rebuild every list, and then call FinishLoading().
+  void LoadSegment(std::vector<Extent> extents);
+  // Returns false if `slot` holds no segment or `list` would exceed kMaxFileBytes.
+  bool LoadReference(ExtentList& list, SegmentSlot slot);
+  void FinishLoading();
+
+ private:
+  void AppendExtent(ExtentList& list, const Extent& extent);
+  void AppendSegment(ExtentList& list, SegmentSlot slot, uint64_t length);
+
+  // The range must either reach the end of `list` or have the total length of `extents`.
+  void ReplaceRange(ExtentList& list, uint64_t offset, uint64_t length,
+                    std::span<const Extent> extents);
+
+  // Returns a segment with one reference.
+  SegmentSlot CreateSegment(std::span<const Extent> extents);
+  void RemoveSegmentReference(SegmentSlot slot);
+  void AddChunkReference(const Extent& extent);
+
+  ClusterState& cluster_;
+  Segments segments_;
+  absl::btree_set<SegmentSlot> free_slots_;
+  absl::btree_set<SegmentSlot> unreferenced_slots_;
+};
+
+uint64_t GetTotalLength(std::span<const Extent> extents);
+
+}  // namespace rackfs::metadata

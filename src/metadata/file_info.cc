@@ -1,0 +1,87 @@
+#include "metadata/file_info.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "common/check.h"
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+void FillRootTotals(const Tables& tables, TeamId caller, proto::FileInfo& info) {
+  constexpr uint64_t kMaxTotalBytes = std::numeric_limits<int64_t>::max();
+  for (TeamId team_id = 0; team_id < tables.teams.GetTeamCount(); ++team_id) {
+    if (!tables.teams.HasAccess(caller, team_id, proto::ACCESS_LEVEL_READ)) continue;
+    const Usage& usage = tables.teams[team_id].linked_usage;
+    info.set_size(std::min(info.size() + usage.byte_count, kMaxTotalBytes));
+    info.set_file_count(info.file_count() + usage.file_count);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<EncodedAttributes> EncodeAttributes(
+    const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
+    const EncodedAttributes& current,
+    const google::protobuf::RepeatedPtrField<std::string>& removed_keys) {
+  if (added.empty() && removed_keys.empty()) return current;
+  const auto check_count = [](size_t count) {
+    if (count <= kMaxAttributeCount) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrFormat("attribute count is %d, the limit is %d", count, kMaxAttributeCount));
+  };
+  RETURN_IF_ERROR(check_count(std::max(added.size(), removed_keys.size())));
+
+  proto::FileInfo old_info;
+  if (current) RACKFS_CHECK(old_info.ParseFromString(*current));
+  std::map<std::string_view, std::string_view> values;
+  for (const proto::Attribute& attribute : old_info.attributes()) {
+    values[attribute.key()] = attribute.value();
+  }
+  for (const std::string& key : removed_keys) values.erase(key);
+  for (const proto::Attribute& attribute : added) values[attribute.key()] = attribute.value();
+
+  RETURN_IF_ERROR(check_count(values.size()));
+  if (values.contains("")) return absl::InvalidArgumentError("an attribute key is empty");
+  size_t byte_count = 0;
+  for (const auto& [key, value] : values) byte_count += key.size() + value.size();
+  if (byte_count > kMaxAttributeBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat("attribute size is %d bytes, the limit is %d",
+                                                      byte_count, kMaxAttributeBytes));
+  }
+  if (values.empty()) return EncodedAttributes();
+
+  proto::FileInfo info;
+  for (const auto& [key, value] : values) {
+    proto::Attribute& attribute = *info.add_attributes();
+    attribute.set_key(std::string(key));
+    attribute.set_value(std::string(value));
+  }
+  return std::make_shared<const std::string>(info.SerializeAsString());
+}
+
+void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info) {
+  const Inode& inode = tables.inodes[slot];
+  if (inode.attributes) RACKFS_CHECK(info.ParseFromString(*inode.attributes));
+  info.set_name(inode.name);
+  info.set_file_id(tables.inodes.GetFileId(slot));
+  info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
+  if (inode.IsDirectory()) {
+    info.set_is_directory(true);
+    info.set_size(inode.GetDirectory().usage.byte_count);
+    info.set_file_count(inode.GetDirectory().usage.file_count);
+    if (slot == kRootSlot) FillRootTotals(tables, caller, info);
+    return;
+  }
+  const FileContent& file = inode.GetFile();
+  info.set_size(file.extents.GetSize());
+  info.set_extent_count(file.extents.extent_count);
+  info.set_version(file.version);
+  info.set_rewrite_version(file.rewrite_version);
+  info.set_retain_until_unix_ms(inode.retain_until_unix_ms);
+}
+
+}  // namespace rackfs::metadata

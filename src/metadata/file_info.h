@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "metadata/tables.h"
+#include "proto/master.pb.h"
+
+namespace rackfs::metadata {
+
+// The representation of Inode::attributes.
+using EncodedAttributes = std::shared_ptr<const std::string>;
+
+// Returns `current` without `removed_keys` and with `added`, of which the last value of a key wins.
+// Returns InvalidArgument for an empty key or a result above the limits.
+absl::StatusOr<EncodedAttributes> EncodeAttributes(
+    const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
+    const EncodedAttributes& current = nullptr,
+    const google::protobuf::RepeatedPtrField<std::string>& removed_keys = {});
+
+// Describes an inode in the empty `info`. The totals of the root cover what `caller` may read.
+void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info);
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,137 @@
+#include "metadata/file_tree.h"
+
+#include <algorithm>
+
+namespace rackfs::metadata {
+
+InodeSlot FileTree::CreateFile(ExtentList extents) {
+  const uint64_t version = tables_.IssueSequence();
+  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
+                                  .content = FileContent{std::move(extents), version, version}},
+                                 tables_.cluster.GetEpoch());
+}
+
+InodeSlot FileTree::CreateDirectory(TeamId team_id) {
+  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
+                                  .content = DirectoryContent{.team_id = team_id}},
+                                 tables_.cluster.GetEpoch());
+}
+
+void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name) {
+  DetachInode(slot);
+  ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  inode.parent = parent;
+  inode.name = name;
+  inode.link_sequence = tables_.IssueSequence();
+  AttachInode(slot, InodeState::kLinked);
+  RaiseBounds(slot);
+}
+
+void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {
+  DetachInode(slot);
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  inode.name = std::move(key);
+  detachment.time_unix_ms = time_unix_ms_;
+  inode.detachment = std::make_shared<Detachment>(std::move(detachment));
+  AttachInode(slot, InodeState::kStaged);
+}
+
+void FileTree::TrashInode(InodeSlot slot, std::string path) {
+  const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
+  DetachInode(slot);
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  inode.detachment = std::make_shared<Detachment>(team_id, time_unix_ms_, std::move(path));
+  inode.link_sequence = tables_.IssueSequence();
+  AttachInode(slot, InodeState::kTrashed);
+}
+
+void FileTree::ReleaseInode(InodeSlot slot) {
+  DetachInode(slot);
+  tables_.inodes.AttachInode(slot, InodeState::kReleased);
+}
+
+Inode& FileTree::ModifyInode(InodeSlot slot) {
+  tables_.copier.PreserveInode(slot);
+  return tables_.inodes.GetMutable(slot);
+}
+
+void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
+                             absl::FunctionRef<void(ExtentList&)> change) {
+  Inode& inode = ModifyInode(slot);
+  FileContent& file = inode.GetFile();
+  const Usage old_usage = inode.GetUsage();
+  change(file.extents);
+  file.version = tables_.IssueSequence();
+  if (is_rewrite) file.rewrite_version = file.version;
+  inode.modification_time_unix_ns = GetTimeUnixNs();
+  AddUsage(slot, inode.GetUsage() - old_usage);
+  if (tables_.inodes[slot].state == InodeState::kStaged) TouchStagingFile(slot);
+}
+
+void FileTree::TouchStagingFile(InodeSlot slot) {
+  const Inode& inode = tables_.inodes[slot];
+  if (!inode.name.empty()) StageFile(slot, inode.name, *inode.detachment);
+}
+
+void FileTree::ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms) {
+  ModifyInode(slot).retain_until_unix_ms = retain_until_unix_ms;
+  RaiseBounds(slot);
+}
+
+void FileTree::DetachInode(InodeSlot slot) {
+  InodeTable& inodes = tables_.inodes;
+  const InodeState state = inodes[slot].state;
+  if (state == InodeState::kDetached) return;
+  const InodeSlot parent_slot = inodes[slot].parent;
+  tables_.copier.PreserveInode(slot);
+  AddUsage(slot, -inodes[slot].GetUsage());
+  inodes.DetachInode(slot);
+  if (state != InodeState::kLinked) return;
+
+  Inode& parent = inodes.GetMutable(parent_slot);
+  parent.modification_time_unix_ns = GetTimeUnixNs();
+  if (DirectoryContent& directory = parent.GetDirectory(); directory.usage.GetEntryCount() == 0) {
+    directory.max_depth = 0;
+    directory.max_path_bytes = 0;
+  }
+}
+
+void FileTree::AttachInode(InodeSlot slot, InodeState state) {
+  tables_.inodes.AttachInode(slot, state);
+  AddUsage(slot, tables_.inodes[slot].GetUsage());
+}
+
+void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
+  InodeTable& inodes = tables_.inodes;
+  // The root has no total, because the sum over all teams could overflow.
+  while (inodes[slot].parent != kRootSlot) {
+    slot = inodes[slot].parent;
+    inodes.GetMutable(slot).GetDirectory().usage += change;
+  }
+  const InodeLocation location = inodes.LocateInode(slot);
+  tables_.teams.AddUsage(location.team_id, location.state, change);
+}
+
+void FileTree::RaiseBounds(InodeSlot slot) {
+  InodeTable& inodes = tables_.inodes;
+  const int64_t retain_until_unix_ms = inodes[slot].retain_until_unix_ms;
+  uint16_t depth = 0;
+  uint16_t path_bytes = 0;
+  if (inodes[slot].IsDirectory()) {
+    depth = inodes[slot].GetDirectory().max_depth;
+    path_bytes = inodes[slot].GetDirectory().max_path_bytes;
+  }
+  while (inodes[slot].parent != kRootSlot) {
+    ++depth;
+    path_bytes += 1 + inodes[slot].name.size();
+    slot = inodes[slot].parent;
+    Inode& ancestor = inodes.GetMutable(slot);
+    ancestor.retain_until_unix_ms = std::max(ancestor.retain_until_unix_ms, retain_until_unix_ms);
+    DirectoryContent& directory = ancestor.GetDirectory();
+    directory.max_depth = std::max(directory.max_depth, depth);
+    directory.max_path_bytes = std::max(directory.max_path_bytes, path_bytes);
+  }
+}
+
+}  // namespace rackfs::metadata

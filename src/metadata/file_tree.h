@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+#include "metadata/tables.h"
+
+namespace rackfs::metadata {
+
+// The elementary changes of the namespace. They cannot fail, and keep directory totals, team usage
+// and pending tree snapshots consistent. Callers validate first.
+//
+// Lifetime: one command.
+class FileTree {
+ public:
+  FileTree(Tables& tables, int64_t time_unix_ms) : tables_(tables), time_unix_ms_(time_unix_ms) {}
+
+  int64_t GetTimeUnixMs() const { return time_unix_ms_; }
+  int64_t GetTimeUnixNs() const { return time_unix_ms_ * 1'000'000; }
+
+  // Return a detached inode, which the caller must link or stage.
+  InodeSlot CreateFile(ExtentList extents = {});
+  InodeSlot CreateDirectory(TeamId team_id = kAdministratorTeamId);
+
+  // These move an inode, with everything below it, from any state to another.
+  void LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name);
+  void StageFile(InodeSlot slot, std::string key, Detachment detachment);
+  void TrashInode(InodeSlot slot, std::string path);
+  void ReleaseInode(InodeSlot slot);
+
+  // Returns the inode for a change of its attributes or modification time.
+  Inode& ModifyInode(InodeSlot slot);
+
+  // Lets `change` alter the extents of a linked or staged file, and advances its version and
+  // modification time. `is_rewrite` tells whether existing bytes are replaced or removed.
+  void ModifyContent(InodeSlot slot, bool is_rewrite, absl::FunctionRef<void(ExtentList&)> change);
+
+  // Restarts the idle time of a staging file.
+  void TouchStagingFile(InodeSlot slot);
+
+  // `slot` must be a linked file.
+  void ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms);
+
+ private:
+  void DetachInode(InodeSlot slot);
+  void AttachInode(InodeSlot slot, InodeState state);
+
+  // Adds `change` to the ancestors of `slot` and to its team.
+  void AddUsage(InodeSlot slot, const Usage& change);
+
+  // Raises the depth, path length and retention bounds of the ancestors to cover `slot`.
+  void RaiseBounds(InodeSlot slot);
+
+  Tables& tables_;
+  int64_t time_unix_ms_;
+};
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,105 @@
+#include "metadata/maintenance.h"
+
+#include <optional>
+
+#include "metadata/file_tree.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+std::optional<InodeSlot> FindExpiredInode(const Tables& tables, int64_t time_unix_ms,
+                                          const proto::MaintainNamespace& command) {
+  const InodeIndexes& indexes = tables.inodes.GetIndexes();
+  for (const auto& [queue, lifetime_ms] :
+       {std::pair(&indexes.trash_expiry, command.trash_lifetime_ms()),
+        std::pair(&indexes.staging_expiry, command.staging_lifetime_ms())}) {
+    if (queue->empty()) continue;
+    const auto [start_unix_ms, slot] = *queue->begin();
+    if (start_unix_ms <= time_unix_ms &&
+        static_cast<uint64_t>(time_unix_ms - start_unix_ms) >= lifetime_ms) {
+      return slot;
+    }
+  }
+  return std::nullopt;
+}
+
+// `slot` must be a file or an empty directory.
+void FreeInode(Tables& tables, InodeSlot slot) {
+  tables.inodes.DetachInode(slot);
+  if (Inode& inode = tables.inodes.GetMutable(slot); !inode.IsDirectory()) {
+    tables.extents.ClearList(inode.GetFile().extents);
+  }
+  tables.inodes.AttachInode(slot, InodeState::kFree);
+}
+
+// Frees the files of a released directory and releases its subdirectories, while `budget` is
+// positive. Returns true if no entry remains.
+bool ClearDirectory(Tables& tables, InodeSlot directory, int64_t& budget) {
+  std::vector<InodeSlot> entries;
+  bool is_cleared = true;
+  tables.inodes.GetEntries().VisitChildren(directory, "", [&](InodeSlot entry) {
+    is_cleared = budget > 0;
+    if (!is_cleared) return false;
+    entries.push_back(entry);
+    budget -= tables.inodes[entry].GetProcessingCost();
+    return true;
+  });
+  for (const InodeSlot entry : entries) {
+    if (tables.inodes[entry].IsDirectory()) {
+      tables.inodes.DetachInode(entry);
+      tables.inodes.AttachInode(entry, InodeState::kReleased);
+    } else {
+      FreeInode(tables, entry);
+    }
+  }
+  return is_cleared;
+}
+
+void FreeReleasedInodes(Tables& tables, int64_t budget) {
+  const absl::btree_set<InodeSlot>& released_slots = tables.inodes.GetIndexes().released_slots;
+  for (auto entry = released_slots.begin(); budget > 0 && entry != released_slots.end();) {
+    const InodeSlot slot = *entry;
+    // A directory waits until tree snapshots have finished with it.
+    if (!tables.inodes[slot].IsDirectory() ||
+        (!tables.copier.IsCopyPending(slot) && ClearDirectory(tables, slot, budget))) {
+      budget -= tables.inodes[slot].GetProcessingCost();
+      FreeInode(tables, slot);
+    } else {
+      --budget;
+    }
+    entry = released_slots.upper_bound(slot);
+  }
+}
+
+}  // namespace
+
+bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
+                      const proto::MaintainNamespace& command) {
+  return GetGarbageCount(tables) > 0 || tables.copier.GetPendingSnapshotCount() > 0 ||
+         FindExpiredInode(tables, time_unix_ms, command).has_value();
+}
+
+void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
+                       const proto::MaintainNamespace& command) {
+  FileTree tree(tables, time_unix_ms);
+  for (int64_t count = 0; count < kExpiryBudget; ++count) {
+    const std::optional<InodeSlot> slot = FindExpiredInode(tables, time_unix_ms, command);
+    if (!slot) break;
+    tree.ReleaseInode(*slot);
+  }
+  int64_t copy_budget = kCopyBudget;
+  tables.copier.AdvanceSnapshots(copy_budget);
+  CollectGarbage(tables, kReleaseBudget);
+}
+
+size_t GetGarbageCount(const Tables& tables) {
+  return tables.inodes.GetIndexes().released_slots.size() + tables.extents.GetUnreferencedCount();
+}
+
+void CollectGarbage(Tables& tables, int64_t budget) {
+  FreeReleasedInodes(tables, budget);
+  tables.extents.ReleaseSegments(budget);
+}
+
+}  // namespace rackfs::metadata

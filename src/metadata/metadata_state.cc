@@ -1,0 +1,166 @@
+#include "metadata/metadata_state.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "common/error_proto.h"
+#include "common/status.h"
+#include "metadata/client_commands.h"
+#include "metadata/file_info.h"
+#include "metadata/file_tree.h"
+#include "metadata/maintenance.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/queries.h"
+#include "metadata/resolution.h"
+#include "metadata/state_snapshot.h"
+#include "metadata/tables.h"
+
+namespace rackfs {
+namespace {
+
+using metadata::Tables;
+
+// Keeps conversions to nanoseconds and differences of times from overflowing.
+int64_t ClampTime(int64_t time_unix_ms) {
+  return std::clamp<int64_t>(time_unix_ms, 0, std::numeric_limits<int64_t>::max() / 1'000'000);
+}
+
+absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
+                                int64_t time_unix_ms) {
+  if (command.has_cluster()) return tables.cluster.ApplyCommand(command.cluster());
+  if (command.has_maintain_namespace()) {
+    metadata::MaintainNamespace(tables, time_unix_ms, command.maintain_namespace());
+    return absl::OkStatus();
+  }
+  if (!command.has_expire_sessions()) {
+    return absl::UnimplementedError("the command is malformed or has no known operation");
+  }
+  for (const SessionId session_id : command.expire_sessions().session_ids()) {
+    metadata::EndSession(tables, session_id, time_unix_ms);
+  }
+  return absl::OkStatus();
+}
+
+std::string EncodeResult(const absl::Status& status, LogIndex log_index) {
+  proto::CommandResult result;
+  if (!status.ok()) *result.mutable_error() = EncodeError(status);
+  result.set_log_index(log_index);
+  return result.SerializeAsString();
+}
+
+}  // namespace
+
+MetadataState::MetadataState() : tables_(std::make_unique<Tables>()) {
+  tables_->teams.AddTeam(
+      {.name = metadata::kAdministratorTeamName, .key_ids = {kInitialAdministratorKeyId}});
+  const metadata::InodeSlot root = metadata::FileTree(*tables_, 0).CreateDirectory();
+  tables_->inodes.AttachInode(root, metadata::InodeState::kLinked);
+}
+
+MetadataState::~MetadataState() = default;
+
+std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
+  // Holds the messages of a typical command, which then need no heap allocation.
+  alignas(std::max_align_t) std::array<char, 4096> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto& parsed = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
+  if (!parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) parsed.Clear();
+
+  Tables& tables = *tables_;
+  const int64_t time_unix_ms = ClampTime(parsed.time_unix_ms());
+  const size_t garbage_count = metadata::GetGarbageCount(tables);
+  tables.cluster.BeginCommand(log_index, time_unix_ms);
+  std::string result =
+      parsed.has_client()
+          ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)
+          : EncodeResult(ApplyMasterCommand(tables, parsed, time_unix_ms), log_index);
+  // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
+  if (metadata::GetGarbageCount(tables) > garbage_count) {
+    metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
+  }
+  tables.cluster.EndCommand();
+  return result;
+}
+
+std::unique_ptr<SnapshotReader> MetadataState::CreateSnapshotReader() {
+  return metadata::CreateSnapshotReader(*tables_);
+}
+
+std::unique_ptr<SnapshotLoader> MetadataState::CreateSnapshotLoader() {
+  return metadata::CreateSnapshotLoader([this](std::unique_ptr<Tables>& loaded_tables) {
+    tables_.swap(loaded_tables);
+    tables_->cluster.SetObserver(cluster_observer_);
+  });
+}
+
+absl::Status MetadataState::Authenticate(const Principal& principal) const {
+  return tables_->teams.Authenticate(principal);
+}
+
+absl::StatusOr<proto::QueryResponse> MetadataState::Query(
+    const Principal& principal, const proto::QueryRequest& request) const {
+  RETURN_IF_ERROR(Authenticate(principal));
+  const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
+  proto::QueryResponse response;
+  RETURN_IF_ERROR(metadata::AnswerQuery(*tables_, caller, request, response));
+  return response;
+}
+
+const ClusterState& MetadataState::GetClusterState() const { return tables_->cluster; }
+
+void MetadataState::SetClusterObserver(ClusterObserver* observer) {
+  cluster_observer_ = observer;
+  tables_->cluster.SetObserver(observer);
+}
+
+std::optional<TeamId> MetadataState::FindSessionTeam(SessionId session_id) const {
+  const metadata::Session* session = tables_->sessions.FindSession(session_id);
+  if (session == nullptr) return std::nullopt;
+  return session->team_id;
+}
+
+std::vector<SessionId> MetadataState::ListSessionIds() const {
+  return tables_->sessions.ListSessionIds();
+}
+
+std::string MetadataState::GetTeamName(TeamId team_id) const {
+  return team_id < tables_->teams.GetTeamCount() ? tables_->teams[team_id].name : "";
+}
+
+bool MetadataState::VisitExtents(
+    FileId file_id, uint64_t file_offset,
+    absl::FunctionRef<bool(uint64_t file_offset, const proto::Extent&)> visitor) const {
+  const std::optional<metadata::InodeSlot> slot = metadata::FindLiveInode(*tables_, file_id);
+  if (!slot || tables_->inodes[*slot].IsDirectory()) return false;
+  tables_->extents.VisitExtents(tables_->inodes[*slot].GetFile().extents, file_offset,
+                                kMaxFileBytes,
+                                [&](uint64_t offset, const metadata::Extent& extent) {
+                                  proto::Extent encoded;
+                                  extent.Encode(encoded);
+                                  return visitor(offset, encoded);
+                                });
+  return true;
+}
+
+uint64_t MetadataState::ScanFiles(uint64_t cursor, size_t slot_count,
+                                  absl::FunctionRef<void(const proto::FileInfo&)> visitor) const {
+  const metadata::InodeTable& inodes = tables_->inodes;
+  for (; slot_count > 0 && cursor < inodes.GetSlotCount(); --slot_count, ++cursor) {
+    const auto slot = static_cast<metadata::InodeSlot>(cursor);
+    if (inodes[slot].IsDirectory() || !metadata::FindLiveInode(*tables_, inodes.GetFileId(slot))) {
+      continue;
+    }
+    proto::FileInfo info;
+    metadata::FillFileInfo(*tables_, kAdministratorTeamId, slot, info);
+    visitor(info);
+  }
+  return cursor < inodes.GetSlotCount() ? cursor : 0;
+}
+
+bool MetadataState::NeedsMaintenance(int64_t time_unix_ms,
+                                     const proto::MaintainNamespace& command) const {
+  return metadata::NeedsMaintenance(*tables_, ClampTime(time_unix_ms), command);
+}
+
+}  // namespace rackfs

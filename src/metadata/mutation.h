@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "metadata/file_info.h"
+#include "metadata/file_tree.h"
+#include "metadata/resolution.h"
+#include "metadata/tables.h"
+#include "proto/master.pb.h"
+
+namespace rackfs::metadata {
+
+// Executes one operation of an authenticated client. Every operation validates first, so one that
+// fails changes nothing. proto/master.proto describes the operations.
+//
+// Lifetime: one command.
+class Mutation {
+ public:
+  Mutation(Tables& tables, TeamId caller, SessionId session_id, int64_t time_unix_ms,
+           proto::MutationResponse& response)
+      : tables_(tables),
+        tree_(tables, time_unix_ms),
+        caller_(caller),
+        session_id_(session_id),
+        response_(response) {}
+
+  // `request` must not open or close a session.
+  absl::Status Execute(const proto::MutationRequest& request);
+
+ private:
+  // A validated path for an inode. What is present there goes to the trash.
+  struct Destination {
+    ResolvedPath path;
+    Usage created_usage;
+    Usage replaced_usage;
+  };
+
+  // Validated PublishOptions.
+  struct Publication {
+    Destination destination;
+    EncodedAttributes attributes;
+    int64_t modification_time_unix_ns = 0;
+  };
+
+  // mutation.cc
+  absl::StatusOr<ResolvedPath> ResolveWritablePath(std::string_view path) const;
+  absl::StatusOr<ResolvedFile> ResolveUnlockedFile(const proto::FileReference& reference) const;
+  bool IsLocked(InodeSlot slot) const;
+  absl::Status MakeLockedError(InodeSlot slot, std::string_view path) const;
+  absl::Status CheckRemovable(const ResolvedPath& path) const;
+  absl::Status CheckEmpty(const ResolvedPath& path) const;
+  absl::Status CheckReplaceable(const ResolvedPath& path, bool is_directory) const;
+
+  // `source` is the inode that will be linked, or nullopt for a file.
+  absl::StatusOr<Destination> PlanDestination(ResolvedPath path, std::optional<InodeSlot> source,
+                                              bool overwrite, bool create_parents) const;
+  absl::StatusOr<Publication> PlanPublication(const proto::PublishOptions& options) const;
+
+  // `added` is new to the active usage of the team, of which `restored` comes from its trash.
+  absl::Status CheckQuota(const Destination& destination, const Usage& added,
+                          const Usage& restored = {}) const;
+  void LinkInode(InodeSlot slot, const Destination& destination);
+  void PublishFile(InodeSlot slot, const Publication& publication);
+  void SetResultFile(InodeSlot slot);
+  static absl::Status CheckItemCount(std::string_view name, int count);
+
+  // content_mutations.cc
+  absl::Status Commit(const proto::Commit& request);
+  absl::Status CommitToNewFile(const proto::PublishOptions& options,
+                               std::span<const Extent> extents);
+  absl::Status CommitToFile(const proto::Commit& request, std::span<const Extent> extents);
+  absl::Status CompactFile(const proto::Commit& request, std::span<const Extent> extents);
+  absl::Status CheckGrowth(const ResolvedFile& file, uint64_t end_offset,
+                           size_t extent_count) const;
+  absl::Status Truncate(const proto::Truncate& request);
+  absl::Status Concatenate(const proto::Concatenate& request);
+  absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request) const;
+  absl::Status UpdateFile(const proto::UpdateFile& request);
+
+  // staging_mutations.cc
+  absl::Status CreateStagingFile(const proto::CreateStagingFile& request);
+  absl::Status PublishStagingFile(const proto::PublishStagingFile& request);
+  absl::Status DiscardStagingFiles(const proto::DiscardStagingFiles& request);
+  // Returns distinct slots, and ignores ids that are not staging files.
+  absl::StatusOr<std::vector<InodeSlot>> ResolveDiscardedFiles(
+      const google::protobuf::RepeatedField<uint64_t>& file_ids) const;
+
+  // namespace_mutations.cc
+  absl::Status OpenOrCreateFile(const proto::OpenOrCreateFile& request);
+  absl::Status CreateDirectory(const proto::CreateDirectory& request);
+  absl::Status Rename(const proto::Rename& request);
+  absl::Status Remove(const proto::Remove& request);
+  absl::Status Undelete(const proto::Undelete& request);
+  absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
+  absl::Status PurgeTrash(const proto::PurgeTrash& request);
+  absl::Status CreateSnapshot(const proto::CreateSnapshot& request);
+
+  // team_mutations.cc
+  absl::Status CreateTeam(const proto::CreateTeam& request);
+  absl::Status SetQuota(const proto::SetQuota& request);
+  absl::Status SetGrant(const proto::SetGrant& request);
+  absl::Status CreateAccessKey(const proto::CreateAccessKey& request);
+  absl::Status RevokeAccessKey(const proto::RevokeAccessKey& request);
+  void IssueAccessKey(TeamId team_id);
+
+  Tables& tables_;
+  FileTree tree_;
+  TeamId caller_;
+  SessionId session_id_;
+  proto::MutationResponse& response_;
+};
+
+// Returns Aborted with ErrorReason::kFileChanged.
+absl::Status MakeFileChangedError(const std::string& message);
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,176 @@
+// The operations of Mutation that create, move, delete, restore and copy directory entries.
+#include <algorithm>
+#include <limits>
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/mutation.h"
+
+namespace rackfs::metadata {
+namespace {
+
+bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
+  return path.components.size() > ancestor.components.size() &&
+         std::equal(ancestor.components.begin(), ancestor.components.end(),
+                    path.components.begin());
+}
+
+}  // namespace
+
+absl::Status Mutation::OpenOrCreateFile(const proto::OpenOrCreateFile& request) {
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.path()));
+  if (path.IsPresent()) {
+    if (tables_.inodes[path.slot].IsDirectory()) return MakeIsDirectoryError(request.path());
+    SetResultFile(path.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
+                                   /*create_parents=*/false));
+  RETURN_IF_ERROR(CheckQuota(destination, {.file_count = 1}));
+  LinkInode(tree_.CreateFile(), destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.path()));
+  if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
+    SetResultFile(path.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
+                                   request.create_parents()));
+  RETURN_IF_ERROR(CheckQuota(destination, {.directory_count = 1}));
+  LinkInode(tree_.CreateDirectory(), destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Rename(const proto::Rename& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
+                                                                 proto::ACCESS_LEVEL_WRITE));
+  RETURN_IF_ERROR(CheckRemovable(source));
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.destination()));
+  if (IsBelow(path, source)) {
+    return absl::InvalidArgumentError(absl::StrFormat("cannot move %s to %s, which is inside it",
+                                                      request.source(), request.destination()));
+  }
+  if (request.overwrite() && path.components == source.components) {
+    SetResultFile(source.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), source.slot, request.overwrite(),
+                                   /*create_parents=*/false));
+  if (destination.path.team_id != source.team_id) {
+    RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
+  }
+  LinkInode(source.slot, destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Remove(const proto::Remove& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath path,
+                   ResolvePresentPath(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  const bool is_directory = tables_.inodes[path.slot].IsDirectory();
+  if (is_directory && request.expected_kind() == proto::Remove::KIND_FILE) {
+    return MakeIsDirectoryError(request.path());
+  }
+  if (!is_directory && request.expected_kind() == proto::Remove::KIND_DIRECTORY) {
+    return MakeNotDirectoryError(request.path());
+  }
+  if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
+  RETURN_IF_ERROR(CheckRemovable(path));
+  if (request.purge()) {
+    tree_.ReleaseInode(path.slot);
+  } else {
+    tree_.TrashInode(path.slot, path.GetCanonicalPath());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Undelete(const proto::Undelete& request) {
+  ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
+  // A copy, because the resolved path points into it.
+  const Detachment entry = *tables_.inodes[slot].detachment;
+  ASSIGN_OR_RETURN(ResolvedPath path,
+                   ResolveWritablePath(request.destination().empty() ? entry.trash_path
+                                                                     : request.destination()));
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), slot, /*overwrite=*/false,
+                                   /*create_parents=*/true));
+  const Usage usage = tables_.inodes[slot].GetUsage();
+  RETURN_IF_ERROR(
+      CheckQuota(destination, usage, destination.path.team_id == entry.team_id ? usage : Usage()));
+  LinkInode(slot, destination);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<InodeSlot> Mutation::FindTrashEntry(const proto::Undelete& request) const {
+  if (request.trash_id() != 0) {
+    // The id of a trash entry is the file id of its top inode.
+    const std::optional<InodeSlot> slot = tables_.inodes.FindInode(request.trash_id());
+    if (slot && tables_.inodes[*slot].state == InodeState::kTrashed &&
+        tables_.teams.HasAccess(caller_, tables_.inodes[*slot].detachment->team_id,
+                                proto::ACCESS_LEVEL_WRITE)) {
+      return *slot;
+    }
+    return absl::NotFoundError(
+        absl::StrFormat("the trash has no entry with id %d", request.trash_id()));
+  }
+  ASSIGN_OR_RETURN(TrashRange range,
+                   ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  const auto& trash = tables_.inodes.GetIndexes().trash;
+  const auto oldest = trash.lower_bound(range.start);
+  range.start.sequence = std::numeric_limits<uint64_t>::max();
+  const auto end = trash.upper_bound(range.start);
+  if (oldest == end) {
+    return absl::NotFoundError(
+        absl::StrFormat("the trash has no entry that was deleted at %s", request.path()));
+  }
+  return std::prev(end)->second;
+}
+
+absl::Status Mutation::PurgeTrash(const proto::PurgeTrash& request) {
+  ASSIGN_OR_RETURN(const TrashRange range,
+                   ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  const auto& trash = tables_.inodes.GetIndexes().trash;
+  for (auto entry = trash.lower_bound(range.start);
+       entry != trash.end() && range.Contains(entry->first);
+       entry = trash.lower_bound(range.start)) {
+    if (response_.purged_count() == kMaxPurgedEntries) {
+      response_.set_has_more(true);
+      break;
+    }
+    tree_.ReleaseInode(entry->second);
+    response_.set_purged_count(response_.purged_count() + 1);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
+                                                                 proto::ACCESS_LEVEL_READ));
+  if (source.slot == kRootSlot) {
+    return absl::InvalidArgumentError("/ cannot be the source of a snapshot");
+  }
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.destination()));
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), source.slot, /*overwrite=*/false,
+                                   /*create_parents=*/false));
+  RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
+  if (tables_.inodes[source.slot].IsDirectory() &&
+      tables_.copier.GetPendingSnapshotCount() >= kMaxPendingSnapshots) {
+    return MakeOverloadedError(
+        absl::StrFormat("%d tree snapshots are still being copied", kMaxPendingSnapshots),
+        kRetryDelay);
+  }
+
+  const uint64_t sequence = tables_.IssueSequence();
+  LinkInode(tables_.copier.CopyInode(source.slot, sequence), destination);
+  int64_t budget = kCopyBudget;
+  tables_.copier.AdvanceSnapshot(sequence, budget);
+  return absl::OkStatus();
+}
+
+}  // namespace rackfs::metadata

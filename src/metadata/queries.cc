@@ -1,0 +1,221 @@
+#include "metadata/queries.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/file_info.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/resolution.h"
+#include "proto/metadata_snapshot.pb.h"
+
+namespace rackfs::metadata {
+namespace {
+
+// Returns the smallest key that is above `start_after` and not below `prefix`.
+std::string GetFirstKey(const std::string& prefix, const std::string& start_after) {
+  return std::max(prefix, start_after + '\0');
+}
+
+size_t EstimateEntryBytes(const Inode& inode) {
+  return inode.name.size() + (inode.attributes ? inode.attributes->size() : 0) +
+         (inode.detachment ? inode.detachment->trash_path.size() : 0);
+}
+
+class Query {
+ public:
+  Query(const Tables& tables, TeamId caller, proto::QueryResponse& response)
+      : tables_(tables), caller_(caller), response_(response) {}
+
+  absl::Status GetFileInfo(const proto::GetFileInfo& request) {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+    FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    return absl::OkStatus();
+  }
+
+  absl::Status ListDirectory(const proto::ListDirectory& request) {
+    ASSIGN_OR_RETURN(const ResolvedPath path, ResolvePresentPath(tables_, caller_, request.path(),
+                                                                 proto::ACCESS_LEVEL_READ));
+    const Inode& directory = tables_.inodes[path.slot];
+    if (!directory.IsDirectory()) return MakeNotDirectoryError(request.path());
+    if (directory.IsIncomplete()) return MakeIncompleteError(request.path());
+    SetPageLimit(request.limit());
+    const std::string first_key = GetFirstKey(request.prefix(), request.start_after());
+    const auto add_entry = [&](InodeSlot slot) {
+      return (request.prefix().empty() ||
+              GetSortKey(tables_.inodes[slot]).starts_with(request.prefix())) &&
+             AddEntry(slot);
+    };
+    if (path.slot == kRootSlot && caller_ != kAdministratorTeamId) {
+      VisitReadableDirectories(first_key, add_entry);
+    } else {
+      tables_.inodes.GetEntries().VisitChildren(path.slot, first_key, add_entry);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status LookupExtents(const proto::LookupExtents& request) {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+    FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    const auto add_extent = [&](uint64_t file_offset, const Extent& extent) {
+      response_.set_has_more(response_.extents_size() == kMaxLookupExtents);
+      if (response_.has_more()) return false;
+      proto::LocatedExtent& located = *response_.add_extents();
+      located.set_file_offset(file_offset);
+      extent.Encode(*located.mutable_extent());
+      return true;
+    };
+    tables_.extents.VisitExtents(tables_.inodes[file.slot].GetFile().extents, request.offset(),
+                                 request.length(), add_extent);
+    return absl::OkStatus();
+  }
+
+  absl::Status ListStagingFiles(const proto::ListStagingFiles& request) {
+    SetPageLimit(request.limit());
+    const auto& files = tables_.inodes.GetIndexes().keyed_staging;
+    auto entry = files.lower_bound({caller_, GetFirstKey(request.prefix(), request.start_after())});
+    while (entry != files.end() && entry->first.first == caller_ &&
+           entry->first.second.starts_with(request.prefix()) && AddEntry(entry->second)) {
+      ++entry;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status ListTrash(const proto::ListTrash& request) {
+    ASSIGN_OR_RETURN(const TrashRange range,
+                     ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_READ));
+    proto::TrashCursor cursor;
+    if (!cursor.ParseFromString(request.page_token())) {
+      return absl::InvalidArgumentError("page_token is malformed");
+    }
+    const auto& trash = tables_.inodes.GetIndexes().trash;
+    const TrashKey token_key{cursor.team_id(), cursor.path(), cursor.sequence()};
+    for (auto entry = trash.lower_bound(std::max(range.start, token_key));
+         entry != trash.end() && range.Contains(entry->first); ++entry) {
+      const auto& [key, slot] = *entry;
+      const Inode& inode = tables_.inodes[slot];
+      if (!ReserveEntry(EstimateEntryBytes(inode))) {
+        cursor.set_team_id(key.team_id);
+        cursor.set_path(key.path);
+        cursor.set_sequence(key.sequence);
+        response_.set_next_page_token(cursor.SerializeAsString());
+        break;
+      }
+      proto::TrashEntry& output = *response_.add_trash_entries();
+      output.set_trash_id(tables_.inodes.GetFileId(slot));
+      output.set_path(inode.detachment->trash_path);
+      output.set_deletion_time_unix_ms(inode.detachment->time_unix_ms);
+      FillFileInfo(tables_, caller_, slot, *output.mutable_file());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status ListTeams(const proto::ListTeams& request) {
+    if (!request.team().empty()) {
+      ASSIGN_OR_RETURN(const TeamId team_id,
+                       tables_.teams.FindAdministeredTeam(caller_, request.team()));
+      AddTeam(team_id);
+    } else if (caller_ != kAdministratorTeamId) {
+      if (tables_.teams[caller_].name > request.start_after()) AddTeam(caller_);
+    } else {
+      const auto& ids = tables_.teams.GetIdsByName();
+      auto entry = ids.upper_bound(request.start_after());
+      while (entry != ids.end() && AddTeam(entry->second)) ++entry;
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  void SetPageLimit(uint32_t limit) {
+    if (limit != 0) remaining_entries_ = std::min<uint32_t>(limit, kMaxPageEntries);
+  }
+
+  // Returns false, and sets `has_more`, if the page is full.
+  bool ReserveEntry(size_t byte_count) {
+    response_.set_has_more(remaining_entries_ == 0 || page_bytes_ > kMaxPageBytes);
+    if (response_.has_more()) return false;
+    --remaining_entries_;
+    page_bytes_ += byte_count;
+    return true;
+  }
+
+  bool AddEntry(InodeSlot slot) {
+    if (!ReserveEntry(EstimateEntryBytes(tables_.inodes[slot]))) return false;
+    FillFileInfo(tables_, caller_, slot, *response_.add_entries());
+    return true;
+  }
+
+  bool AddTeam(TeamId team_id) {
+    const Team& team = tables_.teams[team_id];
+    if (!ReserveEntry(team.grants.size() * kMaxTeamNameBytes)) return false;
+    proto::TeamInfo& info = *response_.add_teams();
+    info.set_name(team.name);
+    info.set_team_id(team_id);
+    info.set_max_bytes(team.max_bytes);
+    info.set_max_files(team.max_files);
+    info.set_used_bytes(team.GetActiveUsage().byte_count);
+    info.set_used_files(team.GetActiveUsage().file_count);
+    info.set_trash_bytes(team.trashed_usage.byte_count);
+    info.set_trash_files(team.trashed_usage.file_count);
+    for (const auto& [grantee_id, level] : team.grants) {
+      proto::TeamInfo::Grant& grant = *info.add_grants();
+      grant.set_grantee(tables_.teams[grantee_id].name);
+      grant.set_level(level);
+    }
+    info.mutable_key_ids()->Add(team.key_ids.begin(), team.key_ids.end());
+    return true;
+  }
+
+  // Starts from the teams, because the administrator may have any number of entries in the root.
+  void VisitReadableDirectories(const std::string& first_key,
+                                absl::FunctionRef<bool(InodeSlot)> visitor) const {
+    absl::btree_map<std::string, InodeSlot> directories;
+    for (TeamId team_id = 0; team_id < tables_.teams.GetTeamCount(); ++team_id) {
+      if (!tables_.teams.HasAccess(caller_, team_id, proto::ACCESS_LEVEL_READ)) continue;
+      const std::string& name = tables_.teams[team_id].name;
+      if (const auto slot = tables_.inodes.GetEntries().FindChild(kRootSlot, name)) {
+        directories[name + "/"] = *slot;
+      }
+    }
+    auto entry = directories.lower_bound(first_key);
+    while (entry != directories.end() && visitor(entry->second)) ++entry;
+  }
+
+  const Tables& tables_;
+  TeamId caller_;
+  proto::QueryResponse& response_;
+  uint32_t remaining_entries_ = kMaxPageEntries;
+  size_t page_bytes_ = 0;
+};
+
+}  // namespace
+
+absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::QueryRequest& request,
+                         proto::QueryResponse& response) {
+  using Request = proto::QueryRequest;
+  Query query(tables, caller, response);
+  switch (request.operation_case()) {
+    case Request::kGetFileInfo:
+      return query.GetFileInfo(request.get_file_info());
+    case Request::kListDirectory:
+      return query.ListDirectory(request.list_directory());
+    case Request::kLookupExtents:
+      return query.LookupExtents(request.lookup_extents());
+    case Request::kListStagingFiles:
+      return query.ListStagingFiles(request.list_staging_files());
+    case Request::kListTrash:
+      return query.ListTrash(request.list_trash());
+    case Request::kListTeams:
+      return query.ListTeams(request.list_teams());
+    case Request::kGetAccessKey:
+      return CheckAdministrator(caller, "reading a secret key");
+    case Request::kGetCapacity:
+      return absl::OkStatus();
+    case Request::OPERATION_NOT_SET:
+      break;
+  }
+  return absl::UnimplementedError("the query has no known operation");
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "metadata/tables.h"
+#include "proto/master.pb.h"
+
+namespace rackfs::metadata {
+
+// Answers a query of the authenticated `caller`. proto/master.proto describes the operations.
+absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::QueryRequest& request,
+                         proto::QueryResponse& response);
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,158 @@
+#include "metadata/resolution.h"
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+absl::Status MakeAccessError(const Tables& tables, TeamId caller, proto::AccessLevel level,
+                             std::string_view subject) {
+  return absl::PermissionDeniedError(absl::StrFormat(
+      "permission denied: team %s has no %s access to %s", tables.teams[caller].name,
+      level == proto::ACCESS_LEVEL_WRITE ? "write" : "read", subject));
+}
+
+absl::Status MakeNotFoundError(std::string_view subject) {
+  return absl::NotFoundError(absl::StrFormat("%s: no such file or directory", subject));
+}
+
+// Resolves the first component only, which determines the owner.
+absl::StatusOr<ResolvedPath> ResolveOwner(const Tables& tables, TeamId caller,
+                                          std::string_view path, proto::AccessLevel level) {
+  ResolvedPath resolved;
+  ASSIGN_OR_RETURN(resolved.components, SplitPath(path));
+  if (resolved.components.empty()) {
+    if (level == proto::ACCESS_LEVEL_READ) return resolved;
+  } else if (const auto slot =
+                 tables.inodes.GetEntries().FindChild(kRootSlot, resolved.components[0])) {
+    resolved.slot = *slot;
+    resolved.present_count = 1;
+    resolved.team_id = tables.inodes.LocateInode(*slot).team_id;
+  }
+  if (!tables.teams.HasAccess(caller, resolved.team_id, level)) {
+    return MakeAccessError(tables, caller, level, path);
+  }
+  return resolved;
+}
+
+absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
+                                           const proto::FileReference& reference,
+                                           proto::AccessLevel level) {
+  const std::optional<InodeSlot> slot = tables.inodes.FindInode(reference.file_id());
+  if (!slot) return MakeNotFoundError(DescribeFile(reference));
+  const InodeLocation location = tables.inodes.LocateInode(*slot);
+  if (location.state == InodeState::kReleased) return MakeNotFoundError(DescribeFile(reference));
+
+  const bool is_public = *slot == kRootSlot && level == proto::ACCESS_LEVEL_READ;
+  // An unfinished upload is hidden from grantees other than its creator.
+  const bool is_hidden = location.state == InodeState::kStaged && caller != kAdministratorTeamId &&
+                         caller != location.team_id &&
+                         caller != tables.inodes[*slot].detachment->creator_team_id;
+  if (is_hidden || !(is_public || tables.teams.HasAccess(caller, location.team_id, level))) {
+    return MakeAccessError(tables, caller, level, DescribeFile(reference));
+  }
+  if (location.state == InodeState::kTrashed && level == proto::ACCESS_LEVEL_WRITE) {
+    return absl::NotFoundError(
+        absl::StrFormat("%s has been deleted or replaced", DescribeFile(reference)));
+  }
+  if (location.has_incomplete_ancestor) return MakeIncompleteError(DescribeFile(reference));
+  return ResolvedFile{*slot, location.state, location.team_id};
+}
+
+}  // namespace
+
+absl::StatusOr<ResolvedPath> ResolvePath(const Tables& tables, TeamId caller, std::string_view path,
+                                         proto::AccessLevel level) {
+  absl::StatusOr<ResolvedPath> resolved = ResolveOwner(tables, caller, path, level);
+  if (!resolved.ok()) return resolved;
+  for (; !resolved->IsPresent(); ++resolved->present_count) {
+    const Inode& parent = tables.inodes[resolved->slot];
+    if (!parent.IsDirectory()) {
+      return MakeNotDirectoryError(
+          JoinPath(std::span(resolved->components).first(resolved->present_count)));
+    }
+    if (parent.IsIncomplete()) return MakeIncompleteError(path);
+    const std::optional<InodeSlot> child = tables.inodes.GetEntries().FindChild(
+        resolved->slot, resolved->components[resolved->present_count]);
+    if (!child) break;
+    resolved->slot = *child;
+  }
+  return resolved;
+}
+
+absl::StatusOr<ResolvedPath> ResolvePresentPath(const Tables& tables, TeamId caller,
+                                                std::string_view path, proto::AccessLevel level) {
+  absl::StatusOr<ResolvedPath> resolved = ResolvePath(tables, caller, path, level);
+  if (resolved.ok() && !resolved->IsPresent()) return MakeNotFoundError(path);
+  return resolved;
+}
+
+absl::StatusOr<ResolvedFile> ResolveInode(const Tables& tables, TeamId caller,
+                                          const proto::FileReference& reference,
+                                          proto::AccessLevel level) {
+  if (reference.file_id() != 0) return ResolveFileId(tables, caller, reference, level);
+  ASSIGN_OR_RETURN(const ResolvedPath path,
+                   ResolvePresentPath(tables, caller, reference.path(), level));
+  return ResolvedFile{path.slot, InodeState::kLinked, path.team_id};
+}
+
+absl::StatusOr<ResolvedFile> ResolveFile(const Tables& tables, TeamId caller,
+                                         const proto::FileReference& reference,
+                                         proto::AccessLevel level) {
+  ASSIGN_OR_RETURN(const ResolvedFile file, ResolveInode(tables, caller, reference, level));
+  if (tables.inodes[file.slot].IsDirectory()) return MakeIsDirectoryError(DescribeFile(reference));
+  return file;
+}
+
+absl::StatusOr<ResolvedFile> ResolveStagingFile(const Tables& tables, TeamId caller,
+                                                FileId file_id) {
+  proto::FileReference reference;
+  reference.set_file_id(file_id);
+  absl::StatusOr<ResolvedFile> file =
+      ResolveFileId(tables, caller, reference, proto::ACCESS_LEVEL_WRITE);
+  if (absl::IsNotFound(file.status()) || (file.ok() && file->state != InodeState::kStaged)) {
+    return absl::NotFoundError(absl::StrFormat(
+        "staging file %d does not exist: it was published or discarded, or has expired", file_id));
+  }
+  return file;
+}
+
+std::optional<InodeSlot> FindLiveInode(const Tables& tables, FileId file_id) {
+  const std::optional<InodeSlot> slot = tables.inodes.FindInode(file_id);
+  if (slot && tables.inodes.LocateInode(*slot).state == InodeState::kReleased) return std::nullopt;
+  return slot;
+}
+
+absl::StatusOr<TrashRange> ResolveTrashRange(const Tables& tables, TeamId caller,
+                                             std::string_view path, proto::AccessLevel level) {
+  ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
+  if (components.empty()) {
+    return TrashRange{.start = {caller, "/"}, .is_whole_trash = caller == kAdministratorTeamId};
+  }
+  ASSIGN_OR_RETURN(const ResolvedPath owner, ResolveOwner(tables, caller, path, level));
+  return TrashRange{.start = {owner.team_id, owner.GetCanonicalPath() + "/"}};
+}
+
+std::string DescribeFile(const proto::FileReference& reference) {
+  if (reference.file_id() == 0) return reference.path();
+  return absl::StrFormat("file id %d", reference.file_id());
+}
+
+absl::Status MakeIsDirectoryError(std::string_view path) {
+  return WithReason(absl::FailedPreconditionError(absl::StrFormat("%s is a directory", path)),
+                    ErrorReason::kIsDirectory);
+}
+
+absl::Status MakeNotDirectoryError(std::string_view path) {
+  return WithReason(absl::FailedPreconditionError(absl::StrFormat("%s is not a directory", path)),
+                    ErrorReason::kNotDirectory);
+}
+
+absl::Status MakeIncompleteError(std::string_view path) {
+  return MakeOverloadedError(
+      absl::StrFormat("%s belongs to a snapshot whose entries are still being copied", path),
+      kRetryDelay);
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,56 @@
+#include "metadata/session_table.h"
+
+#include <algorithm>
+
+namespace rackfs::metadata {
+
+void Session::AddResult(uint64_t sequence, std::string result) {
+  result_bytes += result.size();
+  results.emplace_hint(results.end(), sequence, std::move(result));
+}
+
+void Session::AdvanceFirstPending(uint64_t sequence) {
+  first_pending_sequence = std::max(first_pending_sequence, sequence);
+  while (!results.empty() && results.begin()->first < first_pending_sequence) {
+    result_bytes -= results.begin()->second.size();
+    results.erase(results.begin());
+  }
+}
+
+const Session* SessionTable::FindSession(SessionId session_id) const {
+  const auto& shard = shards_.GetPage(session_id % kShardCount);
+  const auto entry = shard.find(session_id);
+  return entry == shard.end() ? nullptr : &entry->second;
+}
+
+Session& SessionTable::GetMutable(SessionId session_id) {
+  return shards_.GetMutablePage(session_id % kShardCount).at(session_id);
+}
+
+size_t SessionTable::GetSessionCount(TeamId team_id) const {
+  const auto entry = session_counts_.find(team_id);
+  return entry == session_counts_.end() ? 0 : entry->second;
+}
+
+std::vector<SessionId> SessionTable::ListSessionIds() const {
+  std::vector<SessionId> session_ids;
+  for (size_t index = 0; index < kShardCount; ++index) {
+    for (const auto& [session_id, session] : shards_.GetPage(index)) {
+      session_ids.push_back(session_id);
+    }
+  }
+  std::ranges::sort(session_ids);
+  return session_ids;
+}
+
+Session& SessionTable::AddSession(SessionId session_id, TeamId team_id) {
+  ++session_counts_[team_id];
+  return shards_.GetMutablePage(session_id % kShardCount)[session_id] = {.team_id = team_id};
+}
+
+void SessionTable::RemoveSession(SessionId session_id) {
+  --session_counts_[GetMutable(session_id).team_id];
+  shards_.GetMutablePage(session_id % kShardCount).erase(session_id);
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "common/copy_on_write.h"
+#include "common/identifiers.h"
+
+namespace rackfs::metadata {
+
+// The results of one client's mutations, which make retries exactly-once.
+struct Session {
+  void AddResult(uint64_t sequence, std::string result);
+
+  // Discards the results below `sequence`, unless `first_pending_sequence` is already higher.
+  void AdvanceFirstPending(uint64_t sequence);
+
+  TeamId team_id = kAdministratorTeamId;
+  uint64_t first_pending_sequence = 0;
+  // Serialized MutationResponse messages by sequence.
+  absl::btree_map<uint64_t, std::string> results;
+  size_t result_bytes = 0;
+};
+
+class SessionTable {
+ public:
+  using Shards = CopyOnWritePages<absl::btree_map<SessionId, Session>>;
+
+  // Any change of the table invalidates the pointer.
+  const Session* FindSession(SessionId session_id) const;
+
+  // The session must exist.
+  Session& GetMutable(SessionId session_id);
+
+  size_t GetSessionCount(TeamId team_id) const;
+
+  // In ascending order.
+  std::vector<SessionId> ListSessionIds() const;
+
+  // `session_id` must be new.
+  Session& AddSession(SessionId session_id, TeamId team_id);
+
+  // The session must exist.
+  void RemoveSession(SessionId session_id);
+
+  Shards::Capture CaptureShards() { return shards_.CapturePages(); }
+
+ private:
+  static constexpr size_t kShardCount = 251;
+
+  Shards shards_{kShardCount};
+  absl::btree_map<TeamId, size_t> session_counts_;
+};
+
+}  // namespace rackfs::metadata

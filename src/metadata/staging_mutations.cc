@@ -1,0 +1,91 @@
+// The operations of Mutation that create, publish and discard staging files.
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/mutation.h"
+
+namespace rackfs::metadata {
+
+absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request) {
+  if (request.key().size() > kMaxStagingKeyBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the staging key has %d bytes, the limit is %d", request.key().size(),
+                        kMaxStagingKeyBytes));
+  }
+  ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
+  const InodeIndexes& indexes = tables_.inodes.GetIndexes();
+  if (const auto entry = indexes.keyed_staging.find({caller_, request.key()});
+      entry != indexes.keyed_staging.end()) {
+    const InodeSlot slot = entry->second;
+    tree_.TouchStagingFile(slot);
+    SetResultFile(slot);
+    return absl::OkStatus();
+  }
+
+  if (const auto session = indexes.session_staging.find(session_id_);
+      request.key().empty() && session != indexes.session_staging.end() &&
+      session->second.size() >= kMaxSessionStagingFiles) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the session has reached its limit of %d staging files", kMaxSessionStagingFiles));
+  }
+  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
+  const TeamId team_id = publication.destination.path.team_id;
+  RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {.file_count = 1}));
+
+  const InodeSlot slot = tree_.CreateFile();
+  tree_.ModifyInode(slot).attributes = std::move(attributes);
+  tree_.StageFile(slot, request.key(),
+                  {.team_id = team_id,
+                   .creator_team_id = caller_,
+                   .session_id = request.key().empty() ? session_id_ : 0});
+  SetResultFile(slot);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& request) {
+  ASSIGN_OR_RETURN(const ResolvedFile file,
+                   ResolveStagingFile(tables_, caller_, request.file_id()));
+  const Inode& inode = tables_.inodes[file.slot];
+  const ExtentList& list = inode.GetFile().extents;
+  if (list.GetSize() != request.expected_size()) {
+    return MakeFileChangedError(
+        absl::StrFormat("staging file %d has changed: expected_size=%d actual_size=%d",
+                        request.file_id(), request.expected_size(), list.GetSize()));
+  }
+  if (tables_.extents.ContainsHole(list)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("staging file %d has a range that was never written", request.file_id()));
+  }
+  ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
+  const bool is_charged = publication.destination.path.team_id == file.team_id;
+  RETURN_IF_ERROR(CheckQuota(publication.destination, is_charged ? Usage() : inode.GetUsage()));
+  PublishFile(file.slot, publication);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& request) {
+  ASSIGN_OR_RETURN(const std::vector<InodeSlot> slots, ResolveDiscardedFiles(request.file_ids()));
+  for (const InodeSlot slot : slots) tree_.ReleaseInode(slot);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<InodeSlot>> Mutation::ResolveDiscardedFiles(
+    const google::protobuf::RepeatedField<uint64_t>& file_ids) const {
+  RETURN_IF_ERROR(CheckItemCount("file ids", file_ids.size()));
+  std::vector<InodeSlot> slots;
+  for (const FileId file_id : file_ids) {
+    const std::optional<InodeSlot> slot = tables_.inodes.FindInode(file_id);
+    if (!slot || tables_.inodes[*slot].state != InodeState::kStaged) continue;
+    // The creator can discard the file even after its grant has been withdrawn.
+    if (tables_.inodes[*slot].detachment->creator_team_id != caller_) {
+      RETURN_IF_ERROR(ResolveStagingFile(tables_, caller_, file_id).status());
+    }
+    slots.push_back(*slot);
+  }
+  std::ranges::sort(slots);
+  slots.erase(std::ranges::unique(slots).begin(), slots.end());
+  return slots;
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,123 @@
+#include "metadata/state_validation.h"
+
+#include <vector>
+
+#include <absl/hash/hash.h>
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+bool IsDirectorySlot(const InodeTable& inodes, InodeSlot slot) {
+  return slot < inodes.GetSlotCount() && inodes[slot].IsDirectory();
+}
+
+bool IsWithinLimits(const Usage& usage) {
+  return usage.byte_count <= kMaxTeamBytes &&
+         usage.GetEntryCount() <= kMaxEntryCount + static_cast<int64_t>(kMaxTeamCount);
+}
+
+absl::Status ValidateRoot(const Tables& tables) {
+  if (tables.teams.GetTeamCount() > 0 && IsDirectorySlot(tables.inodes, kRootSlot)) {
+    const Inode& root = tables.inodes[kRootSlot];
+    if (root.state == InodeState::kLinked && root.parent == kRootSlot && !root.IsIncomplete() &&
+        root.GetDirectory().team_id == kAdministratorTeamId) {
+      return absl::OkStatus();
+    }
+  }
+  return MakeSnapshotError("the administrator and the root directory must exist");
+}
+
+// Runs before anything follows a parent or source slot.
+absl::Status ValidateLinks(const InodeTable& inodes) {
+  for (InodeSlot slot = 0; slot < inodes.GetSlotCount(); ++slot) {
+    const Inode& inode = inodes[slot];
+    if (!IsDirectorySlot(inodes, inode.parent)) {
+      return MakeSnapshotError("a parent must be a directory");
+    }
+    if (inode.IsIncomplete()) {
+      const PendingCopy& copy = *inode.GetDirectory().pending_copy;
+      if (!IsDirectorySlot(inodes, copy.source) || copy.source == kRootSlot ||
+          (inodes[copy.source].IsIncomplete() &&
+           inodes[copy.source].GetDirectory().pending_copy->sequence >= copy.sequence)) {
+        return MakeSnapshotError("the source of a pending copy must be an older directory");
+      }
+    }
+  }
+  for (InodeSlot slot = 0; slot < inodes.GetSlotCount(); ++slot) {
+    if (!inodes[slot].IsDirectory()) continue;
+    size_t depth = 0;
+    for (InodeSlot ancestor = slot; ancestor != kRootSlot; ancestor = inodes[ancestor].parent) {
+      if (++depth > kMaxPathDepth) return MakeSnapshotError("a path is too deep or has a cycle");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Released directories keep stale totals, and incomplete ones count entries that they lack.
+absl::Status ValidateTotals(const InodeTable& inodes) {
+  for (InodeSlot slot = kRootSlot + 1; slot < inodes.GetSlotCount(); ++slot) {
+    const Inode& inode = inodes[slot];
+    if (!inode.IsDirectory() || inode.IsIncomplete() || inode.state == InodeState::kReleased) {
+      continue;
+    }
+    Usage total;
+    inodes.GetEntries().VisitChildren(slot, "", [&](InodeSlot entry) {
+      total += inodes[entry].GetUsage();
+      return IsWithinLimits(total);
+    });
+    if (total != inode.GetDirectory().usage) {
+      return MakeSnapshotError("the totals of a directory must be those of its entries");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateChunkReferences(const Tables& tables) {
+  const ChunkTable& chunks = tables.cluster.GetChunks();
+  const ExtentStore::Segments& segments = tables.extents.GetSegments();
+  for (size_t slot = 0; slot < segments.GetSize(); ++slot) {
+    for (const Extent& extent : segments[slot].extents) {
+      if (!extent.IsHole() && chunks.FindChunk(extent.GetChunkId()) == nullptr) {
+        return MakeSnapshotError("an extent refers to an unknown chunk");
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RebuildTeamUsage(Tables& tables) {
+  for (InodeSlot slot = kRootSlot + 1; slot < tables.inodes.GetSlotCount(); ++slot) {
+    const Inode& inode = tables.inodes[slot];
+    if (inode.IsIncomplete()) tables.copier.AddPendingCopy(slot);
+    if (inode.parent != kRootSlot) continue;
+    const InodeLocation location = tables.inodes.LocateInode(slot);
+    tables.teams.AddUsage(location.team_id, location.state, inode.GetUsage());
+    const Team& team = tables.teams[location.team_id];
+    if (!IsWithinLimits(team.GetActiveUsage() + team.trashed_usage)) {
+      return MakeSnapshotError("the usage of a team exceeds the limits");
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status MakeSnapshotError(std::string_view invariant) {
+  return absl::DataLossError(absl::StrFormat("invalid metadata snapshot: %s", invariant));
+}
+
+absl::Status FinishLoading(Tables& tables) {
+  RETURN_IF_ERROR(tables.cluster.FinishLoading());
+  RETURN_IF_ERROR(ValidateChunkReferences(tables));
+  RETURN_IF_ERROR(ValidateRoot(tables));
+  RETURN_IF_ERROR(ValidateLinks(tables.inodes));
+  tables.extents.FinishLoading();
+  if (!tables.inodes.RebuildIndexes()) return MakeSnapshotError("names and keys must be unique");
+  RETURN_IF_ERROR(ValidateTotals(tables.inodes));
+  return RebuildTeamUsage(tables);
+}
+
+}  // namespace rackfs::metadata

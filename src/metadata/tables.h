@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "metadata/cluster/cluster_state.h"
+#include "metadata/extent_store.h"
+#include "metadata/inode_table.h"
+#include "metadata/session_table.h"
+#include "metadata/team_table.h"
+#include "metadata/tree_copier.h"
+
+namespace rackfs::metadata {
+
+// The whole replicated state. Its members refer to each other, so it cannot be moved.
+struct Tables {
+  // Returns a number above all earlier ones, even those that a restore of an older state has
+  // forgotten. Session ids, key ids, file versions and link sequences are such numbers.
+  uint64_t IssueSequence() {
+    return last_sequence = std::max(last_sequence + 1, uint64_t{cluster.GetEpoch()} << 55);
+  }
+
+  ClusterState cluster;
+  TeamTable teams;
+  SessionTable sessions;
+  ExtentStore extents{cluster};
+  InodeTable inodes;
+  TreeCopier copier{inodes, extents, cluster};
+  uint64_t last_sequence = kInitialAdministratorKeyId;
+};
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,124 @@
+#include "metadata/team_table.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+absl::Status MakeQuotaError(const std::string& message) {
+  return WithReason(absl::ResourceExhaustedError(message), ErrorReason::kQuotaExceeded);
+}
+
+// Checks one member of Usage against `quota`.
+absl::Status CheckQuantity(const Team& team, std::string_view unit, int64_t Usage::* quantity,
+                           uint64_t quota, const Usage& active_change, const Usage& trash_change) {
+  if (quota == 0) return absl::OkStatus();
+  const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
+  const int64_t used = team.GetActiveUsage().*quantity;
+  const int64_t growth = active_change.*quantity;
+  if (growth > 0 && used + growth > limit) {
+    return MakeQuotaError(absl::StrFormat(
+        "quota of team %s exceeded: %d %s are in use, the request adds %d, the limit is %d",
+        team.name, used, unit, growth, limit));
+  }
+  const int64_t trashed = team.trashed_usage.*quantity;
+  const int64_t total_growth = growth + trash_change.*quantity;
+  if (total_growth > 0 && used + trashed + total_growth > 2 * limit) {
+    return MakeQuotaError(absl::StrFormat(
+        "quota of team %s exceeded: %d %s are in use and %d in the trash, the request adds %d, the "
+        "limit including the trash is %d; purge the trash",
+        team.name, used, unit, trashed, total_growth, 2 * limit));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::optional<TeamId> TeamTable::FindTeam(const std::string& name) const {
+  const auto entry = ids_by_name_.find(name);
+  if (entry == ids_by_name_.end()) return std::nullopt;
+  return entry->second;
+}
+
+absl::StatusOr<TeamId> TeamTable::FindAdministeredTeam(TeamId caller,
+                                                       const std::string& name) const {
+  const std::optional<TeamId> team_id = FindTeam(name);
+  if (team_id != caller) RETURN_IF_ERROR(CheckAdministrator(caller, "administering another team"));
+  if (!team_id) {
+    return absl::NotFoundError(
+        absl::StrFormat("team %s does not exist", name.substr(0, kMaxNameBytes)));
+  }
+  return *team_id;
+}
+
+absl::Status TeamTable::Authenticate(const Principal& principal) const {
+  if (principal.is_server || (principal.team_id < teams_.GetSize() &&
+                              teams_[principal.team_id].key_ids.contains(principal.key_id))) {
+    return absl::OkStatus();
+  }
+  return absl::UnauthenticatedError(
+      absl::StrFormat("the access key is revoked or unknown: team_id=%d key_id=%d",
+                      principal.team_id, principal.key_id));
+}
+
+bool TeamTable::HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const {
+  if (caller == kAdministratorTeamId || caller == owner) return true;
+  const auto& grants = teams_[owner].grants;
+  const auto grant = grants.find(caller);
+  return grant != grants.end() && grant->second >= level;
+}
+
+absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
+                                   const Usage& trash_change) const {
+  const Team& team = teams_[team_id];
+  const Usage growth = active_change + trash_change;
+  if (growth.GetEntryCount() > 0 && entry_count_ + growth.GetEntryCount() > kMaxEntryCount) {
+    return MakeQuotaError(absl::StrFormat(
+        "the namespace would exceed its limit of %d files and directories", kMaxEntryCount));
+  }
+  if ((team.GetActiveUsage() + team.trashed_usage + growth).byte_count > kMaxTeamBytes) {
+    return MakeQuotaError(absl::StrFormat("the files of team %s would exceed the limit of %d bytes",
+                                          team.name, kMaxTeamBytes));
+  }
+  RETURN_IF_ERROR(CheckQuantity(team, "bytes", &Usage::byte_count, team.max_bytes, active_change,
+                                trash_change));
+  RETURN_IF_ERROR(CheckQuantity(team, "files", &Usage::file_count, team.max_files, active_change,
+                                trash_change));
+  // Enough for every file to have a path of its own, but a bound on the memory of the masters.
+  const uint64_t max_directories =
+      std::min<uint64_t>(team.max_files, kMaxEntryCount) * kMaxPathDepth;
+  return CheckQuantity(team, "directories", &Usage::directory_count, max_directories, active_change,
+                       trash_change);
+}
+
+TeamId TeamTable::AddTeam(Team team) {
+  const auto team_id = static_cast<TeamId>(teams_.AddElement());
+  ids_by_name_.emplace(team.name, team_id);
+  teams_.GetMutable(team_id) = std::move(team);
+  return team_id;
+}
+
+void TeamTable::AddUsage(TeamId team_id, InodeState state, const Usage& change) {
+  Team& team = teams_.GetMutable(team_id);
+  if (state == InodeState::kLinked) {
+    team.linked_usage += change;
+  } else if (state == InodeState::kStaged) {
+    team.staged_usage += change;
+  } else if (state == InodeState::kTrashed) {
+    team.trashed_usage += change;
+  } else {
+    return;
+  }
+  entry_count_ += change.GetEntryCount();
+}
+
+absl::Status CheckAdministrator(TeamId caller, std::string_view operation) {
+  if (caller == kAdministratorTeamId) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrFormat("permission denied: %s requires the administrator's key", operation));
+}
+
+}  // namespace rackfs::metadata

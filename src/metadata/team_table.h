@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/status/statusor.h>
+
+#include "common/copy_on_write.h"
+#include "metadata/inode.h"
+#include "metadata/usage.h"
+#include "proto/master.pb.h"
+#include "rpc/credentials.h"
+
+namespace rackfs::metadata {
+
+inline constexpr const char* kAdministratorTeamName = "admin";
+
+struct Team {
+  // What the quota limits.
+  Usage GetActiveUsage() const { return linked_usage + staged_usage; }
+
+  std::string name;
+  // Zero means unlimited.
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+  // By grantee.
+  absl::btree_map<TeamId, proto::AccessLevel> grants;
+  absl::btree_set<uint64_t> key_ids;
+
+  // Derived from the inodes.
+  Usage linked_usage;
+  Usage staged_usage;
+  Usage trashed_usage;
+};
+
+// The teams, with their keys, grants and quotas. Ids are dense and start with the administrator.
+class TeamTable {
+ public:
+  using Teams = CopyOnWriteArray<Team, 16>;
+
+  size_t GetTeamCount() const { return teams_.GetSize(); }
+  const Team& operator[](TeamId team_id) const { return teams_[team_id]; }
+
+  // The name and the usage must not be changed.
+  Team& GetMutable(TeamId team_id) { return teams_.GetMutable(team_id); }
+
+  const absl::btree_map<std::string, TeamId>& GetIdsByName() const { return ids_by_name_; }
+  std::optional<TeamId> FindTeam(const std::string& name) const;
+
+  // Returns team `name` if `caller` is that team or the administrator. For other callers, the error
+  // does not reveal whether the team exists.
+  absl::StatusOr<TeamId> FindAdministeredTeam(TeamId caller, const std::string& name) const;
+
+  absl::Status Authenticate(const Principal& principal) const;
+
+  // True if `caller` has at least `level` on the files of `owner`.
+  bool HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const;
+
+  // Returns ResourceExhausted if a quantity would grow and then exceed its limit: the quota for
+  // active usage, and twice the quota for active usage and trash together.
+  absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
+                          const Usage& trash_change = {}) const;
+
+  // `team.name` must be new.
+  TeamId AddTeam(Team team);
+
+  // Charges `change` to inodes in `state`. Released and detached inodes are not charged.
+  void AddUsage(TeamId team_id, InodeState state, const Usage& change);
+
+  Teams::Capture CaptureTeams() { return teams_.CaptureElements(); }
+
+ private:
+  Teams teams_;
+  absl::btree_map<std::string, TeamId> ids_by_name_;
+  int64_t entry_count_ = 0;
+};
+
+// Returns PermissionDenied unless `caller` is the administrator.
+absl::Status CheckAdministrator(TeamId caller, std::string_view operation);
+
+}  // namespace rackfs::metadata
