@@ -1,0 +1,1 @@
+rackfs_add_module(client DEPENDS rackfs_linux_runtime rackfs_protocol)

@@ -1,0 +1,251 @@
+#include "client/chunk_writer.h"
+
+#include <algorithm>
+
+#include <google/protobuf/empty.pb.h>
+#include <spdlog/spdlog.h>
+
+#include "client/attempt_set.h"
+#include "client/client_context.h"
+#include "common/crc32c.h"
+#include "common/units.h"
+#include "protocol/block_checksums.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+// The unacknowledged bytes on one chain. The window grows with each acknowledgement.
+constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
+constexpr uint64_t kMaxWindowBytes = 16 * kMiB;
+
+// Far above the stall timeout, so that a late reply still corrects the latency estimate.
+constexpr Duration kWriteCallTimeout = 30s;
+
+// The least time without progress before the replicas are probed, and the least time that a replica
+// has to answer after another one did.
+constexpr Duration kMinProbeDelay = 150ms;
+constexpr Duration kMinProbeTimeout = 250ms;
+constexpr Duration kProbeCallTimeout = 5s;
+
+// No server has this method, so its RPC layer answers without admission control or disk I/O.
+constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
+    0, "Probe", MethodAccess::kClient};
+
+Task<bool> ProbeServer(ClientContext& context, Address address) {
+  const auto reply = co_await context.rpc.Call(
+      kProbeMethod, std::move(address), {},
+      {.deadline = context.runtime.GetTime() + kProbeCallTimeout, .lane = kControlLane});
+  co_return !IsRetryable(reply.status());
+}
+
+}  // namespace
+
+ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
+                         TimePoint allocation_time)
+    : context_(context),
+      chunk_(std::move(chunk)),
+      session_id_(context.session.GetSessionId()),
+      allocation_time_(allocation_time),
+      sender_wakeup_(context.runtime),
+      window_bytes_(kInitialWindowBytes),
+      progress_time_(context.runtime.GetTime()) {}
+
+std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation) {
+  if (frames_.empty()) progress_time_ = context_.runtime.GetTime();
+  is_continuation_ = is_continuation;
+  frames_.push_back(
+      std::make_shared<ChunkFrame>(ChunkFrame{.data = std::move(data), .offset = length_}));
+  length_ = frames_.back()->GetEnd();
+  if (!std::exchange(is_sender_running_, true)) {
+    context_.runtime.Spawn(RunSender(shared_from_this()));
+  }
+  sender_wakeup_.NotifyOne();
+  return frames_.back();
+}
+
+bool ChunkWriter::CanAppend(uint64_t byte_count) const {
+  return status_.ok() && length_ + byte_count <= chunk_.capacity() &&
+         session_id_ == context_.session.GetSessionId() &&
+         !context_.write_health.HasFailedSince(chunk_.replicas(), allocation_time_ + 1ns);
+}
+
+void ChunkWriter::Abandon(const absl::Status& cause) {
+  if (!status_.ok()) return;
+  if (!frames_.empty()) {
+    spdlog::debug("abandoning chunk: chunk_id={:016x} cause={}", chunk_.chunk_id(),
+                  cause.ToString());
+  }
+  status_ = cause;
+  frames_.clear();
+  sender_wakeup_.NotifyOne();
+  if (observer_ != nullptr) observer_->NotifyAll();
+}
+
+Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
+  while (!frames_.empty()) {
+    if (!refusal_.ok() && pending_call_count_ == 0) ScheduleResend();
+    TimePoint wakeup_time = CheckProgress();
+    if (frames_.empty()) break;
+    if (context_.runtime.GetTime() < resend_time_) {
+      wakeup_time = std::min(wakeup_time, resend_time_);
+    } else if (refusal_.ok()) {
+      SendFrames();
+    }
+    co_await sender_wakeup_.Wait(wakeup_time);
+  }
+  is_sender_running_ = false;
+}
+
+void ChunkWriter::SendFrames() {
+  for (const std::shared_ptr<ChunkFrame>& frame : frames_) {
+    if (frame->offset < sent_length_) continue;
+    if (frame->offset - durable_length_ >= window_bytes_) break;
+    if (frame->block_crc32cs.empty()) ComputeChecksums(*frame);
+    proto::WriteChunkRequest request;
+    request.set_write_token(chunk_.write_token());
+    request.set_offset(frame->offset);
+    request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
+    sent_length_ = frame->GetEnd();
+    ++pending_call_count_;
+    context_.runtime.Spawn(SendFrame(shared_from_this(), std::move(request), frame->data));
+  }
+}
+
+// Runs just before the first transmission, which then finds the data in the CPU cache.
+void ChunkWriter::ComputeChecksums(ChunkFrame& frame) {
+  frame.block_crc32cs = ComputeBlockChecksums(frame.offset, frame.data.GetView());
+  uint64_t offset = frame.offset;
+  for (const uint32_t block_crc32c : frame.block_crc32cs) {
+    const uint64_t block_length = GetBlockLength(offset, frame.GetEnd() - offset);
+    frame.crc32c = CombineCrc32c(frame.crc32c, block_crc32c, block_length);
+    offset += block_length;
+  }
+  frame.chunk_crc32c = crc32c_ = CombineCrc32c(crc32c_, frame.crc32c, frame.data.size());
+}
+
+Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
+                              proto::WriteChunkRequest request, Buffer data) {
+  const TimePoint send_time = context_.runtime.GetTime();
+  const uint64_t end_offset = request.offset() + data.size();
+  const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
+  const auto reply = co_await context_.rpc.Call(
+      kWriteChunkMethod, chunk_.replicas(0).address(), std::move(request),
+      {.deadline = send_time + kWriteCallTimeout, .lane = lane, .payload = std::move(data)});
+  if (--pending_call_count_ == 0 && is_abandoned_for_stall_) {
+    context_.write_health.AddAbandonedChains(-1);
+  }
+  if (reply.ok()) {
+    context_.retry_budget.RecordSuccess();
+    context_.write_health.RecordWrite(chunk_.replicas(), send_time,
+                                      reply->header.disk_latencies_us());
+  }
+  if (!status_.ok()) co_return;
+  if (reply.ok()) {
+    HandleAcknowledgement(end_offset);
+  } else if (end_offset > durable_length_) {
+    HandleError(reply.status());
+  }
+  sender_wakeup_.NotifyOne();
+}
+
+void ChunkWriter::HandleAcknowledgement(uint64_t end_offset) {
+  if (end_offset <= durable_length_) return;
+  window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + (end_offset - durable_length_) / 2);
+  durable_length_ = end_offset;
+  while (!frames_.empty() && frames_.front()->offset < durable_length_) frames_.pop_front();
+  progress_time_ = context_.runtime.GetTime();
+  is_continuation_ = true;
+  backoff_ = {};
+  if (frames_.empty()) refusal_ = absl::OkStatus();
+  if (observer_ != nullptr) observer_->NotifyAll();
+}
+
+void ChunkWriter::HandleError(const absl::Status& error) {
+  // The frames behind a refused one are OutOfRange, and their replies can arrive first.
+  if (IsOverloaded(error) || absl::IsOutOfRange(error)) {
+    if (!IsOverloaded(refusal_)) refusal_ = error;
+    return;
+  }
+  const ErrorReason reason = GetReason(error);
+  if (reason != ErrorReason::kChunkSealed && reason != ErrorReason::kTokenExpired) {
+    const DiskId disk_id =
+        GetDetail(error, ErrorDetail::kDiskId).value_or(chunk_.replicas(0).disk_id());
+    for (const proto::ReplicaLocation& replica : chunk_.replicas()) {
+      if (replica.disk_id() != disk_id) continue;
+      if (IsRetryable(error)) {
+        context_.write_health.RecordServerFailure(replica);
+      } else {
+        context_.write_health.RecordDiskFailure(disk_id);
+      }
+    }
+  }
+  Abandon(error);
+}
+
+void ChunkWriter::ScheduleResend() {
+  const absl::Status refusal = std::exchange(refusal_, absl::OkStatus());
+  if (!IsOverloaded(refusal) || (!is_continuation_ && !context_.retry_budget.TryConsumeToken())) {
+    Abandon(refusal);
+    return;
+  }
+  sent_length_ = durable_length_;
+  window_bytes_ = std::max(kFrameBytes, window_bytes_ / 4);
+  resend_time_ = context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
+}
+
+TimePoint ChunkWriter::CheckProgress() {
+  WriteHealth& health = context_.write_health;
+  const TimePoint now = context_.runtime.GetTime();
+  const Duration probe_delay = std::max(kMinProbeDelay, health.GetLatencyBound());
+  const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_);
+  if (status_.ok() && now >= stall_time && now >= resend_time_) {
+    health.RecordChainFailure(chunk_.replicas());
+    is_abandoned_for_stall_ = pending_call_count_ > 0;
+    if (is_abandoned_for_stall_) health.AddAbandonedChains(1);
+    Abandon(absl::DeadlineExceededError(absl::StrFormat(
+        "the replica chain is overloaded or stalled: chunk_id=%016x address=%s stall_time=%s",
+        chunk_.chunk_id(), chunk_.replicas(0).address(), FormatDuration(now - progress_time_))));
+  }
+  if (now >= std::max(progress_time_, probe_time_) + probe_delay) {
+    probe_time_ = now;
+    if (status_.ok() && pending_call_count_ > 0 && !std::exchange(is_probing_, true)) {
+      context_.runtime.Spawn(ProbeReplicas(shared_from_this()));
+    }
+  }
+  return std::min(std::max(stall_time, resend_time_),
+                  std::max(progress_time_, probe_time_) + probe_delay);
+}
+
+// Distinguishes a silent server, which is left at once, from a slow chain.
+Task<> ChunkWriter::ProbeReplicas([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint start_time = runtime.GetTime();
+  AttemptSet<bool> probes(runtime);
+  for (int index = 0; index < chunk_.replicas_size(); ++index) {
+    probes.StartAttempt(index, ProbeServer(context_, chunk_.replicas(index).address()));
+  }
+  std::vector<bool> has_answered(chunk_.replicas_size());
+  TimePoint deadline = kNoDeadline;
+  while (probes.GetPendingCount() > 0) {
+    const auto completion = co_await probes.WaitForCompletion(deadline);
+    if (!completion) break;
+    has_answered[completion->target_index] = completion->result;
+    if (completion->result && deadline == kNoDeadline) {
+      deadline =
+          runtime.GetTime() + std::max({kMinProbeTimeout, 4 * (runtime.GetTime() - start_time),
+                                        context_.write_health.GetLatencyBound()});
+    }
+  }
+  is_probing_ = false;
+  // If no replica has answered, the problem is probably at this client.
+  if (deadline == kNoDeadline || progress_time_ > start_time || frames_.empty()) co_return;
+  for (int index = 0; index < chunk_.replicas_size(); ++index) {
+    if (has_answered[index]) continue;
+    context_.write_health.RecordServerFailure(chunk_.replicas(index));
+    Abandon(absl::UnavailableError(absl::StrFormat("the chunkserver does not answer: address=%s",
+                                                   chunk_.replicas(index).address())));
+  }
+}
+
+}  // namespace rackfs

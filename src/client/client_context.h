@@ -1,0 +1,84 @@
+#pragma once
+
+#include "client/chunk_pool.h"
+#include "client/master_client.h"
+#include "client/replica_health.h"
+#include "client/retry.h"
+#include "client/session.h"
+#include "common/constants.h"
+#include "rackfs/client_config.h"
+#include "rpc/rpc_client.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// The usual size of one WriteChunk or ReadChunk request. A frame always fits into an empty chunk.
+inline constexpr uint64_t kFrameBytes = kMinChunkBytes;
+
+// Separate connections keep bulk data from delaying small requests.
+inline constexpr uint32_t kControlLane = 0;
+inline constexpr uint32_t kSmallReadLane = 1;
+inline constexpr uint32_t kLargeReadLane = 2;
+inline constexpr uint32_t kFirstWriteLane = 3;
+inline constexpr uint32_t kWriteLaneCount = 2;
+
+// The file data that one client buffers, 256 MiB in all. No deadlock is possible because the parts
+// that are waited for are released without any action of the application.
+struct MemoryBudget {
+  static constexpr uint64_t kWriteBytes = 128 * kMiB;
+  static constexpr uint64_t kReadAheadBytes = 96 * kMiB;
+  static constexpr uint64_t kDemandReadBytes = 32 * kMiB;
+
+  explicit MemoryBudget(Runtime& runtime)
+      : writes(runtime, kWriteBytes),
+        read_ahead(runtime, kReadAheadBytes),
+        demand_reads(runtime, kDemandReadBytes) {}
+
+  // Held until the bytes are committed.
+  Semaphore writes;
+  // Held until the application takes the bytes, and so never waited for.
+  Semaphore read_ahead;
+  // Held for a read for which the application is waiting.
+  Semaphore demand_reads;
+  size_t read_stream_count = 0;
+};
+
+// The state that all operations of one client share.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+struct ClientContext {
+  ClientContext(Runtime& client_runtime, ClientConfig client_config)
+      : runtime(client_runtime), config(std::move(client_config)) {}
+
+  // The time at which an operation fails unless it makes progress from now on.
+  TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
+
+  // Waits for `byte_count` bytes of `memory`, which is a part of the memory budget.
+  Task<absl::StatusOr<Semaphore::Permit>> AcquireMemory(Semaphore& memory,
+                                                        uint64_t byte_count) const {
+    Semaphore::Permit permit = co_await memory.Acquire(byte_count, GetDeadline());
+    if (permit) co_return permit;
+    co_return MakeTimeoutError(
+        config.timeout, MakeOverloadedError("other operations hold all buffers of the client", 0s));
+  }
+
+  Runtime& runtime;
+  const ClientConfig config;
+  RpcClient rpc{runtime,
+                {.key = {.identity = config.access_key, .secret = config.secret_key},
+                 .require_encryption = config.encryption}};
+  RequestBudget retry_budget{runtime,
+                             {.capacity = 256, .tokens_per_success = 0.5, .tokens_per_second = 20}};
+  RequestBudget hedge_budget{runtime,
+                             {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
+  MemoryBudget memory{runtime};
+  MasterClient masters{runtime, rpc, retry_budget, config};
+  Session session{runtime, masters, config.timeout};
+  WriteHealth write_health{runtime};
+  ReadHealth read_health{runtime, config.rack};
+  ChunkPool chunk_pool{*this};
+  // Held by each report of a damaged replica that is in flight.
+  Semaphore damage_reports{runtime, 16};
+};
+
+}  // namespace rackfs

@@ -1,0 +1,107 @@
+// The lifetime of ClientCore, and its read and write operations.
+
+#include "client/client_core.h"
+
+#include "client/client_context.h"
+#include "client/file_range_reader.h"
+#include "client/file_stream_reader.h"
+#include "client/file_stream_writer.h"
+#include "client/proto_conversion.h"
+#include "client/record_appender.h"
+#include "client/write_pipeline.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kCloseTimeout = 1s;
+
+absl::Status ValidateAtomicWriteSize(const Buffer& data, uint64_t minimum_bytes) {
+  if (data.size() >= minimum_bytes && data.size() <= kMaxAtomicWriteBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("invalid size of an atomic write: size=%d minimum=%d maximum=%d", data.size(),
+                      minimum_bytes, kMaxAtomicWriteBytes));
+}
+
+absl::Status RequireRegularFile(const FileInfo& file) {
+  if (!file.is_directory) return absl::OkStatus();
+  return WithReason(
+      absl::FailedPreconditionError(absl::StrFormat("is a directory: name=%s", file.name)),
+      ErrorReason::kIsDirectory);
+}
+
+}  // namespace
+
+ClientCore::ClientCore(Runtime& runtime, ClientConfig config)
+    : context_(std::make_unique<ClientContext>(runtime, std::move(config))),
+      record_appender_(std::make_unique<RecordAppender>(*context_)) {}
+
+ClientCore::~ClientCore() = default;
+
+Task<absl::Status> ClientCore::Close() {
+  const TimePoint deadline = context_->runtime.GetTime() + kCloseTimeout;
+  const auto status = StartTask(context_->runtime, context_->session.Close(deadline));
+  // Acquires every permit, which waits for the reports in flight.
+  co_await context_->damage_reports.Acquire(std::numeric_limits<uint64_t>::max(), deadline);
+  co_return *co_await status.TakeValue();
+}
+
+Task<absl::StatusOr<Buffer>> ClientCore::ReadFile(FileReference file, FileRange range) {
+  return ReadFileRange(*context_, std::move(file), range);
+}
+
+Task<absl::StatusOr<std::shared_ptr<RangeReader>>> ClientCore::OpenReader(FileReference file) {
+  return OpenRangeReader(*context_, std::move(file));
+}
+
+Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenReadStream(FileReference file,
+                                                                               FileRange range) {
+  CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, std::move(file), range));
+  co_return CreateStreamReader(*context_, std::move(extents), range);
+}
+
+std::shared_ptr<StreamWriter> ClientCore::CreateFile(PublishOptions target) {
+  return CreateStreamWriter(*context_, NewFileTarget{std::move(target)});
+}
+
+std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint64_t offset) {
+  return CreateStreamWriter(*context_, OffsetTarget{std::move(file), offset});
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {
+  const std::shared_ptr<StreamWriter> writer = CreateFile(std::move(target));
+  CO_RETURN_IF_ERROR(co_await writer->Write(std::move(data)));
+  co_return co_await writer->Close({});
+}
+
+Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
+  absl::StatusOr<FileInfo> info = co_await GetFileInfo(file);
+  if (absl::IsNotFound(info.status()) && file.file_id == 0) {
+    info = co_await OpenOrCreateFile(file.path);
+  }
+  CO_RETURN_IF_ERROR(info.status());
+  CO_RETURN_IF_ERROR(RequireRegularFile(*info));
+  co_return CreateStreamWriter(*context_, AppendTarget{*std::move(info)});
+}
+
+Task<absl::StatusOr<uint64_t>> ClientCore::AppendRecord(FileReference file, Buffer record) {
+  CO_RETURN_IF_ERROR(ValidateAtomicWriteSize(record, /*minimum_bytes=*/1));
+  co_return co_await record_appender_->AppendRecord(std::move(file), std::move(record));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::WriteAt(FileReference file, uint64_t offset,
+                                                   Buffer data) {
+  CO_RETURN_IF_ERROR(ValidateAtomicWriteSize(data, /*minimum_bytes=*/0));
+  if (data.empty()) {
+    CO_ASSIGN_OR_RETURN(FileInfo info, co_await GetFileInfo(file));
+    CO_RETURN_IF_ERROR(RequireRegularFile(info));
+    co_return info;
+  }
+  proto::Commit commit;
+  *commit.mutable_file() = EncodeFileReference(file);
+  commit.mutable_write_at()->set_offset(offset);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await WriteAtomically(*context_, {std::move(data)}, std::move(commit)));
+  co_return DecodeFileInfo(response.file());
+}
+
+}  // namespace rackfs

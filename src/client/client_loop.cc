@@ -1,0 +1,59 @@
+#include "client/client_loop.h"
+
+#include <thread>
+
+namespace rackfs {
+
+void ClientLoop::Stop() {
+  {
+    const MutexLock lock(mutex_);
+    is_stopping_ = true;
+  }
+  // Callbacks run in order, so everything that was posted before has started by the end of this.
+  FutureSource<absl::Status> source;
+  Future<absl::Status> closure = source.GetFuture();
+  Runtime& runtime = thread_.GetRuntime();
+  runtime.Post(
+      [&runtime, task = CompleteOperation(nullptr, core_.Close(), std::move(source))]() mutable {
+        runtime.Spawn(std::move(task));
+      });
+  // A session that is not closed expires.
+  closure.Get().IgnoreError();
+  thread_.Stop();
+}
+
+Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(
+    absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer) {
+  FutureSource<absl::StatusOr<FileInfo>> source;
+  Future<absl::StatusOr<FileInfo>> future = source.GetFuture();
+  // The thread cannot be joined, because it may be blocked on a pipe. It drops everything that it
+  // owns before it sets the result, after which the process may exit.
+  std::thread([loop = shared_from_this(), transfer = std::move(transfer),
+               source = std::move(source)]() mutable {
+    absl::StatusOr<FileInfo> result;
+    {
+      Client client(std::move(loop), /*owns_loop=*/false);
+      result = std::exchange(transfer, nullptr)(client);
+    }
+    source.SetResult(std::move(result));
+  }).detach();
+  return future;
+}
+
+void ClientLoop::PostTask(Task<> task) {
+  const MutexLock lock(mutex_);
+  if (is_stopping_) return;
+  Runtime& runtime = thread_.GetRuntime();
+  runtime.Post([&runtime, task = std::move(task)]() mutable { runtime.Spawn(std::move(task)); });
+}
+
+void ClientLoop::ReleaseObject(std::shared_ptr<void> object) {
+  const MutexLock lock(mutex_);
+  if (is_stopping_) {
+    released_objects_.push_back(std::move(object));
+  } else {
+    thread_.GetRuntime().Post([object = std::move(object)]() mutable { object.reset(); });
+  }
+}
+
+}  // namespace rackfs

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "client/client_core.h"
+#include "client/future_source.h"
+#include "common/mutex.h"
+#include "common/status.h"
+#include "rackfs/client.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace rackfs {
+
+// Runs a ClientCore on an event loop thread, and connects the public classes to it.
+//
+// Thread ownership: thread-safe. Lifetime: shared by a Client, its readers, writers and transfers.
+// The Client calls Stop() before it drops its reference.
+class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
+ public:
+  explicit ClientLoop(ClientConfig config) : core_(thread_.GetRuntime(), std::move(config)) {}
+
+  static ClientLoop& FromClient(Client& client) { return *client.loop_; }
+
+  // Closes the session, cancels pending operations and joins the thread.
+  void Stop();
+
+  // Other threads may only create tasks and writers.
+  ClientCore& GetCore() { return core_; }
+
+  // Runs `task` on the loop. `owner` is kept alive until it has completed.
+  template <typename T>
+  Future<T> StartOperation(Task<T> task, std::shared_ptr<void> owner = nullptr) {
+    FutureSource<T> source;
+    Future<T> future = source.GetFuture();
+    PostTask(CompleteOperation(std::move(owner), std::move(task), std::move(source)));
+    return future;
+  }
+
+  // Runs `task` and wraps its result in the public class `Handle`.
+  template <typename Handle, typename Object>
+  Future<absl::StatusOr<Handle>> OpenHandle(Task<absl::StatusOr<std::shared_ptr<Object>>> task) {
+    return StartOperation(WrapResult<Handle>(std::move(task)));
+  }
+
+  // Returns a `Handle` whose last copy, on any thread, has `object` destroyed on the loop.
+  template <typename Handle, typename Object>
+  Handle CreateHandle(std::shared_ptr<Object> object) {
+    Object* pointer = object.get();
+    auto release = [loop = shared_from_this(), object = std::move(object)](Object*) mutable {
+      std::exchange(loop, nullptr)->ReleaseObject(std::move(object));
+    };
+    return Handle(shared_from_this(), std::shared_ptr<Object>(pointer, std::move(release)));
+  }
+
+  // Runs `transfer` on a new thread, with a Client that does not own the loop.
+  Future<absl::StatusOr<FileInfo>> StartTransfer(
+      absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer);
+
+ private:
+  template <typename T>
+  static Task<> CompleteOperation([[maybe_unused]] std::shared_ptr<void> owner, Task<T> task,
+                                  FutureSource<T> source) {
+    // A local is destroyed before the parameters, so the task never outlives `owner`.
+    Task<T> running_task = std::move(task);
+    source.SetResult(co_await running_task);
+  }
+
+  template <typename Handle, typename Object>
+  Task<absl::StatusOr<Handle>> WrapResult(Task<absl::StatusOr<std::shared_ptr<Object>>> task) {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<Object> object, co_await task);
+    co_return CreateHandle<Handle>(std::move(object));
+  }
+
+  // Destroys `task` unstarted once Stop() has been called.
+  void PostTask(Task<> task);
+  void ReleaseObject(std::shared_ptr<void> object);
+
+  RuntimeThread thread_;
+  ClientCore core_;
+  Mutex mutex_;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  // The objects that were released after Stop(), which are destroyed before `core_`.
+  std::vector<std::shared_ptr<void>> released_objects_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include <absl/container/btree_map.h>
+
+#include "client/client_context.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+using ExtentPointer = std::shared_ptr<const proto::LocatedExtent>;
+
+inline uint64_t GetExtentEnd(const proto::LocatedExtent& extent) {
+  return extent.file_offset() + extent.extent().length();
+}
+
+// Returns the end of `range` in a file of `file_size` bytes, which is not before its offset.
+uint64_t GetRangeEnd(FileRange range, uint64_t file_size);
+
+// The locations of the bytes of one version of a file, looked up in pages as they are needed.
+// Appends and compaction do not change that version; anything else is ErrorReason::kFileChanged.
+//
+// Thread ownership: belongs to the runtime. Lifetime: must outlive its pending calls.
+class ExtentCache {
+ public:
+  // Looks up the current version of `file` and the start of `range`.
+  static Task<absl::StatusOr<std::shared_ptr<ExtentCache>>> Open(
+      ClientContext& context, FileReference file, FileRange range,
+      bool include_replica_details = false);
+
+  ExtentCache(ClientContext& context, FileInfo file, bool include_replica_details)
+      : context_(context),
+        file_(std::move(file)),
+        include_replica_details_(include_replica_details),
+        lookup_mutex_(context.runtime, 1) {}
+
+  const FileInfo& GetFileInfo() const { return file_; }
+
+  // Returns the cached extent that contains `offset`, or null.
+  ExtentPointer FindExtent(uint64_t offset) const;
+
+  // Returns the extent that contains `offset`. A lookup covers bytes up to `end` at most. Requires
+  // `offset` < `end` <= the size of the file.
+  Task<absl::StatusOr<ExtentPointer>> ResolveExtent(uint64_t offset, uint64_t end,
+                                                    MasterCallOptions options);
+
+  // Discards `extent`, whose locations or token are stale, and all that is as old.
+  void InvalidateExtent(const ExtentPointer& extent);
+
+ private:
+  void InsertExtents(proto::QueryResponse& response);
+
+  ClientContext& context_;
+  const FileInfo file_;
+  const bool include_replica_details_;
+  Semaphore lookup_mutex_;
+  // By file offset. Extents from different lookups can overlap.
+  absl::btree_map<uint64_t, ExtentPointer> extents_;
+};
+
+}  // namespace rackfs

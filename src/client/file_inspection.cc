@@ -1,0 +1,223 @@
+// The operations of ClientCore that examine a file without transferring its data.
+
+#include <algorithm>
+#include <set>
+
+#include "client/client_core.h"
+#include "client/proto_conversion.h"
+#include "client/replica_reader.h"
+#include "common/crc32c.h"
+
+namespace rackfs {
+namespace {
+
+// The extents, or parts of extents, that are examined concurrently.
+constexpr size_t kBatchSize = 16;
+
+// Bounds the disk time of one CheckRange request.
+constexpr uint64_t kMaxVerifiedBytes = 32 * kMiB;
+constexpr int kMaxVerificationAttemptCount = 3;
+
+// A range of a file that lies within `extent`.
+struct ExtentPart {
+  ExtentPointer extent;
+  FileRange range;
+};
+
+// Returns the next parts, of at most `max_length` bytes each, and advances `offset` past them.
+Task<absl::StatusOr<std::vector<ExtentPart>>> TakeParts(ExtentCache& extents, uint64_t& offset,
+                                                        uint64_t end, uint64_t max_length) {
+  std::vector<ExtentPart> parts;
+  while (offset < end && parts.size() < kBatchSize) {
+    CO_ASSIGN_OR_RETURN(ExtentPointer extent,
+                        co_await extents.ResolveExtent(offset, end, {.is_continuation = true}));
+    uint64_t length = std::min(GetExtentEnd(*extent), end) - offset;
+    if (extent->extent().chunk_id() != 0) length = std::min(length, max_length);
+    parts.push_back({std::move(extent), {offset, length}});
+    offset += length;
+  }
+  co_return parts;
+}
+
+uint64_t GetChunkOffset(const ExtentPart& part) {
+  return part.extent->extent().chunk_offset() + part.range.offset - part.extent->file_offset();
+}
+
+// Asks one replica to read `part` from its disk, and returns the file ranges that it cannot supply.
+Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPart part,
+                                                size_t replica_index) {
+  const ReplicaInfo replica = DecodeReplicaInfo(part.extent->replicas(replica_index));
+  const auto make_problem = [&](FileRange range, std::string description) {
+    return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};
+  };
+  // Only a replica that the masters know to be damaged may still be intact in part.
+  if (replica.state != "good" && replica.state != "damaged") {
+    co_return std::vector{make_problem(part.range, replica.state)};
+  }
+  const uint64_t chunk_offset = GetChunkOffset(part);
+  const TimePoint deadline = context.GetDeadline();
+  absl::StatusOr<proto::CheckRangeResponse> response;
+  Backoff backoff;
+  int failure_count = 0;
+  do {
+    response = co_await CheckReplicaRange(context, part.extent, replica_index,
+                                          {chunk_offset, part.range.length}, /*verify_data=*/true);
+    if (!IsOverloaded(response.status())) ++failure_count;
+  } while (IsRetryable(response.status()) && failure_count < kMaxVerificationAttemptCount &&
+           co_await backoff.WaitForRetry(context.runtime, response.status(), deadline));
+  if (!response.ok()) {
+    co_return std::vector{make_problem(part.range, std::string(response.status().message()))};
+  }
+  std::vector<ReplicaProblem> problems;
+  for (const proto::ByteRange& damage : response->damaged_ranges()) {
+    const uint64_t start = std::max(damage.offset(), chunk_offset);
+    const uint64_t end =
+        std::min(damage.offset() + damage.length(), chunk_offset + part.range.length);
+    if (start >= end) continue;
+    problems.push_back(
+        make_problem({part.range.offset + start - chunk_offset, end - start}, "damaged"));
+  }
+  co_return problems;
+}
+
+Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPart part,
+                                               bool verify_data) {
+  std::vector<ReplicaProblem> problems;
+  std::vector<Task<std::vector<ReplicaProblem>>> verifications;
+  for (int index = 0; index < part.extent->replicas_size(); ++index) {
+    const proto::ReplicaLocation& replica = part.extent->replicas(index);
+    if (verify_data) {
+      verifications.push_back(VerifyReplica(context, part, index));
+    } else if (replica.state() != "good") {
+      problems.push_back({part.range, part.extent->extent().chunk_id(), DecodeReplicaInfo(replica),
+                          replica.state()});
+    }
+  }
+  for (const auto& found : co_await WaitForAll(context.runtime, std::move(verifications))) {
+    problems.insert(problems.end(), found.begin(), found.end());
+  }
+  co_return problems;
+}
+
+void AppendRange(FileRange range, std::vector<FileRange>& ranges) {
+  if (!ranges.empty() && ranges.back().offset + ranges.back().length == range.offset) {
+    ranges.back().length += range.length;
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+// Adds the ranges of `part` whose intact replicas are in fewer than three racks to `check`.
+void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& problems,
+                    FileCheck& check) {
+  if (part.extent->extent().chunk_id() == 0) return;
+  std::set<uint64_t> boundaries = {part.range.offset + part.range.length};
+  for (const ReplicaProblem& problem : problems) {
+    boundaries.insert({problem.range.offset, problem.range.offset + problem.range.length});
+  }
+  boundaries.erase(part.range.offset);
+  uint64_t start = part.range.offset;
+  for (const uint64_t end : boundaries) {
+    std::set<std::string> racks;
+    for (const proto::ReplicaLocation& replica : part.extent->replicas()) {
+      const auto covers_range = [&](const ReplicaProblem& problem) {
+        return problem.replica.disk_id == replica.disk_id() && problem.range.offset <= start &&
+               start < problem.range.offset + problem.range.length;
+      };
+      if (std::ranges::none_of(problems, covers_range)) racks.insert(replica.rack());
+    }
+    if (racks.size() < kReplicaCount) {
+      AppendRange({start, end - start},
+                  racks.empty() ? check.lost_ranges : check.under_replicated_ranges);
+    }
+    start = end;
+  }
+}
+
+// Extends a recent problem if `problem` continues it.
+void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& problems) {
+  for (auto other = problems.rbegin();
+       other != problems.rend() && other->chunk_id == problem.chunk_id; ++other) {
+    if (other->replica.disk_id == problem.replica.disk_id &&
+        other->description == problem.description &&
+        other->range.offset + other->range.length == problem.range.offset) {
+      other->range.length += problem.range.length;
+      return;
+    }
+  }
+  problems.push_back(problem);
+}
+
+}  // namespace
+
+Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference file,
+                                                               FileRange range) {
+  CO_ASSIGN_OR_RETURN(const auto extents, co_await ExtentCache::Open(*context_, file, range));
+  FileChecksum checksum{.file = extents->GetFileInfo()};
+  const uint64_t end = GetRangeEnd(range, checksum.file.size);
+  ReplicaReader replicas(*context_, extents, end);
+  for (uint64_t offset = range.offset; offset < end;) {
+    CO_ASSIGN_OR_RETURN(const auto parts, co_await TakeParts(*extents, offset, end, kToEndOfFile));
+    std::vector<Task<absl::StatusOr<uint32_t>>> tasks;
+    tasks.reserve(parts.size());
+    for (const ExtentPart& part : parts) {
+      tasks.push_back(replicas.FetchChecksum(part.range.offset, part.range.length));
+    }
+    const auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
+    for (size_t index = 0; index < parts.size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const uint32_t crc32c, results[index]);
+      checksum.crc32c = CombineCrc32c(checksum.crc32c, crc32c, parts[index].range.length);
+    }
+  }
+  co_return checksum;
+}
+
+Task<absl::StatusOr<FileLayout>> ClientCore::LocateFile(FileReference file, FileRange range) {
+  CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await ExtentCache::Open(*context_, file, range, /*include_replica_details=*/true));
+  FileLayout layout{.file = extents->GetFileInfo()};
+  const uint64_t end = GetRangeEnd(range, layout.file.size);
+  for (uint64_t offset = range.offset; offset < end;) {
+    CO_ASSIGN_OR_RETURN(const auto parts, co_await TakeParts(*extents, offset, end, kToEndOfFile));
+    for (const ExtentPart& part : parts) {
+      const ChunkId chunk_id = part.extent->extent().chunk_id();
+      ExtentInfo extent{.file_offset = part.range.offset,
+                        .length = part.range.length,
+                        .chunk_id = chunk_id,
+                        .chunk_offset = chunk_id == 0 ? 0 : GetChunkOffset(part)};
+      for (const proto::ReplicaLocation& replica : part.extent->replicas()) {
+        extent.replicas.push_back(DecodeReplicaInfo(replica));
+      }
+      layout.extents.push_back(std::move(extent));
+    }
+  }
+  co_return layout;
+}
+
+Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckOptions options) {
+  CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await ExtentCache::Open(*context_, file, {}, /*include_replica_details=*/true));
+  FileCheck check{.file = extents->GetFileInfo()};
+  const uint64_t max_length = options.verify_data ? kMaxVerifiedBytes : kToEndOfFile;
+  for (uint64_t offset = 0; offset < check.file.size;) {
+    CO_ASSIGN_OR_RETURN(const auto parts,
+                        co_await TakeParts(*extents, offset, check.file.size, max_length));
+    std::vector<Task<std::vector<ReplicaProblem>>> tasks;
+    tasks.reserve(parts.size());
+    for (const ExtentPart& part : parts) {
+      tasks.push_back(FindProblems(*context_, part, options.verify_data));
+    }
+    const auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
+    for (size_t index = 0; index < parts.size(); ++index) {
+      ClassifyRanges(parts[index], results[index], check);
+      for (const ReplicaProblem& problem : results[index]) AppendProblem(problem, check.problems);
+    }
+    // Verification is slow enough for tokens and locations to become stale.
+    if (options.verify_data) extents->InvalidateExtent(parts.back().extent);
+  }
+  co_return check;
+}
+
+}  // namespace rackfs

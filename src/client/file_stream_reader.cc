@@ -1,0 +1,177 @@
+#include "client/file_stream_reader.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/replica_reader.h"
+#include "common/crc32c.h"
+
+namespace rackfs {
+namespace {
+
+// The read-ahead window grows by each piece for which the application had to wait.
+constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
+constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+constexpr size_t kMaxPieceCount = 64;
+
+// Divides a range into pieces of one request each, and fetches several ahead of the application.
+class FileStreamReader : public StreamReader {
+ public:
+  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range)
+      : context_(context),
+        extents_(std::move(extents)),
+        end_offset_(GetRangeEnd(range, extents_->GetFileInfo().size)),
+        replicas_(std::make_shared<ReplicaReader>(context, extents_, end_offset_)),
+        call_order_(context.runtime, 1),
+        read_offset_(range.offset),
+        fetch_offset_(range.offset) {
+    ++context_.memory.read_stream_count;
+    ReadAhead();
+  }
+
+  ~FileStreamReader() override {
+    --context_.memory.read_stream_count;
+    replicas_->Cancel();
+  }
+
+  const FileInfo& GetFileInfo() const override { return extents_->GetFileInfo(); }
+
+  Task<absl::StatusOr<Buffer>> ReadNext() override {
+    const Semaphore::Permit turn = co_await call_order_.Acquire();
+    if (status_.ok() && read_offset_ == end_offset_) co_return Buffer();
+    if (status_.ok() && pieces_.empty()) status_ = co_await StartDemandedPiece();
+    CO_RETURN_IF_ERROR(status_);
+    if (!pieces_.front().result.IsSet()) {
+      window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + pieces_.front().length);
+    }
+    ReadAhead();
+    ReplicaReader::Result result = *co_await pieces_.front().result.TakeValue();
+    status_ = result.status;
+    if (absl::Status status = VerifyExtentChecksum(*pieces_.front().extent, result); !status.ok()) {
+      status_ = std::move(status);
+      result.data = {};
+    }
+    pieces_.pop_front();
+    read_offset_ += result.data.size();
+    if (status_.ok()) {
+      ReadAhead();
+    } else {
+      replicas_->Cancel();
+      pieces_.clear();
+    }
+    if (result.data.empty()) co_return status_;
+    co_return std::move(result.data);
+  }
+
+ private:
+  struct Piece {
+    ExtentPointer extent;
+    uint64_t length;
+    // Shared with the fetch, which can outlive the stream.
+    std::shared_ptr<Semaphore::Permit> memory;
+    Promise<ReplicaReader::Result> result;
+  };
+
+  // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
+  uint64_t GetPieceLength(const proto::LocatedExtent& extent) const {
+    const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
+    if (remaining_bytes <= kFrameBytes) return remaining_bytes;
+    const uint64_t chunk_offset =
+        extent.extent().chunk_offset() + fetch_offset_ - extent.file_offset();
+    return kFrameBytes - chunk_offset % kFrameBytes;
+  }
+
+  void ReadAhead() {
+    MemoryBudget& memory = context_.memory;
+    const uint64_t window_bytes =
+        std::min(window_bytes_, MemoryBudget::kReadAheadBytes / memory.read_stream_count);
+    while (fetch_offset_ < end_offset_ && fetch_offset_ - read_offset_ < window_bytes &&
+           pieces_.size() < kMaxPieceCount) {
+      ExtentPointer extent = extents_->FindExtent(fetch_offset_);
+      if (!extent) break;
+      Semaphore::Permit permit = memory.read_ahead.TryAcquire(GetPieceLength(*extent));
+      if (!permit) break;
+      StartPiece(std::move(extent), std::move(permit));
+    }
+  }
+
+  Task<absl::Status> StartDemandedPiece() {
+    CO_ASSIGN_OR_RETURN(
+        ExtentPointer extent,
+        co_await extents_->ResolveExtent(fetch_offset_, end_offset_, {.is_continuation = true}));
+    ReadAhead();
+    if (!pieces_.empty()) co_return absl::OkStatus();
+    CO_ASSIGN_OR_RETURN(
+        Semaphore::Permit permit,
+        co_await context_.AcquireMemory(context_.memory.demand_reads, GetPieceLength(*extent)));
+    StartPiece(std::move(extent), std::move(permit));
+    co_return absl::OkStatus();
+  }
+
+  void StartPiece(ExtentPointer extent, Semaphore::Permit permit) {
+    const uint64_t length = GetPieceLength(*extent);
+    auto memory = std::make_shared<Semaphore::Permit>(std::move(permit));
+    auto result = StartTask(context_.runtime, FetchPiece(replicas_, memory, fetch_offset_, length));
+    pieces_.push_back({std::move(extent), length, std::move(memory), std::move(result)});
+    fetch_offset_ += length;
+  }
+
+  static Task<ReplicaReader::Result> FetchPiece(
+      std::shared_ptr<ReplicaReader> replicas,
+      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, uint64_t offset,
+      uint64_t length) {
+    co_return co_await replicas->ReadRange(offset, length);
+  }
+
+  // Compares the bytes of an extent that is read whole with the CRC that its writer committed.
+  absl::Status VerifyExtentChecksum(const proto::LocatedExtent& extent,
+                                    const ReplicaReader::Result& result) {
+    if (read_offset_ == extent.file_offset() && extent.extent().has_crc32c()) {
+      checked_extent_ = {.offset = read_offset_,
+                         .end = GetExtentEnd(extent),
+                         .expected_crc32c = extent.extent().crc32c()};
+    }
+    if (!checked_extent_) return absl::OkStatus();
+    CheckedExtent& checked = *checked_extent_;
+    checked.crc32c = CombineCrc32c(checked.crc32c, result.crc32c, result.data.size());
+    if (read_offset_ + result.data.size() != checked.end) return absl::OkStatus();
+    if (checked.crc32c == checked.expected_crc32c) {
+      checked_extent_.reset();
+      return absl::OkStatus();
+    }
+    return absl::DataLossError(absl::StrFormat(
+        "the data does not match its committed checksum: name=%s byte_range=[%d, %d) "
+        "expected_crc32c=%08x actual_crc32c=%08x",
+        GetFileInfo().name, checked.offset, checked.end, checked.expected_crc32c, checked.crc32c));
+  }
+
+  struct CheckedExtent {
+    uint64_t offset;
+    uint64_t end;
+    uint32_t expected_crc32c;
+    uint32_t crc32c = 0;
+  };
+
+  ClientContext& context_;
+  const std::shared_ptr<ExtentCache> extents_;
+  const uint64_t end_offset_;
+  const std::shared_ptr<ReplicaReader> replicas_;
+  Semaphore call_order_;
+  absl::Status status_;
+  // `pieces_` covers [read_offset_, fetch_offset_).
+  uint64_t read_offset_;
+  uint64_t fetch_offset_;
+  std::deque<Piece> pieces_;
+  uint64_t window_bytes_ = kInitialWindowBytes;
+  std::optional<CheckedExtent> checked_extent_;
+};
+
+}  // namespace
+
+std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
+                                                 std::shared_ptr<ExtentCache> extents,
+                                                 FileRange range) {
+  return std::make_shared<FileStreamReader>(context, std::move(extents), range);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <variant>
+
+#include "client/client_context.h"
+#include "client/client_core.h"
+
+namespace rackfs {
+
+// The destinations of a StreamWriter.
+
+struct NewFileTarget {
+  PublishOptions options;
+};
+
+// Appends on condition that nobody else changes `file`.
+struct AppendTarget {
+  FileInfo file;
+};
+
+struct OffsetTarget {
+  FileReference file;
+  uint64_t offset = 0;
+};
+
+using WriterTarget = std::variant<NewFileTarget, AppendTarget, OffsetTarget>;
+
+// May be called on any thread. Destroying the result cancels what has not been committed.
+std::shared_ptr<StreamWriter> CreateStreamWriter(ClientContext& context, WriterTarget target);
+
+}  // namespace rackfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "rackfs/buffer.h"
+
+namespace rackfs {
+
+// Returns errno as an error that IsRetryable() rejects.
+absl::Status MakeLocalError(std::string_view operation, std::string_view path);
+
+int64_t ToUnixTimeNs(const timespec& time);
+
+// Blocking I/O on a descriptor that it does not own. Without an offset, calls use and advance the
+// position of the descriptor, which may then be a pipe.
+//
+// Thread ownership: calls with an offset may be concurrent.
+class LocalFile {
+ public:
+  // `name` appears in errors. A stop request ends a wait for a pipe with Cancelled.
+  LocalFile(int descriptor, std::string name, std::stop_token stop_token)
+      : descriptor_(descriptor), name_(std::move(name)), stop_token_(std::move(stop_token)) {}
+
+  int GetDescriptor() const { return descriptor_; }
+  const std::string& GetName() const { return name_; }
+  absl::StatusOr<struct stat> GetAttributes() const;
+
+  // Returns fewer than `length` bytes only at the end of the input.
+  absl::StatusOr<Buffer> ReadBytes(size_t length, std::optional<uint64_t> offset) const;
+  absl::Status WriteBytes(std::string_view bytes, std::optional<uint64_t> offset) const;
+
+  // If the descriptor is a pipe, enlarges its buffer to reduce the number of context switches.
+  void EnlargePipeBuffer() const;
+
+ private:
+  absl::Status WaitForEvent(short event) const;
+
+  int descriptor_;
+  std::string name_;
+  std::stop_token stop_token_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,213 @@
+#include "client/master_client.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/check.h"
+#include "common/error_proto.h"
+#include "common/path.h"
+
+namespace rackfs {
+namespace {
+
+// How long a request waits for one master before it is also sent to the next.
+constexpr Duration kLeaderFailoverDelay = 250ms;
+constexpr Duration kMinQueryFailoverDelay = 50ms;
+constexpr Duration kMaxQueryFailoverDelay = 1s;
+
+// Doubles after each attempt that expires.
+constexpr Duration kInitialAttemptTimeout = 2s;
+constexpr Duration kMaxAttemptTimeout = 30s;
+
+constexpr Duration kQueryAvoidanceTime = 5s;
+
+// Returns true if `error` proves that its attempt was not logged.
+bool IsRefusal(const absl::Status& error) {
+  switch (GetReason(error)) {
+    case ErrorReason::kNotSent:
+    case ErrorReason::kNotLeader:
+    case ErrorReason::kOverloaded:
+    case ErrorReason::kTooFewRacks:
+      return true;
+    default:
+      return !IsRetryable(error) && !absl::IsInternal(error) && !absl::IsUnknown(error);
+  }
+}
+
+// Ranks retryable errors by how well they explain a timeout.
+int GetCauseRank(const absl::Status& error) {
+  if (error.ok()) return 0;
+  switch (GetReason(error)) {
+    case ErrorReason::kTooFewRacks:
+    case ErrorReason::kOverloaded:
+      return 4;
+    case ErrorReason::kNotLeader:
+      return 3;
+    default:
+      return absl::IsDeadlineExceeded(error) ? 1 : 2;
+  }
+}
+
+}  // namespace
+
+MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retry_budget,
+                           const ClientConfig& config)
+    : runtime_(runtime), rpc_(rpc), retry_budget_(retry_budget), timeout_(config.timeout) {
+  RACKFS_CHECK(!config.masters.empty());
+  for (const Address& address : config.masters) AddMaster(address);
+  leader_index_ = query_index_ = runtime_.GetRandomBelow(masters_.size());
+}
+
+size_t MasterClient::AddMaster(const Address& address) {
+  const size_t index = std::ranges::find(masters_, address, &Master::address) - masters_.begin();
+  if (index == masters_.size()) masters_.push_back({.address = address});
+  return index;
+}
+
+absl::Status MasterClient::ValidateStrings(const google::protobuf::Message& request) {
+  using google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& reflection = *request.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(request, &fields);
+  for (const FieldDescriptor* field : fields) {
+    const bool is_repeated = field->is_repeated();
+    const int value_count = is_repeated ? reflection.FieldSize(request, field) : 1;
+    for (int index = 0; index < value_count; ++index) {
+      if (field->type() == FieldDescriptor::TYPE_MESSAGE) {
+        RETURN_IF_ERROR(ValidateStrings(is_repeated
+                                            ? reflection.GetRepeatedMessage(request, field, index)
+                                            : reflection.GetMessage(request, field)));
+      } else if (field->type() == FieldDescriptor::TYPE_STRING &&
+                 !IsValidUtf8(is_repeated ? reflection.GetRepeatedString(request, field, index)
+                                          : reflection.GetString(request, field))) {
+        return absl::InvalidArgumentError(absl::StrFormat("%s is not valid UTF-8", field->name()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MasterClient::GetUnloggedError(const proto::MutationResponse& response) {
+  const absl::Status error = DecodeError(response.error());
+  return GetReason(error) == ErrorReason::kSessionExpired ? error : absl::OkStatus();
+}
+
+// Keeps to one master, and so to one connection, unless that master is busy or failing.
+size_t MasterClient::ChooseQueryMaster() {
+  const TimePoint now = runtime_.GetTime();
+  const auto get_cost = [&](size_t index) {
+    return std::tuple(masters_[index].avoided_until > now, masters_[index].pending_count);
+  };
+  const size_t first_index = query_index_;
+  for (size_t step = 1; step < masters_.size(); ++step) {
+    const size_t index = (first_index + step) % masters_.size();
+    if (get_cost(index) < get_cost(query_index_)) query_index_ = index;
+  }
+  return query_index_;
+}
+
+void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bool is_query,
+                                    TimePoint start_time) {
+  const TimePoint now = runtime_.GetTime();
+  --masters_[index].pending_count;
+  if (!IsRetryable(status)) {
+    retry_budget_.RecordSuccess();
+    if (is_query) query_latency_.RecordLatency(now - start_time);
+  } else if (is_query && !IsOverloaded(status)) {
+    masters_[index].avoided_until = now + kQueryAvoidanceTime;
+  }
+}
+
+MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options)
+    : client_(client),
+      needs_leader_(needs_leader),
+      options_(options),
+      deadline_(options.deadline.value_or(client.runtime_.GetTime() + client.timeout_)),
+      target_index_(needs_leader ? client.leader_index_ : client.ChooseQueryMaster()),
+      attempt_time_(client.runtime_.GetTime()),
+      attempt_timeout_(kInitialAttemptTimeout) {}
+
+bool MasterClient::Call::IsExhausted() const {
+  return !final_error_.ok() || client_.runtime_.GetTime() >= deadline_;
+}
+
+bool MasterClient::Call::IsAttemptDue() const {
+  return !IsExhausted() && client_.runtime_.GetTime() >= attempt_time_;
+}
+
+TimePoint MasterClient::Call::GetWakeupTime() const {
+  const TimePoint time = std::min(attempt_time_, deadline_);
+  // Pending attempts end by `deadline_` at the latest.
+  return IsExhausted() ? client_.runtime_.GetTime() + 10ms : time;
+}
+
+TimePoint MasterClient::Call::RecordAttempt() {
+  const TimePoint now = client_.runtime_.GetTime();
+  if (awaited_index_ && !needs_leader_) {
+    client_.masters_[*awaited_index_].avoided_until = now + kQueryAvoidanceTime;
+  }
+  ++client_.masters_[target_index_].pending_count;
+  awaited_index_ = target_index_;
+  target_index_ = (target_index_ + 1) % client_.masters_.size();
+  attempt_time_ =
+      now + (needs_leader_ ? kLeaderFailoverDelay
+                           : std::clamp(2 * client_.query_latency_.GetUpperBound(),
+                                        kMinQueryFailoverDelay, kMaxQueryFailoverDelay));
+  return std::min(deadline_, now + attempt_timeout_);
+}
+
+void MasterClient::Call::SkipTarget() {
+  target_index_ = (target_index_ + 1) % client_.masters_.size();
+  attempt_time_ = client_.runtime_.GetTime() + client_.runtime_.AddJitter(kLeaderFailoverDelay / 2);
+}
+
+void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& error) {
+  if (!IsRefusal(error)) is_in_doubt_ = true;
+  if (!final_error_.ok()) return;
+  if (!IsRetryable(error) ||
+      (IsOverloaded(error) && !options_.is_continuation && !(options_.has_effect && is_in_doubt_) &&
+       !client_.retry_budget_.TryConsumeToken())) {
+    final_error_ = error;
+    return;
+  }
+  if (GetCauseRank(error) >= GetCauseRank(cause_)) cause_ = error;
+  if (absl::IsDeadlineExceeded(error)) {
+    attempt_timeout_ = std::min(2 * attempt_timeout_, kMaxAttemptTimeout);
+  }
+  if (master_index == awaited_index_) ChooseNextTarget(master_index, error);
+}
+
+void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Status& error) {
+  awaited_index_.reset();
+  const bool is_from_leader =
+      needs_leader_ && (GetReason(error) == ErrorReason::kTooFewRacks ||
+                        (IsOverloaded(error) && master_index == client_.leader_index_));
+  const std::string hint = needs_leader_ ? GetLeaderHint(error).value_or("") : "";
+  if (is_from_leader) {
+    target_index_ = master_index;
+  } else if (!hint.empty() && failure_count_ % 4 != 3) {
+    // Some hints are passed over, so that two masters that name each other cannot trap the call.
+    target_index_ = client_.AddMaster(hint);
+  } else if (needs_leader_) {
+    target_index_ = client_.runtime_.GetRandomBelow(client_.masters_.size());
+    if (target_index_ == master_index) target_index_ = (master_index + 1) % client_.masters_.size();
+  }
+  attempt_time_ = client_.runtime_.GetTime();
+  if (++failure_count_ > client_.masters_.size() || is_from_leader || IsOverloaded(error)) {
+    attempt_time_ += backoff_.GetNextDelay(client_.runtime_, error);
+  }
+}
+
+absl::Status MasterClient::Call::GetError() const {
+  const absl::Status error =
+      final_error_.ok()
+          ? MakeTimeoutError(client_.timeout_,
+                             cause_.ok() ? absl::UnavailableError("no master was reached") : cause_)
+          : final_error_;
+  if (!options_.has_effect || !is_in_doubt_) return error;
+  return WithReason(absl::UnknownError(absl::StrFormat(
+                        "the operation may or may not have been applied: %s", error.message())),
+                    ErrorReason::kOutcomeUnknown);
+}
+
+}  // namespace rackfs

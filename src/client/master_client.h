@@ -1,0 +1,160 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/attempt_set.h"
+#include "client/retry.h"
+#include "protocol/master_methods.h"
+#include "rackfs/client_config.h"
+#include "rpc/rpc_client.h"
+
+namespace rackfs {
+
+struct MasterCallOptions {
+  // The request has an effect that must not be reported as absent: once an attempt may have
+  // reached a master, any error becomes ErrorReason::kOutcomeUnknown.
+  bool has_effect = false;
+  // The request continues work that has already been admitted, so an overload refusal causes
+  // backoff even when the retry budget is empty.
+  bool is_continuation = false;
+  // Defaults to the timeout of the client.
+  std::optional<TimePoint> deadline;
+};
+
+// Sends requests to the masters, and retries them on one master after another until a deadline.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class MasterClient {
+ public:
+  MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retry_budget,
+               const ClientConfig& config);
+
+  // Any master answers a query.
+  Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request,
+                                                       MasterCallOptions options = {}) {
+    return CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
+  }
+
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallLeader(Method<Request, Response> method, Request request,
+                                            MasterCallOptions options = {}) {
+    return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
+  }
+
+  // Returns the index of the master at `address`, which is added if it is unknown.
+  size_t AddMaster(const Address& address);
+
+ private:
+  struct Master {
+    Address address;
+    size_t pending_count = 0;
+    // Queries go elsewhere until then.
+    TimePoint avoided_until;
+  };
+
+  // Decides where and when one request is attempted next, and what its failures add up to.
+  class Call {
+   public:
+    Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options);
+
+    // True if an attempt on GetTargetIndex() is due.
+    bool IsAttemptDue() const;
+    size_t GetTargetIndex() const { return target_index_; }
+    TimePoint GetWakeupTime() const;
+
+    // Returns the deadline of the attempt.
+    TimePoint RecordAttempt();
+    // Passes over a target that has not answered its previous attempt yet.
+    void SkipTarget();
+    void RecordFailure(size_t master_index, const absl::Status& error);
+
+    // True if no further attempt will start.
+    bool IsExhausted() const;
+    // True if the result of a pending attempt could change the error.
+    bool NeedsPendingResults() const { return options_.has_effect || final_error_.ok(); }
+    absl::Status GetError() const;
+
+   private:
+    void ChooseNextTarget(size_t master_index, const absl::Status& error);
+
+    MasterClient& client_;
+    bool needs_leader_;
+    MasterCallOptions options_;
+    TimePoint deadline_;
+    size_t target_index_;
+    TimePoint attempt_time_;
+    // The master whose reply is awaited until `attempt_time_`.
+    std::optional<size_t> awaited_index_;
+    size_t failure_count_ = 0;
+    Duration attempt_timeout_;
+    Backoff backoff_;
+    bool is_in_doubt_ = false;
+    // The most informative retryable error so far.
+    absl::Status cause_;
+    absl::Status final_error_;
+  };
+
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallMasters(Method<Request, Response> method, Request request,
+                                             bool needs_leader, MasterCallOptions options) {
+    CO_RETURN_IF_ERROR(ValidateStrings(request));
+    Call call(*this, needs_leader, options);
+    AttemptSet<absl::StatusOr<Response>> attempts(runtime_);
+    while (!call.IsExhausted() || (attempts.GetPendingCount() > 0 && call.NeedsPendingResults())) {
+      if (call.IsAttemptDue()) {
+        const size_t index = call.GetTargetIndex();
+        if (attempts.IsPending(index)) {
+          call.SkipTarget();
+        } else {
+          attempts.StartAttempt(index, SendAttempt(method, index, request, call.RecordAttempt()));
+        }
+      }
+      auto completion = co_await attempts.WaitForCompletion(call.GetWakeupTime());
+      if (!completion) continue;
+      if (completion->result.ok()) {
+        if (needs_leader) leader_index_ = completion->target_index;
+        co_return std::move(completion->result);
+      }
+      call.RecordFailure(completion->target_index, completion->result.status());
+    }
+    co_return call.GetError();
+  }
+
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> SendAttempt(Method<Request, Response> method, size_t index,
+                                             Request request, TimePoint deadline) {
+    const TimePoint start_time = runtime_.GetTime();
+    const bool is_query = method.id == kQueryMethod.id;
+    absl::StatusOr<Message<Response>> reply =
+        co_await rpc_.Call(method, masters_[index].address, std::move(request), {deadline});
+    RecordCompletion(index, reply.status(), is_query, start_time);
+    if (!reply.ok()) co_return reply.status();
+    CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
+    co_return std::move(reply->header);
+  }
+
+  // Returns InvalidArgument for a string field that is not UTF-8, which Protobuf cannot carry.
+  static absl::Status ValidateStrings(const google::protobuf::Message& request);
+
+  // Returns the error inside a response that, like an RPC error, resolves no earlier attempt.
+  static absl::Status GetUnloggedError(const proto::MutationResponse& response);
+  static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
+
+  size_t ChooseQueryMaster();
+  void RecordCompletion(size_t index, const absl::Status& status, bool is_query,
+                        TimePoint start_time);
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  RequestBudget& retry_budget_;
+  Duration timeout_;
+  std::vector<Master> masters_;
+  size_t leader_index_ = 0;
+  size_t query_index_ = 0;
+  LatencyEstimator query_latency_{50ms};
+};
+
+}  // namespace rackfs

@@ -1,0 +1,307 @@
+// The operations of ClientCore that are requests to the masters and nothing else.
+
+#include "client/client_context.h"
+#include "client/client_core.h"
+#include "client/proto_conversion.h"
+
+namespace rackfs {
+namespace {
+
+Task<absl::Status> MutateForStatus(ClientContext& context, proto::MutationRequest request) {
+  co_return (co_await context.session.ApplyMutation(std::move(request))).status();
+}
+
+Task<absl::StatusOr<FileInfo>> MutateForFile(ClientContext& context,
+                                             proto::MutationRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context.session.ApplyMutation(std::move(request)));
+  co_return DecodeFileInfo(response.file());
+}
+
+Task<absl::StatusOr<AccessKey>> MutateForKey(ClientContext& context,
+                                             proto::MutationRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context.session.ApplyMutation(std::move(request)));
+  co_return DecodeAccessKey(response.access_key());
+}
+
+template <typename Listing>
+void EncodeListOptions(const ListOptions& options, Listing& listing) {
+  listing.set_start_after(options.start_after);
+  listing.set_prefix(options.prefix);
+  listing.set_limit(options.limit);
+}
+
+Task<absl::StatusOr<ListPage>> QueryListPage(ClientContext& context, proto::QueryRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(request)));
+  ListPage page;
+  page.entries.reserve(response.entries_size());
+  for (const auto& entry : response.entries()) page.entries.push_back(DecodeFileInfo(entry));
+  if (response.has_more() && !page.entries.empty()) {
+    const FileInfo& last = page.entries.back();
+    page.next_start_after = last.is_directory ? last.name + "/" : last.name;
+  }
+  co_return page;
+}
+
+proto::MutationRequest MakeConcatenation(const std::vector<ConcatenationSource>& sources,
+                                         const std::vector<uint64_t>& discarded_file_ids) {
+  proto::MutationRequest request;
+  proto::Concatenate& operation = *request.mutable_concatenate();
+  for (const ConcatenationSource& source : sources) {
+    proto::Concatenate::Source& encoded = *operation.add_sources();
+    *encoded.mutable_file() = EncodeFileReference(source.file);
+    encoded.set_offset(source.range.offset);
+    if (source.range.length != kToEndOfFile) encoded.set_length(source.range.length);
+    if (source.expected_version) encoded.set_expected_version(*source.expected_version);
+  }
+  operation.mutable_discarded_file_ids()->Add(discarded_file_ids.begin(), discarded_file_ids.end());
+  return request;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<FileInfo>> ClientCore::GetFileInfo(FileReference file,
+                                                       FileInfoOptions options) {
+  proto::QueryRequest request;
+  *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
+  request.mutable_get_file_info()->set_include_verification_time(options.include_verification_time);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  FileInfo info = DecodeFileInfo(response.file());
+  info.verified_since_unix_ms = response.verified_since_unix_ms();
+  co_return info;
+}
+
+Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(std::string path, ListOptions options) {
+  proto::QueryRequest request;
+  request.mutable_list_directory()->set_path(std::move(path));
+  EncodeListOptions(options, *request.mutable_list_directory());
+  return QueryListPage(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::CreateDirectory(std::string path,
+                                                           CreateDirectoryOptions options) {
+  proto::MutationRequest request;
+  request.mutable_create_directory()->set_path(std::move(path));
+  request.mutable_create_directory()->set_create_parents(options.create_parents);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::OpenOrCreateFile(std::string path) {
+  proto::MutationRequest request;
+  request.mutable_open_or_create_file()->set_path(std::move(path));
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::Status> ClientCore::Rename(std::string source, std::string destination,
+                                      RenameOptions options) {
+  proto::MutationRequest request;
+  proto::Rename& operation = *request.mutable_rename();
+  operation.set_source(std::move(source));
+  operation.set_destination(std::move(destination));
+  operation.set_overwrite(options.overwrite);
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
+  proto::MutationRequest request;
+  proto::Remove& operation = *request.mutable_remove();
+  operation.set_path(std::move(path));
+  operation.set_recursive(options.recursive);
+  operation.set_purge(options.purge);
+  operation.set_expected_kind(static_cast<proto::Remove::Kind>(options.expected_kind));
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::UpdateFile(FileReference file, FileUpdate update) {
+  proto::MutationRequest request;
+  proto::UpdateFile& operation = *request.mutable_update_file();
+  *operation.mutable_file() = EncodeFileReference(file);
+  EncodeAttributes(update.set_attributes, *operation.mutable_set_attributes());
+  for (std::string& key : update.removed_attribute_keys) {
+    operation.add_removed_attribute_keys(std::move(key));
+  }
+  if (update.modification_time_unix_ns) {
+    operation.set_modification_time_unix_ns(*update.modification_time_unix_ns);
+  }
+  if (update.retain_until_unix_ms) operation.set_retain_until_unix_ms(*update.retain_until_unix_ms);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t size) {
+  proto::MutationRequest request;
+  *request.mutable_truncate()->mutable_file() = EncodeFileReference(file);
+  request.mutable_truncate()->set_size(size);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::CreateSnapshot(std::string source,
+                                                          std::string destination) {
+  proto::MutationRequest request;
+  request.mutable_create_snapshot()->set_source(std::move(source));
+  request.mutable_create_snapshot()->set_destination(std::move(destination));
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<ConcatenationSource> sources,
+                                                       PublishOptions target,
+                                                       std::vector<uint64_t> discarded_file_ids) {
+  proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
+  *request.mutable_concatenate()->mutable_target() = EncodePublishOptions(target);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity() {
+  proto::QueryRequest request;
+  request.mutable_get_capacity();
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  co_return Capacity{response.capacity_bytes(), response.available_bytes()};
+}
+
+Task<absl::StatusOr<TrashPage>> ClientCore::ListTrash(std::string path, std::string page_token) {
+  proto::QueryRequest request;
+  request.mutable_list_trash()->set_path(std::move(path));
+  request.mutable_list_trash()->set_page_token(std::move(page_token));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  TrashPage page;
+  for (const proto::TrashEntry& entry : response.trash_entries()) {
+    page.entries.push_back({entry.trash_id(), entry.path(), entry.deletion_time_unix_ms(),
+                            DecodeFileInfo(entry.file())});
+  }
+  if (response.has_more()) page.next_page_token = response.next_page_token();
+  co_return page;
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::Undelete(std::string path, UndeleteOptions options) {
+  proto::MutationRequest request;
+  proto::Undelete& operation = *request.mutable_undelete();
+  operation.set_path(std::move(path));
+  operation.set_trash_id(options.trash_id);
+  operation.set_destination(std::move(options.destination));
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<uint64_t>> ClientCore::PurgeTrash(std::string path) {
+  proto::MutationRequest request;
+  request.mutable_purge_trash()->set_path(std::move(path));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->session.ApplyMutation(std::move(request)));
+  co_return response.purged_count();
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::CreateStagingFile(StagingOptions options) {
+  proto::MutationRequest request;
+  proto::CreateStagingFile& operation = *request.mutable_create_staging_file();
+  *operation.mutable_target() = EncodePublishOptions(options.target);
+  operation.set_key(std::move(options.key));
+  EncodeAttributes(options.attributes, *operation.mutable_attributes());
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<ListPage>> ClientCore::ListStagingFiles(ListOptions options) {
+  proto::QueryRequest request;
+  EncodeListOptions(options, *request.mutable_list_staging_files());
+  return QueryListPage(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::ConcatenateIntoStagingFile(
+    std::vector<ConcatenationSource> sources, uint64_t file_id,
+    std::vector<uint64_t> discarded_file_ids) {
+  proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
+  request.mutable_concatenate()->set_staging_file_id(file_id);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
+                                                              uint64_t expected_size,
+                                                              PublishOptions target) {
+  proto::MutationRequest request;
+  proto::PublishStagingFile& operation = *request.mutable_publish_staging_file();
+  operation.set_file_id(file_id);
+  operation.set_expected_size(expected_size);
+  *operation.mutable_target() = EncodePublishOptions(target);
+  return MutateForFile(*context_, std::move(request));
+}
+
+Task<absl::Status> ClientCore::DiscardStagingFiles(std::vector<uint64_t> file_ids) {
+  proto::MutationRequest request;
+  request.mutable_discard_staging_files()->mutable_file_ids()->Add(file_ids.begin(),
+                                                                   file_ids.end());
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<AccessKey>> ClientCore::CreateTeam(std::string name) {
+  proto::MutationRequest request;
+  request.mutable_create_team()->set_name(std::move(name));
+  return MutateForKey(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<std::vector<TeamInfo>>> ClientCore::ListTeams(std::string team) {
+  proto::QueryRequest request;
+  request.mutable_list_teams()->set_team(std::move(team));
+  std::vector<TeamInfo> teams;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context_->masters.SendQuery(request));
+    for (const proto::TeamInfo& entry : response.teams()) teams.push_back(DecodeTeamInfo(entry));
+    if (!response.has_more() || response.teams().empty()) co_return teams;
+    request.mutable_list_teams()->set_start_after(teams.back().name);
+  }
+}
+
+Task<absl::Status> ClientCore::SetQuota(std::string team, QuotaUpdate quota) {
+  proto::MutationRequest request;
+  proto::SetQuota& operation = *request.mutable_set_quota();
+  operation.set_team(std::move(team));
+  if (quota.max_bytes) operation.set_max_bytes(*quota.max_bytes);
+  if (quota.max_files) operation.set_max_files(*quota.max_files);
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::Status> ClientCore::SetGrant(std::string team, std::string grantee, AccessLevel level) {
+  proto::MutationRequest request;
+  proto::SetGrant& operation = *request.mutable_set_grant();
+  operation.set_team(std::move(team));
+  operation.set_grantee(std::move(grantee));
+  operation.set_level(static_cast<proto::AccessLevel>(level));
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<AccessKey>> ClientCore::CreateAccessKey(std::string team) {
+  proto::MutationRequest request;
+  request.mutable_create_access_key()->set_team(std::move(team));
+  return MutateForKey(*context_, std::move(request));
+}
+
+Task<absl::Status> ClientCore::RevokeAccessKey(std::string team, uint64_t key_id) {
+  proto::MutationRequest request;
+  request.mutable_revoke_access_key()->set_team(std::move(team));
+  request.mutable_revoke_access_key()->set_key_id(key_id);
+  return MutateForStatus(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<AccessKey>> ClientCore::GetAccessKey(std::string access_key) {
+  proto::QueryRequest request;
+  request.mutable_get_access_key()->set_access_key(std::move(access_key));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  co_return DecodeAccessKey(response.access_key());
+}
+
+Task<absl::StatusOr<proto::ClusterStatus>> ClientCore::GetClusterStatus(
+    proto::GetClusterStatusRequest request) {
+  return context_->masters.CallLeader(kGetClusterStatusMethod, std::move(request));
+}
+
+Task<absl::StatusOr<proto::DrainResponse>> ClientCore::DrainTarget(proto::DrainRequest request) {
+  return context_->masters.CallLeader(kDrainMethod, std::move(request), {.has_effect = true});
+}
+
+Task<absl::StatusOr<proto::AdministrationResponse>> ClientCore::AdministerCluster(
+    proto::AdministrationRequest request) {
+  return context_->masters.CallLeader(kAdministerMethod, std::move(request), {.has_effect = true});
+}
+
+}  // namespace rackfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "client/client_context.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+// Batches concurrent record appends to the same file, so that they share frames and commits.
+//
+// Thread ownership: belongs to the runtime. Lifetime: must outlive Runtime::Shutdown().
+class RecordAppender {
+ public:
+  explicit RecordAppender(ClientContext& context) : context_(context) {}
+
+  // Returns the offset of `record`, which has 1 to kMaxAtomicWriteBytes bytes.
+  Task<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);
+
+ private:
+  struct Record {
+    Buffer data;
+    TimePoint deadline;
+    Promise<absl::StatusOr<uint64_t>> offset;
+  };
+  struct Queue {
+    std::deque<Record> records;
+    size_t worker_count = 0;
+  };
+
+  Task<> RunWorker(FileReference file);
+  Task<absl::Status> WriteBatch(FileReference file, std::vector<Record> batch);
+
+  ClientContext& context_;
+  // An entry exists while it has workers.
+  std::map<FileReference, Queue> queues_;
+};
+
+}  // namespace rackfs

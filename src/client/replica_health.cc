@@ -1,0 +1,193 @@
+#include "client/replica_health.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/constants.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kDiskAvoidanceTime = 30s;
+constexpr Duration kChainAvoidanceTime = 3s;
+constexpr Duration kRackAvoidanceTime = 5s;
+constexpr size_t kMaxAvoidedDiskCount = 256;
+
+// A write is slow if it exceeds the minimum and this multiple of the rest of its chain.
+constexpr uint64_t kMinSlowWriteUs = 20'000;
+constexpr uint64_t kSlowWriteFactor = 8;
+constexpr int kSlowWriteLimit = 3;
+
+constexpr Duration kMinStallTimeout = 1s;
+constexpr int kMaxStallTimeoutDoublings = 4;
+
+constexpr Duration kReadAvoidanceTime = 3s;
+// Older samples are ignored, so that a disk that was slow is tried again.
+constexpr Duration kReadSampleLifetime = 10s;
+constexpr Duration kMinHedgeDelay = 5ms;
+constexpr uint64_t kMaxSmallReadBytes = 2 * kBlockBytes;
+constexpr double kRemoteRackCostFactor = 2;
+constexpr double kSuspectCost = 1e12;
+
+}  // namespace
+
+void WriteHealth::RecordChain(const ReplicaList& replicas) {
+  for (const proto::ReplicaLocation& replica : replicas) {
+    disks_[replica.disk_id()].rack = replica.rack();
+  }
+}
+
+void WriteHealth::RecordDiskFailure(DiskId disk_id) {
+  ExtendAvoidance(disks_[disk_id].avoidance, kDiskAvoidanceTime);
+}
+
+void WriteHealth::RecordChainFailure(const ReplicaList& replicas) {
+  for (const proto::ReplicaLocation& replica : replicas) {
+    ExtendAvoidance(disks_[replica.disk_id()].avoidance, kChainAvoidanceTime);
+  }
+}
+
+void WriteHealth::RecordServerFailure(const proto::ReplicaLocation& replica) {
+  RecordDiskFailure(replica.disk_id());
+  ExtendAvoidance(racks_[replica.rack()], kRackAvoidanceTime);
+}
+
+void WriteHealth::RecordWrite(const ReplicaList& replicas, TimePoint send_time,
+                              const google::protobuf::RepeatedField<uint32_t>& disk_latencies_us) {
+  latency_.RecordLatency(runtime_.GetTime() - send_time);
+  newest_completed_send_time_ = std::max(newest_completed_send_time_, send_time);
+  if (disk_latencies_us.size() != replicas.size()) return;
+  for (int index = 0; index < replicas.size(); ++index) {
+    uint64_t threshold_us = kMinSlowWriteUs;
+    for (int other = 0; other < replicas.size(); ++other) {
+      if (other == index) continue;
+      threshold_us = std::max(threshold_us, kSlowWriteFactor * disk_latencies_us[other]);
+    }
+    RecordDiskLatency(replicas[index].disk_id(), disk_latencies_us[index] > threshold_us,
+                      send_time);
+  }
+}
+
+void WriteHealth::RecordDiskLatency(DiskId disk_id, bool is_slow, TimePoint send_time) {
+  Disk& disk = disks_[disk_id];
+  // Frames that were in flight together have seen the same delay, which counts once.
+  if (send_time < disk.slow_write_time) return;
+  if (!is_slow) {
+    disk.slow_write_count = 0;
+    return;
+  }
+  disk.slow_write_time = runtime_.GetTime();
+  // A disk that is in use while it is avoided has no alternative.
+  if (++disk.slow_write_count >= kSlowWriteLimit && disk.avoidance.end <= disk.slow_write_time) {
+    RecordDiskFailure(disk_id);
+  }
+}
+
+bool WriteHealth::HasFailedSince(const ReplicaList& replicas, TimePoint time) const {
+  if (last_avoidance_end_ <= runtime_.GetTime()) return false;
+  return std::ranges::any_of(replicas, [&](const proto::ReplicaLocation& replica) {
+    const auto disk = disks_.find(replica.disk_id());
+    return disk != disks_.end() && HasDiskFailedSince(disk->second, time);
+  });
+}
+
+std::vector<DiskId> WriteHealth::GetAvoidedDisks() const {
+  std::vector<DiskId> disk_ids;
+  if (last_avoidance_end_ <= runtime_.GetTime()) return disk_ids;
+  for (const auto& [disk_id, disk] : disks_) {
+    if (disk_ids.size() == kMaxAvoidedDiskCount) break;
+    if (HasDiskFailedSince(disk, TimePoint::min())) disk_ids.push_back(disk_id);
+  }
+  return disk_ids;
+}
+
+Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
+  const Duration timeout = std::max(kMinStallTimeout, 2 * GetLatencyBound());
+  if (newest_completed_send_time_ > progress_time) return timeout;
+  return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));
+}
+
+void WriteHealth::ExtendAvoidance(Avoidance& avoidance, Duration duration) {
+  avoidance.start = runtime_.GetTime();
+  avoidance.end = std::max(avoidance.end, avoidance.start + duration);
+  last_avoidance_end_ = std::max(last_avoidance_end_, avoidance.end);
+}
+
+bool WriteHealth::HasDiskFailedSince(const Disk& disk, TimePoint time) const {
+  const auto is_relevant = [&](const Avoidance& avoidance) {
+    return avoidance.start >= time && avoidance.end > runtime_.GetTime();
+  };
+  const auto rack = racks_.find(disk.rack);
+  return is_relevant(disk.avoidance) || (rack != racks_.end() && is_relevant(rack->second));
+}
+
+std::vector<size_t> ReadHealth::RankReplicas(const ReplicaList& replicas,
+                                             DiskId preferred_disk_id) {
+  std::vector<double> costs;
+  for (const proto::ReplicaLocation& replica : replicas) {
+    costs.push_back(EstimateCost(replica, preferred_disk_id));
+  }
+  std::vector<size_t> indexes(replicas.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](size_t index) { return std::pair(costs[index], index); });
+  return indexes;
+}
+
+double ReadHealth::EstimateCost(const proto::ReplicaLocation& replica, DiskId preferred_disk_id) {
+  const TimePoint now = runtime_.GetTime();
+  const Disk& disk = disks_[replica.disk_id()];
+  const bool is_suspect = replica.is_suspect() || disk.avoided_until > now;
+  if (!is_suspect && replica.disk_id() == preferred_disk_id) return 0;
+
+  const bool has_sample = disk.sample_time > now - kReadSampleLifetime;
+  double latency = has_sample ? disk.relative_latency : 1;
+  if (disk.pending_count > 0) {
+    latency = std::max(latency, ToSeconds(now - disk.progress_time) /
+                                    ToSeconds(large_read_latency_.GetMean() + 1us));
+  }
+  const uint32_t load = std::max(disk.pending_count, has_sample ? disk.queue_length : 0);
+  // The noise spreads clients over replicas that look alike.
+  const double noise = 1 + static_cast<double>(runtime_.GetRandomBelow(256)) / 1024;
+  return (is_suspect ? kSuspectCost : 0) +
+         (load + 1) * latency * noise * (replica.rack() == local_rack_ ? 1 : kRemoteRackCostFactor);
+}
+
+void ReadHealth::RecordStart(DiskId disk_id) {
+  Disk& disk = disks_[disk_id];
+  if (disk.pending_count++ == 0) disk.progress_time = runtime_.GetTime();
+}
+
+void ReadHealth::RecordSuccess(DiskId disk_id, uint64_t length, Duration latency,
+                               uint32_t queue_length) {
+  LatencyEstimator& estimator = GetEstimator(length);
+  // The limit keeps one slow disk from raising the hedge delay to its own latency.
+  estimator.RecordLatency(std::min(latency, 2 * GetHedgeDelay(length)));
+  Disk& disk = disks_[disk_id];
+  --disk.pending_count;
+  disk.progress_time = disk.sample_time = runtime_.GetTime();
+  disk.queue_length = queue_length;
+  const double relative_latency = ToSeconds(latency) / ToSeconds(estimator.GetMean() + 1us);
+  disk.relative_latency += (std::max(relative_latency, 0.5) - disk.relative_latency) / 4;
+}
+
+void ReadHealth::RecordFailure(DiskId disk_id, const absl::Status& error) {
+  Disk& disk = disks_[disk_id];
+  --disk.pending_count;
+  if (IsOverloaded(error)) {
+    disk.sample_time = runtime_.GetTime();
+    ++disk.queue_length;
+  } else if (IsRetryable(error) || absl::IsInternal(error)) {
+    disk.avoided_until = runtime_.GetTime() + kReadAvoidanceTime;
+  }
+}
+
+Duration ReadHealth::GetHedgeDelay(uint64_t length) {
+  const LatencyEstimator& estimator = GetEstimator(length);
+  return std::max({kMinHedgeDelay, estimator.GetUpperBound(), 2 * estimator.GetMean()});
+}
+
+LatencyEstimator& ReadHealth::GetEstimator(uint64_t length) {
+  return length <= kMaxSmallReadBytes ? small_read_latency_ : large_read_latency_;
+}
+
+}  // namespace rackfs

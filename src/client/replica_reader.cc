@@ -1,0 +1,282 @@
+#include "client/replica_reader.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "client/attempt_set.h"
+#include "common/crc32c.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kMinReadCallTimeout = 10s;
+
+// Without a hedge token, or for a third attempt, a read waits at least this long.
+constexpr Duration kMinFailoverDelay = 500ms;
+constexpr Duration kChecksumFailoverDelay = 1s;
+
+constexpr size_t kMaxPreferredDiskCount = 8;
+
+Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit permit,
+                    ExtentPointer extent, size_t replica_index, FileRange chunk_range) {
+  // Scrubbing finds the damage if the report is lost.
+  (co_await CheckReplicaRange(context, extent, replica_index, chunk_range, /*verify_data=*/true))
+      .IgnoreError();
+}
+
+// Returns a nonempty verified prefix of the range.
+Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPointer extent,
+                                                size_t replica_index, uint64_t chunk_offset,
+                                                uint64_t length) {
+  const proto::ReplicaLocation& replica = extent->replicas(replica_index);
+  const ChunkId chunk_id = extent->extent().chunk_id();
+  proto::ReadChunkRequest request;
+  request.set_read_token(extent->read_token());
+  request.set_disk_id(replica.disk_id());
+  request.set_offset(chunk_offset);
+  request.set_length(length);
+  ReadHealth& health = context.read_health;
+  const TimePoint start_time = context.runtime.GetTime();
+  const Duration timeout = std::max(kMinReadCallTimeout, context.config.timeout);
+  const auto reply =
+      co_await context.rpc.Call(kReadChunkMethod, replica.address(), std::move(request),
+                                {.deadline = start_time + timeout,
+                                 .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane});
+  if (!reply.ok()) {
+    health.RecordFailure(replica.disk_id(), reply.status());
+    co_return reply.status();
+  }
+  health.RecordSuccess(replica.disk_id(), length, context.runtime.GetTime() - start_time,
+                       reply->header.disk_queue_length());
+  context.retry_budget.RecordSuccess();
+  context.hedge_budget.RecordSuccess();
+
+  VerifiedRange range =
+      VerifyReadReply(reply->header, reply->payload, chunk_id, chunk_offset, length);
+  if (range.is_corrupt) {
+    const uint64_t intact_bytes = range.data.size();
+    spdlog::debug("checksum mismatch: chunk_id={:016x} offset={} address={}", chunk_id,
+                  chunk_offset + intact_bytes, replica.address());
+    if (Semaphore::Permit permit = context.damage_reports.TryAcquire()) {
+      context.runtime.Spawn(ReportDamage(context, std::move(permit), extent, replica_index,
+                                         {chunk_offset + intact_bytes, length - intact_bytes}));
+    }
+  }
+  if (!range.data.empty()) co_return range;
+  co_return absl::DataLossError(absl::StrFormat("checksum mismatch at %s", replica.address()));
+}
+
+// Keeps in `error` the failure that decides what happens after all replicas have failed.
+void MergeReplicaError(const absl::Status& failure, absl::Status& error) {
+  const auto get_rank = [](const absl::Status& status) {
+    if (IsReplicaDamage(status)) return 0;
+    return IsOverloaded(status) ? 2 : 1;
+  };
+  if (get_rank(failure) >= get_rank(error)) error = failure;
+}
+
+std::vector<DiskId> GetSortedDiskIds(const proto::LocatedExtent& extent) {
+  std::vector<DiskId> disk_ids;
+  for (const auto& replica : extent.replicas()) disk_ids.push_back(replica.disk_id());
+  std::ranges::sort(disk_ids);
+  return disk_ids;
+}
+
+bool HaveSameReplicas(const proto::LocatedExtent& first, const proto::LocatedExtent& second) {
+  return first.extent().chunk_id() == second.extent().chunk_id() &&
+         GetSortedDiskIds(first) == GetSortedDiskIds(second);
+}
+
+}  // namespace
+
+bool IsReplicaDamage(const absl::Status& error) {
+  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error);
+}
+
+Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
+                                                                  ExtentPointer extent,
+                                                                  size_t replica_index,
+                                                                  FileRange chunk_range,
+                                                                  bool verify_data) {
+  const proto::ReplicaLocation& replica = extent->replicas(replica_index);
+  proto::CheckRangeRequest request;
+  request.set_read_token(extent->read_token());
+  request.set_disk_id(replica.disk_id());
+  request.set_offset(chunk_range.offset);
+  request.set_length(chunk_range.length);
+  request.set_verify_data(verify_data);
+  CO_ASSIGN_OR_RETURN(
+      Message<proto::CheckRangeResponse> reply,
+      co_await context.rpc.Call(kCheckRangeMethod, replica.address(), std::move(request),
+                                {.deadline = context.GetDeadline(), .lane = kControlLane}));
+  co_return std::move(reply.header);
+}
+
+Task<ReplicaReader::Result> ReplicaReader::ReadRange(uint64_t offset, uint64_t length) {
+  return FetchParts(&ReplicaReader::ReadPart, offset, length);
+}
+
+Task<absl::StatusOr<uint32_t>> ReplicaReader::FetchChecksum(uint64_t offset, uint64_t length) {
+  const Result result = co_await FetchParts(&ReplicaReader::CheckPart, offset, length);
+  CO_RETURN_IF_ERROR(result.status);
+  co_return result.crc32c;
+}
+
+Task<ReplicaReader::Result> ReplicaReader::FetchParts(PartFetcher fetch_part, uint64_t offset,
+                                                      uint64_t length) {
+  Result result;
+  std::vector<Buffer> buffers;
+  for (const uint64_t end = offset + length; offset < end;) {
+    absl::StatusOr<Part> part = co_await FetchPartWithRetries(fetch_part, offset, end - offset);
+    if (!part.ok()) {
+      result.status = part.status();
+      break;
+    }
+    has_made_progress_ = true;
+    result.crc32c = CombineCrc32c(result.crc32c, part->crc32c, part->length);
+    buffers.push_back(std::move(part->data));
+    offset += part->length;
+  }
+  result.data = Buffer::Concatenate(buffers);
+  co_return result;
+}
+
+Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::FetchPartWithRetries(
+    PartFetcher fetch_part, uint64_t offset, uint64_t length) {
+  const TimePoint deadline = context_.GetDeadline();
+  Backoff backoff;
+  ExtentPointer damaged_extent;
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const ExtentPointer extent,
+                        co_await extents_->ResolveExtent(offset, end_offset_,
+                                                         {.is_continuation = has_made_progress_}));
+    const uint64_t chunk_offset = extent->extent().chunk_offset() + offset - extent->file_offset();
+    const uint64_t part_length = std::min(length, GetExtentEnd(*extent) - offset);
+    absl::StatusOr<Part> part = co_await (this->*fetch_part)(extent, chunk_offset, part_length);
+    if (part.ok() || is_cancelled_) co_return part;
+
+    const absl::Status& error = part.status();
+    const bool is_damaged = IsReplicaDamage(error);
+    // The first verdict may rest on locations from before a repair or a compaction.
+    if (is_damaged && damaged_extent && HaveSameReplicas(*damaged_extent, *extent)) {
+      co_return absl::DataLossError(absl::StrFormat(
+          "no replica is intact: name=%s byte_range=[%d, %d) chunk_id=%016x: %s",
+          extents_->GetFileInfo().name, offset, offset + GetBlockLength(chunk_offset, part_length),
+          extent->extent().chunk_id(), error.message()));
+    }
+    damaged_extent = is_damaged ? extent : nullptr;
+    if (!IsOverloaded(error)) {
+      extents_->InvalidateExtent(extent);
+      if (attempt_count == 1 && context_.runtime.GetTime() < deadline) continue;
+    } else if (!has_made_progress_ && !context_.retry_budget.TryConsumeToken()) {
+      co_return error;
+    }
+    if (!co_await backoff.WaitForRetry(context_.runtime, error, deadline)) {
+      co_return MakeTimeoutError(
+          context_.config.timeout,
+          AddContext(error, absl::StrFormat("no replica is readable: name=%s offset=%d",
+                                            extents_->GetFileInfo().name, offset)));
+    }
+  }
+}
+
+Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::ReadPart(ExtentPointer extent,
+                                                                  uint64_t chunk_offset,
+                                                                  uint64_t length) {
+  const ChunkId chunk_id = extent->extent().chunk_id();
+  if (chunk_id == 0) {
+    co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
+  }
+  Runtime& runtime = context_.runtime;
+  const std::vector<size_t> order = RankReplicas(*extent);
+  const TimePoint deadline = context_.GetDeadline();
+  AttemptSet<absl::StatusOr<VerifiedRange>> attempts(runtime);
+  absl::Status error = absl::DataLossError("the chunk has no replica");
+  size_t started_count = 0;
+  TimePoint start_time;
+  bool is_attempt_due = true;
+  bool may_hedge = true;
+  while (started_count < order.size() || attempts.GetPendingCount() > 0) {
+    if (std::exchange(is_attempt_due, false) && started_count < order.size()) {
+      const size_t index = order[started_count++];
+      context_.read_health.RecordStart(extent->replicas(index).disk_id());
+      attempts.StartAttempt(index, ReadReplica(context_, extent, index, chunk_offset, length));
+      start_time = runtime.GetTime();
+    }
+    const auto get_due_time = [&] {
+      const Duration delay = context_.read_health.GetHedgeDelay(length);
+      return start_time + (may_hedge ? delay : std::max(kMinFailoverDelay, 4 * delay));
+    };
+    auto completion = co_await attempts.WaitForCompletion(
+        started_count < order.size() ? std::min(deadline, get_due_time()) : deadline);
+    if (!completion) {
+      if (runtime.GetTime() >= deadline || is_cancelled_) {
+        co_return absl::DeadlineExceededError("the chunkservers do not reply");
+      }
+      // The estimate can have grown during the wait.
+      if (runtime.GetTime() < get_due_time()) continue;
+      is_attempt_due = !std::exchange(may_hedge, false) || context_.hedge_budget.TryConsumeToken();
+    } else if (completion->result.ok()) {
+      const DiskId disk_id = extent->replicas(completion->target_index).disk_id();
+      for (auto& [preferred_chunk_id, preferred_disk_id] : preferred_disks_) {
+        if (preferred_chunk_id == chunk_id && started_count > 1) preferred_disk_id = disk_id;
+      }
+      const VerifiedRange& range = *completion->result;
+      co_return Part{range.data, range.data.size(), range.crc32c};
+    } else {
+      MergeReplicaError(completion->result.status(), error);
+      is_attempt_due = true;
+    }
+  }
+  co_return error;
+}
+
+Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::CheckPart(ExtentPointer extent,
+                                                                   uint64_t chunk_offset,
+                                                                   uint64_t length) {
+  if (extent->extent().chunk_id() == 0) co_return Part{{}, length, ComputeZerosCrc32c(length)};
+  if (extent->extent().has_crc32c() && length == extent->extent().length()) {
+    co_return Part{{}, length, extent->extent().crc32c()};
+  }
+  AttemptSet<absl::StatusOr<proto::CheckRangeResponse>> attempts(context_.runtime);
+  absl::Status error = absl::DataLossError("no replica has intact checksums");
+  const std::vector<size_t> order = RankReplicas(*extent);
+  for (size_t step = 0; step < order.size() || attempts.GetPendingCount() > 0; ++step) {
+    if (step < order.size()) {
+      attempts.StartAttempt(order[step],
+                            CheckReplicaRange(context_, extent, order[step], {chunk_offset, length},
+                                              /*verify_data=*/false));
+    }
+    const auto completion =
+        co_await attempts.WaitForCompletion(context_.runtime.GetTime() + kChecksumFailoverDelay);
+    if (!completion) continue;
+    if (!completion->result.ok()) {
+      MergeReplicaError(completion->result.status(), error);
+    } else if (completion->result->damaged_ranges().empty()) {
+      co_return Part{{}, length, completion->result->crc32c()};
+    }
+  }
+  if (!IsReplicaDamage(error)) co_return error;
+  // The replicas may be damaged in different blocks, which only a read can get around.
+  CO_ASSIGN_OR_RETURN(const Part part,
+                      co_await ReadPart(extent, chunk_offset, std::min(length, kFrameBytes)));
+  co_return Part{{}, part.length, part.crc32c};
+}
+
+std::vector<size_t> ReplicaReader::RankReplicas(const proto::LocatedExtent& extent) {
+  const ChunkId chunk_id = extent.extent().chunk_id();
+  auto preference =
+      std::ranges::find(preferred_disks_, chunk_id, &std::pair<ChunkId, DiskId>::first);
+  if (preference == preferred_disks_.end()) {
+    if (preferred_disks_.size() == kMaxPreferredDiskCount) preferred_disks_.pop_front();
+    preference = preferred_disks_.emplace(preferred_disks_.end(), chunk_id, 0);
+  }
+  std::vector<size_t> order =
+      context_.read_health.RankReplicas(extent.replicas(), preference->second);
+  if (!order.empty()) preference->second = extent.replicas(order.front()).disk_id();
+  return order;
+}
+
+}  // namespace rackfs

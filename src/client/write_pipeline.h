@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/client_context.h"
+
+namespace rackfs {
+
+// The one write path. It cuts a byte sequence into frames, makes each durable in some open chunk,
+// writes it to another chunk after a failure, and commits durable prefixes.
+//
+// Thread ownership: belongs to the runtime. Lifetime: owned by shared_ptr; the owner calls Cancel()
+// when it is done.
+class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
+ public:
+  struct CommitResult {
+    proto::MutationResponse response;
+    uint64_t byte_count = 0;
+  };
+
+  // A sequence that arrives faster than one chain takes it is striped over up to `max_chain_count`.
+  WritePipeline(ClientContext& context, size_t max_chain_count)
+      : context_(context), max_chain_count_(max_chain_count), progress_(context.runtime) {}
+
+  // Large buffers are sent without a copy. Small ones are collected until they fill a frame.
+  void AddData(const Buffer& data);
+
+  // Waits until at least the first `minimum_bytes` (at most kMaxAtomicWriteBytes) of the
+  // uncommitted bytes are durable, and commits a prefix that includes them to the file and
+  // placement in `target`. Every error is final, and except for kOutcomeUnknown means that this
+  // call had no effect. One call may be pending.
+  Task<absl::StatusOr<CommitResult>> CommitPrefix(proto::Commit target, uint64_t minimum_bytes);
+
+  // Discards the uncommitted bytes, and returns the chunks to the pool.
+  void Cancel() { Fail(absl::CancelledError("the write was cancelled")); }
+
+  uint64_t GetUncommittedBytes() const { return uncommitted_bytes_; }
+
+ private:
+  struct Frame {
+    bool IsDurable() const {
+      return lease && placement->GetEnd() <= lease->writer->GetDurableLength();
+    }
+
+    uint64_t sequence = 0;
+    Buffer data;
+    // Both are null while the frame has no chunk.
+    std::shared_ptr<ChunkLease> lease;
+    std::shared_ptr<const ChunkFrame> placement;
+  };
+
+  void AddFrame(Buffer data);
+  void FinishPartialFrame();
+  void Fail(const absl::Status& error);
+
+  void StartDispatcher();
+  Task<> RunDispatcher(std::shared_ptr<WritePipeline> self);
+  Task<absl::Status> DispatchFrames();
+  // Unplaces the frames that their chunk failed to write, and returns the cause.
+  absl::Status ReclaimFailedFrames();
+  // Returns the first frame for which none of `leases_` is suitable, or null.
+  const Frame* PlaceFrames();
+  std::shared_ptr<ChunkLease> ChooseChunk(const Frame& frame);
+  uint64_t GetDurableBytes() const;
+
+  // Returns the number of frames and bytes of the longest durable prefix that one commit can take.
+  std::pair<size_t, uint64_t> MeasureDurablePrefix() const;
+  void DescribeFrames(size_t frame_count, proto::Commit& commit) const;
+  void RemoveCommittedFrames(size_t frame_count);
+  // Writes the frames of `chunk_id`, or all frames, to other chunks.
+  void RewriteFrames(std::optional<ChunkId> chunk_id, const absl::Status& cause);
+
+  ClientContext& context_;
+  const size_t max_chain_count_;
+  ConditionVariable progress_;
+  absl::Status status_;
+  bool is_dispatcher_running_ = false;
+
+  std::vector<Buffer> partial_frame_;
+  uint64_t partial_frame_bytes_ = 0;
+  // The uncommitted frames in file order. In each chunk they are in this order too.
+  std::deque<Frame> frames_;
+  uint64_t last_sequence_ = 0;
+  uint64_t uncommitted_bytes_ = 0;
+  uint64_t committed_bytes_ = 0;
+
+  // The chunks that take new frames.
+  std::vector<std::shared_ptr<ChunkLease>> leases_;
+  // The bytes that have gone to one chunk in a row.
+  uint64_t stripe_bytes_ = 0;
+};
+
+// Writes `parts`, at most kMaxAtomicWriteBytes in all, and commits them to `target` in one step.
+Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& context,
+                                                              std::vector<Buffer> parts,
+                                                              proto::Commit target);
+
+}  // namespace rackfs
