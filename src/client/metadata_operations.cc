@@ -187,9 +187,18 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Undelete(std::string path, UndeleteOp
 Task<absl::StatusOr<uint64_t>> ClientCore::PurgeTrash(std::string path) {
   proto::MutationRequest request;
   request.mutable_purge_trash()->set_path(std::move(path));
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context_->session.ApplyMutation(std::move(request)));
-  co_return response.purged_count();
+  uint64_t purged_count = 0;
+  while (true) {
+    const auto response = co_await context_->session.ApplyMutation(request);
+    if (purged_count > 0 && IsRetryable(response.status())) {
+      co_return absl::AbortedError(
+          absl::StrFormat("the purge stopped part-way: purged_count=%d: %s", purged_count,
+                          response.status().message()));
+    }
+    CO_RETURN_IF_ERROR(response.status());
+    purged_count += response->purged_count();
+    if (!response->has_more()) co_return purged_count;
+  }
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateStagingFile(StagingOptions options) {

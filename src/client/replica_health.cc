@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/constants.h"
+#include "rackfs/errors.h"
 
 namespace rackfs {
 namespace {
