@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -21,7 +22,8 @@ class LeaderTerm;
 class LivenessMonitor;
 
 // Manages the chunkservers while this master leads: membership, inventory, placement, repair,
-// deletion and scrubbing. At other times every method returns Unavailable with kNotLeader.
+// deletion and scrubbing. At other times every method returns Unavailable with kNotLeader, and
+// during the first milliseconds of a term Unavailable with a retry delay.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: it and the arguments of its constructor must
 // outlive Runtime::Shutdown().
@@ -41,8 +43,7 @@ class ClusterController {
   absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
       std::span<const DiskId> avoided_disk_ids);
 
-  // Sets every field except `leader`, `masters` and `busiest_teams`. Returns Unavailable with a
-  // retry delay while a new leader does not know the state of the chunkservers yet.
+  // Sets every field except `leader`, `masters` and `busiest_teams`.
   absl::Status FillStatus(const proto::GetClusterStatusRequest& request,
                           proto::ClusterStatus& status);
 
@@ -59,7 +60,10 @@ class ClusterController {
  private:
   Task<> FollowLeadership();
 
-  // Starts or stops `term_` if the leadership has changed, and returns it.
+  // Replaces `term_` if the leadership has changed.
+  void UpdateTerm();
+
+  // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
 
   Runtime& runtime_;
@@ -69,6 +73,8 @@ class ClusterController {
   const BandwidthSettings bandwidths_;
   const ControlSettings settings_;
   std::shared_ptr<LeaderTerm> term_;
+  // Kept until their tasks have ended.
+  std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
 };
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/clock.h"
@@ -7,15 +8,28 @@
 
 namespace rackfs {
 
+// Register() describes each field.
 struct ControlSettings {
+  Duration suspect_timeout = 3s;
   Duration dead_timeout = 5min;
-  double mass_silence_fraction = 0.2;
+  Duration dead_replica_retention = 24h;
+  double mass_silence_fraction = 0.25;
   Duration mass_silence_hold = 30min;
   uint64_t scatter_width = 200;
-  Duration deletion_delay = 1h;
+  Duration deletion_delay = 15min;
   Duration scrub_period = 7 * 24h;
+  // Disabling this removes the bound on repair traffic; do so only as the control of a test.
+  bool enable_pacing = true;
 
   void Register(SettingsRegistry& registry);
+
+  Duration GetSuspectTimeout() const { return std::min(suspect_timeout, dead_timeout * 3 / 4); }
+
+  // The silence after which a chunk that has one other replica is repaired.
+  Duration GetOverdueTimeout() const { return std::max(GetSuspectTimeout(), dead_timeout / 5); }
+
+  // The time for which a disk must keep failing requests before it is drained.
+  Duration GetEvacuationTimeout() const { return std::max<Duration>(2 * dead_timeout, 1min); }
 };
 
 }  // namespace rackfs

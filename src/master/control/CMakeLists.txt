@@ -1,0 +1,1 @@
+rackfs_add_module(control DEPENDS rackfs_cluster_state rackfs_protocol)

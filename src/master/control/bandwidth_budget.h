@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/settings.h"
+#include "master/control/disk_catalog.h"
+
+namespace rackfs {
+
+// A disk, or one direction of a server's share of its host link or of a rack uplink.
+struct Resource {
+  // Dense, so that it can index a vector.
+  uint32_t id = 0;
+  // The bytes per second that background tasks may use.
+  uint64_t capacity = 0;
+
+  bool operator==(const Resource&) const = default;
+};
+
+using ResourceList = absl::InlinedVector<Resource, 6>;
+
+// The rates that running background tasks have reserved on each resource. Performs no I/O.
+//
+// Lifetime: `catalog` must outlive the budget.
+class BandwidthBudget {
+ public:
+  // The remainder of kBackgroundBandwidthFraction is left for protocol overhead and bursts.
+  static constexpr double kReservableFraction = 0.225;
+
+  BandwidthBudget(const DiskCatalog& catalog, const BandwidthSettings& bandwidths)
+      : catalog_(catalog), bandwidths_(bandwidths) {}
+
+  // The distinct resources that a copy from any of `sources` can cross. Without a destination,
+  // the task only reads the disks.
+  ResourceList ListResources(const DiskList& sources, std::optional<DiskIndex> destination) const;
+
+  // The disk, the outgoing host link and the outgoing rack uplink of `source`.
+  ResourceList ListOutgoingResources(DiskIndex source) const;
+
+  // The rate that is free on all `resources` if only `fraction` of each capacity may be used.
+  uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
+
+  // May exceed the capacities, to account for tasks that are already running.
+  void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
+  void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
+
+ private:
+  enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
+
+  Resource GetResource(Kind kind, DiskIndex disk) const;
+
+  const DiskCatalog& catalog_;
+  const BandwidthSettings bandwidths_;
+  std::vector<uint64_t> reserved_rates_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,90 @@
+#include "master/control/cluster_controller.h"
+
+#include "master/control/leader_term.h"
+#include "master/control/server_administration.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kLeadershipPollInterval = 50ms;
+
+}  // namespace
+
+ClusterController::ClusterController(Runtime& runtime, RpcClient& rpc_client, MasterContext& master,
+                                     LivenessMonitor& liveness, BandwidthSettings bandwidths,
+                                     ControlSettings settings)
+    : runtime_(runtime),
+      rpc_client_(rpc_client),
+      master_(master),
+      liveness_(liveness),
+      bandwidths_(bandwidths),
+      settings_(settings) {}
+
+ClusterController::~ClusterController() = default;
+
+void ClusterController::Start() { runtime_.Spawn(FollowLeadership()); }
+
+absl::StatusOr<std::array<DiskId, kReplicaCount>> ClusterController::ChoosePlacement(
+    std::span<const DiskId> avoided_disk_ids) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  return term->ChoosePlacement(avoided_disk_ids);
+}
+
+absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest& request,
+                                           proto::ClusterStatus& status) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  term->FillStatus(request.include_servers(), status);
+  return absl::OkStatus();
+}
+
+Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::DrainRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await DrainTarget(term->GetContext(), std::move(request));
+}
+
+Task<absl::Status> ClusterController::SetMaintenance(
+    proto::AdministrationRequest::Maintenance request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await SetTargetMaintenance(term->GetContext(), std::move(request));
+}
+
+Task<absl::Status> ClusterController::AcceptRestore() {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await term->GetRollbackDetector().AcceptRestore();
+}
+
+Task<> ClusterController::FollowLeadership() {
+  while (true) {
+    UpdateTerm();
+    std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {
+      return !term->GetContext().HasRunningTasks();
+    });
+    co_await runtime_.Sleep(kLeadershipPollInterval);
+  }
+}
+
+void ClusterController::UpdateTerm() {
+  if (term_ != nullptr && !term_->GetContext().IsActive()) {
+    master_.SetClusterObserver(nullptr);
+    ended_terms_.push_back(std::exchange(term_, nullptr));
+  }
+  if (term_ != nullptr) return;
+  if (const std::optional<Leadership> leadership = master_.GetLog().GetLeadership()) {
+    term_ = std::make_shared<LeaderTerm>(
+        ControlEnvironment{runtime_, rpc_client_, master_, liveness_, bandwidths_, settings_},
+        *leadership);
+    master_.SetClusterObserver(term_.get());
+  }
+}
+
+absl::StatusOr<std::shared_ptr<LeaderTerm>> ClusterController::GetTerm() {
+  UpdateTerm();
+  if (term_ == nullptr) {
+    return WithReason(absl::UnavailableError("this master is not the leader"),
+                      ErrorReason::kNotLeader);
+  }
+  RETURN_IF_ERROR(term_->CheckReady());
+  return term_;
+}
+
+}  // namespace rackfs

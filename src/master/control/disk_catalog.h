@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/constants.h"
+#include "metadata/cluster/server_table.h"
+
+namespace rackfs {
+
+using DiskList = absl::InlinedVector<DiskIndex, kReplicaCount + 1>;
+
+// Ordered from best to worst.
+enum class DiskCondition : uint8_t {
+  kHealthy,
+  // Silent, failing requests or not reconciled. Its replicas are presumed to exist.
+  kSuspect,
+  // Silent for so long that a chunk with only one other replica is repaired.
+  kOverdue,
+  // The disk has failed or its server is dead.
+  kDead,
+  // Dead for longer than ControlSettings::dead_replica_retention.
+  kExpired,
+};
+
+// What the leader currently believes about one disk.
+struct DiskView {
+  RackIndex rack = 0;
+  ServerIndex server = 0;
+  // The servers that split the bandwidth of this server's host.
+  uint32_t host_server_count = 1;
+  DiskCondition condition = DiskCondition::kHealthy;
+  // A request to the disk may succeed. Implied by kHealthy.
+  bool is_reachable = true;
+  bool is_draining = false;
+  bool is_full = false;
+  // Zero if unknown.
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+  // Open chunks and queued requests.
+  uint32_t load = 0;
+
+  bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
+  bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }
+  bool IsWritable() const { return IsInService() && !is_full; }
+
+  double GetUsedFraction() const {
+    return capacity_bytes == 0 ? 1 : 1 - static_cast<double>(available_bytes) / capacity_bytes;
+  }
+
+  // True if the replicas of a disk count the same under both views.
+  bool HasSameState(const DiskView& other) const {
+    return condition == other.condition && is_reachable == other.is_reachable &&
+           is_draining == other.is_draining && rack == other.rack;
+  }
+};
+
+// The views of all disks, with the indexes that placement needs. Performs no I/O.
+class DiskCatalog {
+ public:
+  // Grows the catalog if necessary. Disks that were never stored are dead.
+  void PutDisk(DiskIndex index, const DiskView& view);
+
+  // Counts one new open chunk until the next PutDisk().
+  void AddLoad(DiskIndex index) { ++disks_[index].load; }
+
+  size_t GetDiskCount() const { return disks_.size(); }
+  const DiskView& GetDisk(DiskIndex index) const { return disks_[index]; }
+
+  // These three are sorted.
+  const std::vector<DiskIndex>& GetWritableDisks() const { return writable_disks_; }
+  const std::vector<RackIndex>& GetWritableRacks() const { return writable_racks_; }
+  const std::vector<DiskIndex>& GetWritableDisksInRack(RackIndex rack) const {
+    return racks_[rack].writable_disks;
+  }
+
+  // The racks that would be writable if no disk were full.
+  size_t GetRackInServiceCount() const { return rack_in_service_count_; }
+
+  // The largest capacity, but at most four times the mean.
+  uint64_t GetReferenceCapacity() const;
+
+  // Changes whenever the state or the writability of a disk changes.
+  uint64_t GetVersion() const { return version_; }
+
+ private:
+  struct Rack {
+    std::vector<DiskIndex> writable_disks;
+    size_t disk_in_service_count = 0;
+  };
+
+  // `sign` is 1 to add the stored view of the disk to the indexes, and -1 to remove it.
+  void IndexDisk(DiskIndex index, int sign);
+
+  std::vector<DiskView> disks_;
+  std::vector<Rack> racks_;
+  std::vector<DiskIndex> writable_disks_;
+  std::vector<RackIndex> writable_racks_;
+  size_t rack_in_service_count_ = 0;
+  uint64_t total_capacity_bytes_ = 0;
+  uint64_t max_capacity_bytes_ = 0;
+  uint64_t version_ = 1;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,103 @@
+#include "master/control/leader_context.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+
+bool LeaderContext::IsActive() const {
+  has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
+  return !has_ended_;
+}
+
+Task<bool> LeaderContext::Sleep(Duration duration) {
+  const TimePoint end_time = GetTime() + duration;
+  while (IsActive() && GetTime() < end_time) {
+    co_await runtime.SleepUntil(std::min(end_time, GetTime() + kMaxWaitTime));
+  }
+  co_return IsActive();
+}
+
+Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand command) {
+  CO_RETURN_IF_ERROR(CheckActive());
+  absl::StatusOr<LogIndex> log_index = co_await master.ProposeCommand(std::move(command));
+  CO_RETURN_IF_ERROR(CheckActive());
+  co_return log_index;
+}
+
+Task<absl::Status> LeaderContext::SendStamp(DiskIndex disk) {
+  proto::ListReplicasRequest request;
+  request.set_disk_id(GetDiskId(disk));
+  request.set_limit(1);
+  co_return (co_await CallServerOfDisk(kListReplicasMethod, disk, std::move(request))).status();
+}
+
+absl::Status LeaderContext::CheckCallable(DiskIndex disk) const {
+  RETURN_IF_ERROR(CheckActive());
+  if (IsFrozen()) return absl::UnavailableError("the cluster is frozen");
+  if (disk >= catalog_.GetDiskCount() || !catalog_.GetDisk(disk).is_reachable) {
+    return absl::UnavailableError("the disk is unreachable");
+  }
+  return absl::OkStatus();
+}
+
+RequestFailures& LeaderContext::GetRequestFailures(ServerIndex server) {
+  if (server >= request_failures_.size()) request_failures_.resize(server + 1);
+  return request_failures_[server];
+}
+
+void LeaderContext::AddSealedChunk(
+    ChunkId chunk_id, google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const {
+  const ChunkRecord* record = GetChunks().FindChunk(chunk_id);
+  if (record == nullptr || !record->is_sealed) return;
+  proto::ChunkSummary& summary = *chunks.Add();
+  summary.set_chunk_id(chunk_id);
+  summary.set_length(record->length);
+  summary.set_crc32c(record->crc32c);
+}
+
+absl::Status LeaderContext::CheckActive() const {
+  if (IsActive()) return absl::OkStatus();
+  return absl::UnavailableError("this master is no longer the leader");
+}
+
+absl::Status LeaderContext::CheckRegistration(ServerIndex server,
+                                              LogIndex registration_log_index) const {
+  const ServerRecord& record = GetServers().GetServer(server);
+  if (!record.is_dead && record.registration_log_index == registration_log_index) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError("the chunkserver has died or registered again: server=" + record.name);
+}
+
+void LeaderContext::RecordRequest(ServerIndex server, const absl::Status& status) {
+  RequestFailures& failures = GetRequestFailures(server);
+  if (status.ok()) {
+    failures.count = 0;
+  } else if (GetReason(status) != ErrorReason::kOverloaded && failures.count++ == 0) {
+    failures.first_time = GetTime();
+    spdlog::warn("request to a chunkserver failed: server={} error={}",
+                 GetServers().GetServer(server).name, status.ToString());
+  }
+}
+
+proto::LeaderStamp LeaderContext::CreateStamp() const {
+  proto::LeaderStamp stamp;
+  stamp.set_history_id(GetState().GetHistoryId());
+  stamp.set_epoch(GetState().GetEpoch());
+  stamp.set_ballot_round(leadership_.ballot.round);
+  stamp.set_ballot_boot_id(leadership_.ballot.boot_id);
+  stamp.set_first_log_index(leadership_.first_log_index);
+  stamp.set_applied_log_index(master.GetLog().GetAppliedIndex());
+  return stamp;
+}
+
+double GetRateFraction(bool is_set, double value) {
+  if (!is_set) return 1;
+  return value > 0 ? std::clamp(value, 0.001, 1.0) : 0;
+}
+
+}  // namespace rackfs

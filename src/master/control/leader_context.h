@@ -1,0 +1,138 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/settings.h"
+#include "common/status.h"
+#include "master/control/control_settings.h"
+#include "master/control/disk_catalog.h"
+#include "master/control/liveness.h"
+#include "master/control/master_context.h"
+#include "rpc/rpc_client.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// The parts of the master that outlive every term of leadership.
+struct ControlEnvironment {
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  MasterContext& master;
+  LivenessMonitor& liveness;
+  const BandwidthSettings& bandwidths;
+  const ControlSettings& settings;
+};
+
+// The consecutive failed requests to one chunkserver.
+struct RequestFailures {
+  uint32_t count = 0;
+  TimePoint first_time;
+};
+
+// What the components of one term of leadership share. Proposals and calls fail once the term has
+// ended, also if it ends while they wait, so a successful result always belongs to this term.
+//
+// Thread ownership: belongs to the runtime. Lifetime: must outlive its tasks; see
+// HasRunningTasks().
+class LeaderContext : public ControlEnvironment {
+ public:
+  static constexpr Duration kDefaultTimeout = 10s;
+
+  // No task may wait longer than this without checking IsActive().
+  static constexpr Duration kMaxWaitTime = 1s;
+
+  LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
+      : ControlEnvironment(environment), leadership_(leadership), tasks_(runtime) {}
+
+  // Once false, it stays false.
+  bool IsActive() const;
+  const Leadership& GetLeadership() const { return leadership_; }
+
+  // True while the masters are known or suspected to have been rolled back.
+  bool IsFrozen() const { return is_freezing_ || !GetState().GetFreezeReason().empty(); }
+  void SetFreezing(bool is_freezing) { is_freezing_ = is_freezing; }
+
+  const ClusterState& GetState() const { return master.GetClusterState(); }
+  const ServerTable& GetServers() const { return GetState().GetServers(); }
+  const ChunkTable& GetChunks() const { return GetState().GetChunks(); }
+  DiskId GetDiskId(DiskIndex disk) const { return GetServers().GetDisk(disk).disk_id; }
+  DiskCatalog& GetCatalog() { return catalog_; }
+  const DiskCatalog& GetCatalog() const { return catalog_; }
+  TimePoint GetTime() const { return runtime.GetTime(); }
+
+  void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
+  bool HasRunningTasks() const { return tasks_.GetRunningCount() > 0; }
+
+  // Returns IsActive(), at most kMaxWaitTime after the term has ended.
+  Task<bool> Sleep(Duration duration);
+
+  // Separates two slices of a long computation, and leaves the loop to clients in between.
+  Task<bool> EndSlice() { return Sleep(500us); }
+
+  Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
+
+  // Calls a chunkserver that may be unregistered. If `server` is set, the result counts toward its
+  // RequestFailures, and the call is abandoned when it dies or registers again.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallAddress(Method<Request, Response> method, Address address,
+                                             Request request, Duration timeout,
+                                             std::optional<ServerIndex> server = std::nullopt) {
+    const LogIndex registration =
+        server ? GetServers().GetServer(*server).registration_log_index : 0;
+    const auto promise =
+        StartTask(runtime, rpc_client.Call(method, std::move(address), std::move(request),
+                                           {.deadline = GetTime() + timeout}));
+    while (true) {
+      auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
+      CO_RETURN_IF_ERROR(CheckActive());
+      if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
+      if (!reply) continue;
+      if (server) RecordRequest(*server, reply->status());
+      CO_RETURN_IF_ERROR(reply->status());
+      co_return std::move((*reply)->header);
+    }
+  }
+
+  // Stamps `request` and sends it to the server of `disk`. Fails at once while the cluster is
+  // frozen or the disk is unreachable.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallServerOfDisk(Method<Request, Response> method, DiskIndex disk,
+                                                  Request request,
+                                                  Duration timeout = kDefaultTimeout) {
+    CO_RETURN_IF_ERROR(CheckCallable(disk));
+    *request.mutable_stamp() = CreateStamp();
+    const ServerIndex server = GetServers().GetDisk(disk).server_index;
+    co_return co_await CallAddress(method, GetServers().GetServer(server).address,
+                                   std::move(request), timeout, server);
+  }
+
+  // Returns OK once the server of `disk` has accepted this leader's stamp.
+  Task<absl::Status> SendStamp(DiskIndex disk);
+
+  absl::Status CheckCallable(DiskIndex disk) const;
+  RequestFailures& GetRequestFailures(ServerIndex server);
+
+  // Appends the summary of `chunk_id`, unless the chunk is open or no longer exists.
+  void AddSealedChunk(ChunkId chunk_id,
+                      google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
+
+ private:
+  absl::Status CheckActive() const;
+  absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
+  void RecordRequest(ServerIndex server, const absl::Status& status);
+  proto::LeaderStamp CreateStamp() const;
+
+  const Leadership leadership_;
+  mutable bool has_ended_ = false;
+  bool is_freezing_ = false;
+  TaskGroup tasks_;
+  DiskCatalog catalog_;
+  std::vector<RequestFailures> request_failures_;
+};
+
+// Interprets one field of a BackgroundPolicy: the result is in [0, 1], and 1 if it is not set.
+double GetRateFraction(bool is_set, double value);
+
+}  // namespace rackfs

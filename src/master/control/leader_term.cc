@@ -1,0 +1,131 @@
+#include "master/control/leader_term.h"
+
+#include <cmath>
+
+#include "master/control/status_report.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kMetricsInterval = 1s;
+constexpr size_t kMaxAvoidedDiskCount = 64;
+
+// Without pacing, the budgets only bound the number of tasks.
+constexpr uint64_t kUnpacedBandwidthFactor = 16;
+
+BandwidthSettings GetBudgetedBandwidths(const ControlEnvironment& environment) {
+  const uint64_t factor = environment.settings.enable_pacing ? 1 : kUnpacedBandwidthFactor;
+  return {.host_bandwidth = environment.bandwidths.host_bandwidth * factor,
+          .rack_bandwidth = environment.bandwidths.rack_bandwidth * factor,
+          .disk_bandwidth = environment.bandwidths.disk_bandwidth * factor};
+}
+
+uint64_t RoundUpToSeconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::seconds>(duration).count();
+}
+
+}  // namespace
+
+LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership)
+    : context_(environment, leadership),
+      rollback_detector_(context_),
+      monitor_(context_, rollback_detector_,
+               {.on_disk_refreshed = std::bind_front(&LeaderTerm::ExamineDisk, this),
+                .on_findings =
+                    std::bind_front(&FindingCollector::RequestCollection, &finding_collector_)}),
+      checker_(context_, std::bind_front(&Scrubber::NoteBadReplica, &scrubber_)),
+      seal_confirmer_(context_, checker_),
+      reconciler_(context_, rollback_detector_, checker_),
+      finding_collector_(context_, checker_),
+      deleter_(context_),
+      scrubber_(context_, checker_),
+      placement_(context_.GetCatalog(), {.scatter_width = environment.settings.scatter_width},
+                 environment.runtime.GetRandom()),
+      budget_(context_.GetCatalog(), GetBudgetedBandwidths(environment)),
+      repair_queue_(context_.GetCatalog(), budget_),
+      scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_),
+      tracker_(context_, repair_queue_,
+               {.on_chunk_changed = std::bind_front(&SealConfirmer::ExamineChunk, &seal_confirmer_),
+                .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_)}),
+      dispatcher_(context_, {monitor_, tracker_, checker_, scheduler_, budget_}),
+      rebalancer_(context_, placement_, repair_queue_, tracker_) {
+  context_.Spawn(Run());
+}
+
+absl::Status LeaderTerm::CheckReady() const {
+  if (is_ready_) return absl::OkStatus();
+  return WithRetryDelay(
+      absl::UnavailableError("the new leader does not know the state of the chunkservers yet"),
+      10ms);
+}
+
+absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
+    std::span<const DiskId> avoided_disk_ids) {
+  if (context_.IsFrozen()) {
+    return absl::UnavailableError("the cluster is frozen: " +
+                                  context_.GetState().GetFreezeReason());
+  }
+  DiskList avoided_disks;
+  for (const DiskId id :
+       avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
+    if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
+  }
+  ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
+                   placement_.ChoosePlacement(avoided_disks));
+  std::array<DiskId, kReplicaCount> disk_ids = {};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    context_.GetCatalog().AddLoad(disks[index]);
+    disk_ids[index] = context_.GetDiskId(disks[index]);
+  }
+  return disk_ids;
+}
+
+void LeaderTerm::FillStatus(bool includes_servers, proto::ClusterStatus& status) const {
+  FillServerStatus(context_, monitor_, includes_servers, status);
+  tracker_.FillCounts(*status.mutable_chunks());
+  status.mutable_chunks()->set_total(context_.GetChunks().GetChunkCount());
+  status.mutable_chunks()->set_open(context_.GetState().GetOpenChunks().size());
+
+  proto::ClusterStatus::Repair& repair = *status.mutable_repair();
+  repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +
+                             repair_queue_.GetByteCount(RepairPriority::kRepair) +
+                             repair_queue_.GetByteCount(RepairPriority::kDrain) +
+                             dispatcher_.GetRunningByteCount());
+  repair.set_running_tasks(dispatcher_.GetRunningTaskCount());
+  repair.set_estimated_seconds(RoundUpToSeconds(dispatcher_.GetRemainingTime()));
+  repair.set_is_held(monitor_.IsRepairHeld());
+
+  proto::ClusterStatus::Scrub& scrub = *status.mutable_scrub();
+  scrub.set_oldest_unverified_age_seconds(RoundUpToSeconds(scrubber_.GetOldestUnverifiedAge()));
+  scrub.set_period_seconds(RoundUpToSeconds(context_.settings.scrub_period));
+  scrub.set_damaged_replicas_found(scrubber_.GetBadReplicaCount());
+
+  *status.mutable_traffic() = monitor_.GetTraffic();
+  status.set_freeze_reason(context_.GetState().GetFreezeReason());
+  *status.mutable_background_policy() = context_.GetState().GetBackgroundPolicy();
+}
+
+Task<> LeaderTerm::Run() {
+  while (!monitor_.IsReady()) {
+    if (!co_await context_.Sleep(1ms)) co_return;
+  }
+  tracker_.Start();
+  context_.Spawn(dispatcher_.Run());
+  context_.Spawn(rebalancer_.Run());
+  is_ready_ = true;
+  while (context_.IsActive()) {
+    proto::ClusterStatus status;
+    FillStatus(/*includes_servers=*/false, status);
+    PublishStatusMetrics(status);
+    co_await context_.Sleep(kMetricsInterval);
+  }
+  PublishStatusMetrics({});
+}
+
+void LeaderTerm::ExamineDisk(DiskIndex disk) {
+  tracker_.ExamineDisk(disk);
+  reconciler_.ExamineDisk(disk);
+  scrubber_.AddDisk(disk);
+}
+
+}  // namespace rackfs

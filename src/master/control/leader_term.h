@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "master/control/finding_collector.h"
+#include "master/control/inventory_reconciler.h"
+#include "master/control/rebalancer.h"
+#include "master/control/repair_dispatcher.h"
+#include "master/control/replica_deleter.h"
+#include "master/control/scrubber.h"
+#include "master/control/seal_confirmer.h"
+
+namespace rackfs {
+
+// All state that exists only while this master leads, and the connections between its components.
+// Its tasks start on construction and end soon after the leadership.
+//
+// Lifetime: destroy it only if LeaderContext::HasRunningTasks() is false, or after
+// Runtime::Shutdown().
+class LeaderTerm final : public ClusterObserver {
+ public:
+  LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership);
+
+  LeaderContext& GetContext() { return context_; }
+  RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
+
+  // Returns Unavailable with a retry delay until the state of every chunkserver has been derived.
+  absl::Status CheckReady() const;
+
+  // See ClusterController. Both require CheckReady().
+  absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
+      std::span<const DiskId> avoided_disk_ids);
+  void FillStatus(bool includes_servers, proto::ClusterStatus& status) const;
+
+  void OnChunkChanged(ChunkId chunk_id) override { tracker_.NoteChunkChange(chunk_id); }
+  void OnServerChanged(ServerIndex server_index) override {
+    monitor_.NoteServerChange(server_index);
+  }
+  void OnDeletionScheduled(DiskIndex disk_index) override { deleter_.NoteDeletion(disk_index); }
+
+ private:
+  Task<> Run();
+  void ExamineDisk(DiskIndex disk);
+
+  LeaderContext context_;
+  RollbackDetector rollback_detector_;
+  ServerMonitor monitor_;
+  ReplicaChecker checker_;
+  SealConfirmer seal_confirmer_;
+  InventoryReconciler reconciler_;
+  FindingCollector finding_collector_;
+  ReplicaDeleter deleter_;
+  Scrubber scrubber_;
+  PlacementPolicy placement_;
+  BandwidthBudget budget_;
+  RepairQueue repair_queue_;
+  RepairScheduler scheduler_;
+  RedundancyTracker tracker_;
+  RepairDispatcher dispatcher_;
+  Rebalancer rebalancer_;
+  bool is_ready_ = false;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,149 @@
+#include "master/control/rebalancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+
+// An imbalance must last for this many rounds, so that a burst of writes does not cause moves.
+constexpr int kMinImbalancedRoundCount = 10;
+
+constexpr size_t kSamplesPerRound = 2048;
+constexpr size_t kSamplesPerSlice = 128;
+constexpr size_t kMaxMoveCount = 4096;
+constexpr double kMaxIncomingBytes = kGiB;
+
+// A disk is out of balance beyond both this fraction of its share and this many standard deviations
+// of random placement. Moves then continue until it is within half of that.
+constexpr double kToleranceFraction = 0.1;
+constexpr double kToleranceDeviations = 4;
+
+}  // namespace
+
+Task<> Rebalancer::Run() {
+  int imbalanced_round_count = 0;
+  while (co_await context_.Sleep(kRoundInterval)) {
+    if (HasMoreUrgentWork()) {
+      imbalanced_round_count = 0;
+      continue;
+    }
+    ComputeBalances();
+    const bool is_imbalanced = std::ranges::any_of(balances_, [](const Balance& balance) {
+      return std::abs(balance.excess_bytes) > balance.tolerance_bytes;
+    });
+    if (imbalanced_round_count < kMinImbalancedRoundCount) {
+      imbalanced_round_count = is_imbalanced ? imbalanced_round_count + 1 : 0;
+    } else if (co_await RequestMoves() == 0 && !is_imbalanced && tracker_.GetMoves().empty()) {
+      imbalanced_round_count = 0;
+    }
+  }
+}
+
+bool Rebalancer::HasMoreUrgentWork() const {
+  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
+  proto::ClusterStatus::Chunks counts;
+  tracker_.FillCounts(counts);
+  return context_.IsFrozen() ||
+         GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate()) == 0 ||
+         counts.surplus() > tracker_.GetMoves().size() ||
+         queue_.GetByteCount(RepairPriority::kRepair) > 0 ||
+         queue_.GetByteCount(RepairPriority::kDrain) > 0;
+}
+
+void Rebalancer::ComputeBalances() {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  double total_capacity = 0;
+  double total_bytes = 0;
+  double total_count = 0;
+  for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
+    if (!catalog.GetDisk(disk).IsInService()) continue;
+    const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
+    total_capacity += static_cast<double>(catalog.GetDisk(disk).capacity_bytes);
+    total_bytes += static_cast<double>(inventory.sealed_bytes);
+    total_count += static_cast<double>(inventory.slots.size());
+  }
+  balances_.assign(catalog.GetDiskCount(), {});
+  if (total_capacity == 0 || total_bytes == 0) return;
+
+  for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
+    if (!catalog.GetDisk(disk).IsInService()) continue;
+    const double share =
+        total_bytes * static_cast<double>(catalog.GetDisk(disk).capacity_bytes) / total_capacity;
+    const auto stored_bytes =
+        static_cast<double>(context_.GetChunks().GetInventory(disk).sealed_bytes);
+    balances_[disk] = {
+        stored_bytes - share,
+        std::max(kToleranceFraction * share,
+                 kToleranceDeviations * std::sqrt(share * total_bytes / total_count))};
+  }
+  for (const auto& [chunk_id, move] : tracker_.GetMoves()) {
+    if (!context_.GetChunks().FindReplica(chunk_id, move.source)) continue;
+    const double length = context_.GetChunks().FindChunk(chunk_id)->length;
+    CountMove(move, length);
+    if (context_.GetChunks().FindReplica(chunk_id, move.destination)) {
+      balances_[move.destination].excess_bytes -= length;
+    }
+  }
+}
+
+void Rebalancer::CountMove(ReplicaMove move, double byte_count) {
+  balances_[move.source].excess_bytes -= byte_count;
+  balances_[move.destination].excess_bytes += byte_count;
+  balances_[move.destination].incoming_bytes += byte_count;
+}
+
+Task<size_t> Rebalancer::RequestMoves() {
+  std::vector<DiskIndex> sources;
+  for (DiskIndex disk = 0; disk < balances_.size(); ++disk) {
+    if (balances_[disk].excess_bytes > 0) sources.push_back(disk);
+  }
+  size_t move_count = 0;
+  for (size_t count = 1;
+       count <= kSamplesPerRound && !sources.empty() && tracker_.GetMoves().size() < kMaxMoveCount;
+       ++count) {
+    move_count += TryMove(sources[context_.runtime.GetRandomBelow(sources.size())]) ? 1 : 0;
+    if (count % kSamplesPerSlice == 0 && !co_await context_.EndSlice()) break;
+  }
+  co_return move_count;
+}
+
+bool Rebalancer::TryMove(DiskIndex source) {
+  const ChunkTable& chunks = context_.GetChunks();
+  const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(source).slots;
+  if (slots.empty()) return false;
+  const ChunkSlot slot = *slots.lower_bound(
+      *slots.begin() + context_.runtime.GetRandomBelow(*slots.rbegin() - *slots.begin() + 1));
+  const ChunkId chunk_id = chunks.GetChunkId(slot);
+  const ChunkRecord& record = *chunks.FindChunk(chunk_id);
+  const Balance& source_balance = balances_[source];
+  if (!record.is_sealed || source_balance.excess_bytes < record.length / 2.0 ||
+      !tracker_.IsChunkOrdinary(chunk_id)) {
+    return false;
+  }
+
+  DiskList kept_disks;
+  for (const Replica& replica : record.first_replicas) {
+    if (replica.disk_index != source) kept_disks.push_back(DiskIndex{replica.disk_index});
+  }
+  std::optional<DiskIndex> destination;
+  for (const DiskIndex candidate : placement_.FindSubstitutes(kept_disks)) {
+    if (candidate >= balances_.size()) continue;
+    const Balance& balance = balances_[candidate];
+    const bool is_needed = source_balance.excess_bytes > source_balance.tolerance_bytes / 2 ||
+                           balance.excess_bytes < -balance.tolerance_bytes / 2;
+    if (is_needed && balance.excess_bytes < -(record.length / 2.0) &&
+        balance.incoming_bytes < kMaxIncomingBytes &&
+        (!destination || balance.excess_bytes < balances_[*destination].excess_bytes)) {
+      destination = candidate;
+    }
+  }
+  if (!destination) return false;
+  CountMove({source, *destination}, record.length);
+  tracker_.RequestMove(chunk_id, {source, *destination});
+  return true;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <utility>
+
+#include <absl/container/btree_map.h>
+
+#include "master/control/work_queue.h"
+#include "proto/chunkserver.pb.h"
+
+namespace rackfs {
+
+// Executes the pending deletions of the log once they are ControlSettings::deletion_delay old on
+// this leader's monotonic clock. A new leader restarts the delay.
+class ReplicaDeleter {
+ public:
+  explicit ReplicaDeleter(LeaderContext& context);
+
+  // Does not access the cluster state.
+  void NoteDeletion(DiskIndex disk);
+
+ private:
+  Task<> TrackLogAge();
+  Task<absl::Status> DeleteBatch(DiskIndex disk);
+
+  // Advances the disk's cursor over its pending deletions and returns those that are due.
+  proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count);
+
+  // True if the chunk exists and is short of replicas, so that even an unlisted copy is valuable.
+  bool IsChunkAtRisk(ChunkId chunk_id) const;
+  Duration GetPollInterval() const;
+
+  LeaderContext& context_;
+  // The applied log index at times within the delay, oldest first.
+  std::deque<std::pair<TimePoint, LogIndex>> log_samples_;
+  // Deletions that were scheduled at or before this index are due.
+  LogIndex due_log_index_ = 0;
+  absl::btree_map<DiskIndex, ChunkId> cursors_;
+  WorkQueue<DiskIndex> queue_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "master/control/leader_context.h"
+
+namespace rackfs {
+
+// Returns an empty string if a chunkserver can have received `stamp` from an earlier or the current
+// leader of this log, and otherwise the contradiction.
+std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
+                              const Leadership& leadership, LogIndex applied_log_index);
+
+// Freezes the cluster when a chunkserver has seen a master state that this group does not have.
+class RollbackDetector {
+ public:
+  explicit RollbackDetector(LeaderContext& context) : context_(context) {}
+
+  // Returns false if the leader must not command the server or trust its listings. Unless a newer
+  // leader explains the stamp, the cluster is then frozen.
+  bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
+
+  // Ends the freeze. Returns FailedPrecondition while a chunkserver of another history is running.
+  Task<absl::Status> AcceptRestore();
+
+ private:
+  std::string FindConflict(const proto::LeaderStamp& stamp) const;
+  Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);
+
+  LeaderContext& context_;
+  uint32_t highest_epoch_ = 0;
+  std::string foreign_server_name_;
+  TimePoint foreign_server_time_;
+};
+
+}  // namespace rackfs

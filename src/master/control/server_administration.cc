@@ -1,0 +1,124 @@
+#include "master/control/server_administration.h"
+
+#include <algorithm>
+
+#include <absl/container/btree_set.h>
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kMaxMaintenanceMs = uint64_t{366} * 24 * 60 * 60 * 1000;
+
+absl::StatusOr<std::vector<ServerIndex>> ResolveServers(const ServerTable& servers,
+                                                        const std::string& target) {
+  std::vector<ServerIndex> rack_servers;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (!server.is_removed && server.rack == target) rack_servers.push_back(index);
+  }
+  const std::optional<ServerIndex> server = servers.FindServer(target);
+  if (server && rack_servers.empty()) return std::vector{*server};
+  if (server && rack_servers != std::vector{*server}) {
+    return absl::InvalidArgumentError("target names both a rack and a chunkserver: target=" +
+                                      target);
+  }
+  if (rack_servers.empty()) {
+    return absl::NotFoundError("no rack, chunkserver or disk has this name: target=" + target);
+  }
+  return rack_servers;
+}
+
+absl::StatusOr<absl::btree_set<DiskIndex>> ResolveDisks(const ServerTable& servers,
+                                                        const std::string& target) {
+  absl::btree_set<DiskIndex> disks;
+  const size_t separator = target.find(':');
+  const std::optional<ServerIndex> owner = servers.FindServer(target.substr(0, separator));
+  if (separator != std::string::npos && owner) {
+    for (const DiskIndex disk : servers.GetServer(*owner).disks) {
+      if (servers.GetDisk(disk).path == target.substr(separator + 1)) disks.insert(disk);
+    }
+    if (!disks.empty()) return disks;
+  }
+  ASSIGN_OR_RETURN(const std::vector<ServerIndex> server_indexes, ResolveServers(servers, target));
+  for (const ServerIndex server : server_indexes) {
+    disks.insert(servers.GetServer(server).disks.begin(), servers.GetServer(server).disks.end());
+  }
+  return disks;
+}
+
+absl::Status CheckRemainingRacks(const ServerTable& servers,
+                                 const absl::btree_set<DiskIndex>& disks,
+                                 const std::string& target) {
+  absl::btree_set<RackIndex> racks;
+  for (DiskIndex disk = 0; disk < servers.GetDiskCount() && racks.size() < kReplicaCount; ++disk) {
+    if (servers.IsDiskAvailable(disk) && !servers.GetDisk(disk).is_draining &&
+        !disks.contains(disk)) {
+      racks.insert(servers.GetServerOfDisk(disk).rack_index);
+    }
+  }
+  if (racks.size() >= kReplicaCount) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the drain would leave too few racks: target=%s remaining_racks=%d required_racks=%d", target,
+      racks.size(), kReplicaCount));
+}
+
+}  // namespace
+
+Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
+                                                       proto::DrainRequest request) {
+  CO_ASSIGN_OR_RETURN(const absl::btree_set<DiskIndex> disks,
+                      ResolveDisks(context.GetServers(), request.target()));
+  const bool is_draining = !request.is_cancellation();
+  proto::ClusterCommand command;
+  command.mutable_set_draining()->set_is_draining(is_draining);
+  for (const DiskIndex disk : disks) {
+    if (context.GetServers().GetDisk(disk).is_draining == is_draining) continue;
+    command.mutable_set_draining()->add_disk_ids(context.GetDiskId(disk));
+  }
+  if (command.set_draining().disk_ids().empty()) {
+    // A deposed leader must not report that removal is safe.
+    CO_RETURN_IF_ERROR(co_await context.master.WaitForReadIndex(context.GetTime() +
+                                                                LeaderContext::kDefaultTimeout));
+  } else {
+    if (is_draining) {
+      CO_RETURN_IF_ERROR(CheckRemainingRacks(context.GetServers(), disks, request.target()));
+    }
+    CO_RETURN_IF_ERROR((co_await context.Propose(std::move(command))).status());
+  }
+
+  proto::DrainResponse response;
+  for (const DiskIndex disk : disks) {
+    const DiskInventory& inventory = context.GetChunks().GetInventory(disk);
+    response.set_remaining_replicas(response.remaining_replicas() + inventory.slots.size());
+    response.set_remaining_bytes(response.remaining_bytes() + inventory.sealed_bytes);
+  }
+  // A copy that started before the drain can still add replicas.
+  for (const auto& [task_id, task] : context.GetState().GetRepairTasks()) {
+    if (!disks.contains(*context.GetServers().FindDisk(task.disk_id()))) continue;
+    response.set_remaining_replicas(response.remaining_replicas() + task.chunk_ids_size());
+  }
+  co_return response;
+}
+
+Task<absl::Status> SetTargetMaintenance(LeaderContext& context,
+                                        proto::AdministrationRequest::Maintenance request) {
+  if (request.duration_ms() > kMaxMaintenanceMs) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("maintenance is too long: duration_ms=%d max_duration_ms=%d",
+                        request.duration_ms(), kMaxMaintenanceMs));
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<ServerIndex> servers,
+                      ResolveServers(context.GetServers(), request.target()));
+  proto::ClusterCommand command;
+  for (const ServerIndex server : servers) {
+    command.mutable_set_maintenance()->add_server_names(
+        context.GetServers().GetServer(server).name);
+  }
+  if (request.duration_ms() != 0) {
+    command.mutable_set_maintenance()->set_until_unix_ms(
+        context.liveness.GetClusterTimeMs() + static_cast<int64_t>(request.duration_ms()));
+  }
+  co_return (co_await context.Propose(std::move(command))).status();
+}
+
+}  // namespace rackfs

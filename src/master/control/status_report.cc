@@ -1,0 +1,128 @@
+#include "master/control/status_report.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+
+namespace rackfs {
+namespace {
+
+void CountServer(bool is_dead, bool is_live, proto::ServerCounts& counts) {
+  if (is_dead) {
+    counts.set_dead(counts.dead() + 1);
+  } else if (is_live) {
+    counts.set_live(counts.live() + 1);
+  } else {
+    counts.set_suspect(counts.suspect() + 1);
+  }
+}
+
+template <typename Totals>
+void AddSpace(const DiskView& view, Totals& totals) {
+  totals.set_capacity_bytes(totals.capacity_bytes() + view.capacity_bytes);
+  totals.set_available_bytes(totals.available_bytes() + view.available_bytes);
+}
+
+// A disk that was registered a moment ago may not be in the catalog.
+DiskView GetDiskView(const LeaderContext& context, DiskIndex disk) {
+  return disk < context.GetCatalog().GetDiskCount() ? context.GetCatalog().GetDisk(disk)
+                                                    : DiskView();
+}
+
+const char* GetDiskStateName(const DiskRecord& disk, const DiskView& view) {
+  if (disk.is_failed) return "failed";
+  if (!disk.is_reconciled) return "reconciling";
+  return view.condition == DiskCondition::kHealthy ? "online" : "unhealthy";
+}
+
+void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, ServerIndex index,
+                    proto::ClusterStatus::Server& entry) {
+  const ServerRecord& server = context.GetServers().GetServer(index);
+  entry.set_name(server.name);
+  entry.set_rack(server.rack);
+  entry.set_host(server.host);
+  entry.set_address(server.address);
+  entry.set_state(monitor.IsLive(index) ? "live" : "suspect");
+  if (server.is_dead) entry.set_state("dead");
+  entry.set_is_in_maintenance(monitor.IsInMaintenance(server));
+  for (const DiskIndex disk_index : server.disks) {
+    const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
+    const DiskView view = GetDiskView(context, disk_index);
+    const size_t replica_count = context.GetChunks().GetInventory(disk_index).slots.size();
+    proto::ClusterStatus::Disk& disk_entry = *entry.add_disks();
+    disk_entry.set_disk_id(disk.disk_id);
+    disk_entry.set_path(disk.path);
+    disk_entry.set_state(GetDiskStateName(disk, view));
+    disk_entry.set_is_draining(disk.is_draining || view.is_draining);
+    disk_entry.set_replica_count(replica_count);
+    AddSpace(view, disk_entry);
+  }
+}
+
+}  // namespace
+
+void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
+                      bool includes_servers, proto::ClusterStatus& status) {
+  const ServerTable& servers = context.GetServers();
+  std::vector<proto::ClusterStatus::Rack*> racks(servers.GetRackCount());
+  uint64_t pending_deletion_count = 0;
+  status.mutable_chunkservers();
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    proto::ClusterStatus::Rack*& rack = racks[server.rack_index];
+    if (rack == nullptr) (rack = status.add_racks())->set_name(server.rack);
+    CountServer(server.is_dead, monitor.IsLive(index), *status.mutable_chunkservers());
+    CountServer(server.is_dead, monitor.IsLive(index), *rack->mutable_chunkservers());
+    for (const DiskIndex disk : server.disks) {
+      pending_deletion_count += context.GetState().GetPendingDeletions(disk).size();
+      if (!monitor.IsLive(index)) continue;
+      AddSpace(GetDiskView(context, disk), status);
+      AddSpace(GetDiskView(context, disk), *rack);
+    }
+    if (includes_servers) DescribeServer(context, monitor, index, *status.add_servers());
+  }
+  const auto has_lower_name = [](const auto* left, const auto* right) {
+    return left->name() < right->name();
+  };
+  std::sort(status.mutable_racks()->pointer_begin(), status.mutable_racks()->pointer_end(),
+            has_lower_name);
+  std::sort(status.mutable_servers()->pointer_begin(), status.mutable_servers()->pointer_end(),
+            has_lower_name);
+  status.mutable_chunks()->set_pending_deletions(pending_deletion_count);
+  status.set_writable_racks(context.GetCatalog().GetWritableRacks().size());
+}
+
+void PublishStatusMetrics(const proto::ClusterStatus& status) {
+  const auto set_gauge = [](const std::string& name, const char* help, uint64_t value,
+                            const prometheus::Labels& labels = {}) {
+    GetGauge("rackfs_cluster_" + name, help, labels).Set(static_cast<double>(value));
+  };
+  const proto::ServerCounts& servers = status.chunkservers();
+  for (const auto& [state, count] : {std::pair{"live", servers.live()},
+                                     {"suspect", servers.suspect()},
+                                     {"dead", servers.dead()}}) {
+    set_gauge("chunkservers", "Chunkservers by state", count, {{"state", state}});
+  }
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  set_gauge("chunks", "Chunks in the chunk table", chunks.total());
+  set_gauge("under_replicated_chunks", "Chunks with good replicas in fewer than three live racks",
+            chunks.under_replicated());
+  set_gauge("single_replica_chunks", "Chunks with good replicas in one live rack",
+            chunks.single_replica());
+  set_gauge("lost_chunks", "Chunks that cannot be restored", chunks.lost());
+  set_gauge("repair_remaining_bytes", "Bytes that repair and drain still have to copy",
+            status.repair().remaining_bytes());
+  set_gauge("repair_held", "1 while mass silence restricts repair",
+            status.repair().is_held() ? 1 : 0);
+  set_gauge("frozen", "1 while a rollback of the masters blocks changes",
+            status.freeze_reason().empty() ? 0 : 1);
+  set_gauge("scrub_age_seconds", "Age of the oldest unverified replica",
+            status.scrub().oldest_unverified_age_seconds());
+  set_gauge("scrub_period_seconds", "The value of scrub.period", status.scrub().period_seconds());
+  set_gauge("writable_racks", "Racks that accept new chunks", status.writable_racks());
+  set_gauge("capacity_bytes", "Raw space of the live chunkservers", status.capacity_bytes());
+  set_gauge("available_bytes", "Free raw space of the live chunkservers", status.available_bytes());
+}
+
+}  // namespace rackfs
