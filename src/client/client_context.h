@@ -1,10 +1,10 @@
 #pragma once
 
 #include "client/chunk_pool.h"
+#include "client/client_session.h"
 #include "client/master_client.h"
 #include "client/replica_health.h"
 #include "client/retry.h"
-#include "client/session.h"
 #include "common/constants.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
@@ -73,7 +73,7 @@ struct ClientContext {
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
   MemoryBudget memory{runtime};
   MasterClient masters{runtime, rpc, retry_budget, config};
-  Session session{runtime, masters, config.timeout};
+  ClientSession session{runtime, masters, config.timeout};
   WriteHealth write_health{runtime};
   ReadHealth read_health{runtime, config.rack};
   ChunkPool chunk_pool{*this};

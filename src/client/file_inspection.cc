@@ -4,8 +4,8 @@
 #include <set>
 
 #include "client/client_core.h"
+#include "client/extent_reader.h"
 #include "client/proto_conversion.h"
-#include "client/replica_reader.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -155,7 +155,7 @@ Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference fil
   CO_ASSIGN_OR_RETURN(const auto extents, co_await ExtentCache::Open(*context_, file, range));
   FileChecksum checksum{.file = extents->GetFileInfo()};
   const uint64_t end = GetRangeEnd(range, checksum.file.size);
-  ReplicaReader replicas(*context_, extents, end);
+  ExtentReader replicas(*context_, extents, end);
   for (uint64_t offset = range.offset; offset < end;) {
     CO_ASSIGN_OR_RETURN(const auto parts, co_await TakeParts(*extents, offset, end, kToEndOfFile));
     std::vector<Task<absl::StatusOr<uint32_t>>> tasks;

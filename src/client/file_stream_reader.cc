@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "client/replica_reader.h"
+#include "client/extent_reader.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -21,7 +21,7 @@ class FileStreamReader : public StreamReader {
       : context_(context),
         extents_(std::move(extents)),
         end_offset_(GetRangeEnd(range, extents_->GetFileInfo().size)),
-        replicas_(std::make_shared<ReplicaReader>(context, extents_, end_offset_)),
+        replicas_(std::make_shared<ExtentReader>(context, extents_, end_offset_)),
         call_order_(context.runtime, 1),
         read_offset_(range.offset),
         fetch_offset_(range.offset) {
@@ -45,7 +45,7 @@ class FileStreamReader : public StreamReader {
       window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + pieces_.front().length);
     }
     ReadAhead();
-    ReplicaReader::Result result = *co_await pieces_.front().result.TakeValue();
+    ExtentReader::Result result = *co_await pieces_.front().result.TakeValue();
     status_ = result.status;
     if (absl::Status status = VerifyExtentChecksum(*pieces_.front().extent, result); !status.ok()) {
       status_ = std::move(status);
@@ -69,7 +69,7 @@ class FileStreamReader : public StreamReader {
     uint64_t length;
     // Shared with the fetch, which can outlive the stream.
     std::shared_ptr<Semaphore::Permit> memory;
-    Promise<ReplicaReader::Result> result;
+    Promise<ExtentReader::Result> result;
   };
 
   // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
@@ -116,8 +116,8 @@ class FileStreamReader : public StreamReader {
     fetch_offset_ += length;
   }
 
-  static Task<ReplicaReader::Result> FetchPiece(
-      std::shared_ptr<ReplicaReader> replicas,
+  static Task<ExtentReader::Result> FetchPiece(
+      std::shared_ptr<ExtentReader> replicas,
       [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, uint64_t offset,
       uint64_t length) {
     co_return co_await replicas->ReadRange(offset, length);
@@ -125,7 +125,7 @@ class FileStreamReader : public StreamReader {
 
   // Compares the bytes of an extent that is read whole with the CRC that its writer committed.
   absl::Status VerifyExtentChecksum(const proto::LocatedExtent& extent,
-                                    const ReplicaReader::Result& result) {
+                                    const ExtentReader::Result& result) {
     if (read_offset_ == extent.file_offset() && extent.extent().has_crc32c()) {
       checked_extent_ = {.offset = read_offset_,
                          .end = GetExtentEnd(extent),
@@ -155,7 +155,7 @@ class FileStreamReader : public StreamReader {
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
   const uint64_t end_offset_;
-  const std::shared_ptr<ReplicaReader> replicas_;
+  const std::shared_ptr<ExtentReader> replicas_;
   Semaphore call_order_;
   absl::Status status_;
   // `pieces_` covers [read_offset_, fetch_offset_).

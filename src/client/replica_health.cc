@@ -32,7 +32,7 @@ constexpr double kSuspectCost = 1e12;
 
 }  // namespace
 
-void WriteHealth::RecordChain(const ReplicaList& replicas) {
+void WriteHealth::RecordChain(const ReplicaLocations& replicas) {
   for (const proto::ReplicaLocation& replica : replicas) {
     disks_[replica.disk_id()].rack = replica.rack();
   }
@@ -42,7 +42,7 @@ void WriteHealth::RecordDiskFailure(DiskId disk_id) {
   ExtendAvoidance(disks_[disk_id].avoidance, kDiskAvoidanceTime);
 }
 
-void WriteHealth::RecordChainFailure(const ReplicaList& replicas) {
+void WriteHealth::RecordChainFailure(const ReplicaLocations& replicas) {
   for (const proto::ReplicaLocation& replica : replicas) {
     ExtendAvoidance(disks_[replica.disk_id()].avoidance, kChainAvoidanceTime);
   }
@@ -53,7 +53,7 @@ void WriteHealth::RecordServerFailure(const proto::ReplicaLocation& replica) {
   ExtendAvoidance(racks_[replica.rack()], kRackAvoidanceTime);
 }
 
-void WriteHealth::RecordWrite(const ReplicaList& replicas, TimePoint send_time,
+void WriteHealth::RecordWrite(const ReplicaLocations& replicas, TimePoint send_time,
                               const google::protobuf::RepeatedField<uint32_t>& disk_latencies_us) {
   latency_.RecordLatency(runtime_.GetTime() - send_time);
   newest_completed_send_time_ = std::max(newest_completed_send_time_, send_time);
@@ -84,7 +84,7 @@ void WriteHealth::RecordDiskLatency(DiskId disk_id, bool is_slow, TimePoint send
   }
 }
 
-bool WriteHealth::HasFailedSince(const ReplicaList& replicas, TimePoint time) const {
+bool WriteHealth::HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const {
   if (last_avoidance_end_ <= runtime_.GetTime()) return false;
   return std::ranges::any_of(replicas, [&](const proto::ReplicaLocation& replica) {
     const auto disk = disks_.find(replica.disk_id());
@@ -122,7 +122,7 @@ bool WriteHealth::HasDiskFailedSince(const Disk& disk, TimePoint time) const {
   return is_relevant(disk.avoidance) || (rack != racks_.end() && is_relevant(rack->second));
 }
 
-std::vector<size_t> ReadHealth::RankReplicas(const ReplicaList& replicas,
+std::vector<size_t> ReadHealth::RankReplicas(const ReplicaLocations& replicas,
                                              DiskId preferred_disk_id) {
   std::vector<double> costs;
   for (const proto::ReplicaLocation& replica : replicas) {

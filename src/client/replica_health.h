@@ -14,7 +14,7 @@
 
 namespace rackfs {
 
-using ReplicaList = google::protobuf::RepeatedPtrField<proto::ReplicaLocation>;
+using ReplicaLocations = google::protobuf::RepeatedPtrField<proto::ReplicaLocation>;
 
 // What the writes of this client have shown about disks and racks.
 //
@@ -24,21 +24,21 @@ class WriteHealth {
   explicit WriteHealth(Runtime& runtime) : runtime_(runtime) {}
 
   // Learns the racks of the disks of a new chunk.
-  void RecordChain(const ReplicaList& replicas);
+  void RecordChain(const ReplicaLocations& replicas);
 
   void RecordDiskFailure(DiskId disk_id);
   // The failure is on one of `replicas`, so all are avoided, but briefly.
-  void RecordChainFailure(const ReplicaList& replicas);
+  void RecordChainFailure(const ReplicaLocations& replicas);
   // Also avoids the rest of the rack, until the masters would have noticed that it is down.
   void RecordServerFailure(const proto::ReplicaLocation& replica);
 
   // Records the reply to a frame that was sent at `send_time`. A disk that is much slower than the
   // rest of its chain several times in a row is avoided.
-  void RecordWrite(const ReplicaList& replicas, TimePoint send_time,
+  void RecordWrite(const ReplicaLocations& replicas, TimePoint send_time,
                    const google::protobuf::RepeatedField<uint32_t>& disk_latencies_us);
 
   // Returns true if one of `replicas` is avoided because of a failure at or after `time`.
-  bool HasFailedSince(const ReplicaList& replicas, TimePoint time) const;
+  bool HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const;
   std::vector<DiskId> GetAvoidedDisks() const;
 
   // A time within which most frames are acknowledged.
@@ -86,7 +86,7 @@ class ReadHealth {
 
   // Returns the indexes of `replicas`, the nearest and least loaded first. `preferred_disk_id`
   // comes first unless it is suspect or has failed.
-  std::vector<size_t> RankReplicas(const ReplicaList& replicas, DiskId preferred_disk_id);
+  std::vector<size_t> RankReplicas(const ReplicaLocations& replicas, DiskId preferred_disk_id);
 
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);

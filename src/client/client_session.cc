@@ -1,4 +1,4 @@
-#include "client/session.h"
+#include "client/client_session.h"
 
 #include <algorithm>
 
@@ -15,8 +15,8 @@ constexpr Duration kInitialKeepAliveInterval = 250ms;
 
 }  // namespace
 
-Task<absl::StatusOr<proto::MutationResponse>> Session::ApplyMutation(proto::MutationRequest request,
-                                                                     MasterCallOptions options) {
+Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyMutation(
+    proto::MutationRequest request, MasterCallOptions options) {
   const TimePoint deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
   options.deadline = deadline;
   Backoff backoff;
@@ -35,7 +35,7 @@ Task<absl::StatusOr<proto::MutationResponse>> Session::ApplyMutation(proto::Muta
   }
 }
 
-Task<absl::Status> Session::Close(TimePoint deadline) {
+Task<absl::Status> ClientSession::Close(TimePoint deadline) {
   is_closed_ = true;
   if (session_id_ == 0) co_return absl::OkStatus();
   proto::MutationRequest request;
@@ -45,7 +45,7 @@ Task<absl::Status> Session::Close(TimePoint deadline) {
   co_return GetReason(status) == ErrorReason::kSessionExpired ? absl::OkStatus() : status;
 }
 
-Task<absl::Status> Session::EnsureOpen(MasterCallOptions options) {
+Task<absl::Status> ClientSession::EnsureOpen(MasterCallOptions options) {
   while (session_id_ == 0 && !is_closed_) {
     if (is_opening_) {
       co_await state_change_.WaitUntil([this] { return !is_opening_; });
@@ -74,8 +74,8 @@ Task<absl::Status> Session::EnsureOpen(MasterCallOptions options) {
   co_return is_closed_ ? absl::CancelledError("the client is closed") : absl::OkStatus();
 }
 
-Task<absl::StatusOr<proto::MutationResponse>> Session::SendInSession(proto::MutationRequest request,
-                                                                     MasterCallOptions options) {
+Task<absl::StatusOr<proto::MutationResponse>> ClientSession::SendInSession(
+    proto::MutationRequest request, MasterCallOptions options) {
   const SessionId session_id = session_id_;
   const auto has_sequence = [this, session_id] {
     return session_id_ != session_id || pending_sequences_.empty() ||
@@ -104,7 +104,7 @@ Task<absl::StatusOr<proto::MutationResponse>> Session::SendInSession(proto::Muta
   co_return response;
 }
 
-Task<> Session::KeepAlive(SessionId session_id) {
+Task<> ClientSession::KeepAlive(SessionId session_id) {
   Duration interval = kInitialKeepAliveInterval;
   while (true) {
     co_await runtime_.Sleep(runtime_.AddJitter(interval));
@@ -120,7 +120,7 @@ Task<> Session::KeepAlive(SessionId session_id) {
   }
 }
 
-void Session::HandleExpiry(SessionId session_id, const absl::Status& status) {
+void ClientSession::HandleExpiry(SessionId session_id, const absl::Status& status) {
   if (session_id_ != session_id || GetReason(status) != ErrorReason::kSessionExpired) return;
   session_id_ = 0;
   state_change_.NotifyAll();

@@ -12,7 +12,7 @@ namespace rackfs {
 // requests, reads around damage, and refreshes stale locations and tokens.
 //
 // Thread ownership: belongs to the runtime. Lifetime: must outlive its pending calls.
-class ReplicaReader {
+class ExtentReader {
  public:
   struct Result {
     // The verified bytes before the first one that could not be read.
@@ -23,7 +23,7 @@ class ReplicaReader {
   };
 
   // Reads stay below `end_offset`, which is within the file.
-  ReplicaReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, uint64_t end_offset)
+  ExtentReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, uint64_t end_offset)
       : context_(context), extents_(std::move(extents)), end_offset_(end_offset) {}
 
   // `length` is at most kMaxFrameBytes. Calls may be concurrent.
@@ -42,9 +42,9 @@ class ReplicaReader {
     uint64_t length = 0;
     uint32_t crc32c = 0;
   };
-  using PartFetcher = Task<absl::StatusOr<Part>> (ReplicaReader::*)(ExtentPointer extent,
-                                                                    uint64_t chunk_offset,
-                                                                    uint64_t length);
+  using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
+                                                                   uint64_t chunk_offset,
+                                                                   uint64_t length);
 
   // Fetches consecutive parts until they cover the range or one fails.
   Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length);

@@ -1,4 +1,4 @@
-#include "client/replica_reader.h"
+#include "client/extent_reader.h"
 
 #include <algorithm>
 
@@ -114,18 +114,18 @@ Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext&
   co_return std::move(reply.header);
 }
 
-Task<ReplicaReader::Result> ReplicaReader::ReadRange(uint64_t offset, uint64_t length) {
-  return FetchParts(&ReplicaReader::ReadPart, offset, length);
+Task<ExtentReader::Result> ExtentReader::ReadRange(uint64_t offset, uint64_t length) {
+  return FetchParts(&ExtentReader::ReadPart, offset, length);
 }
 
-Task<absl::StatusOr<uint32_t>> ReplicaReader::FetchChecksum(uint64_t offset, uint64_t length) {
-  const Result result = co_await FetchParts(&ReplicaReader::CheckPart, offset, length);
+Task<absl::StatusOr<uint32_t>> ExtentReader::FetchChecksum(uint64_t offset, uint64_t length) {
+  const Result result = co_await FetchParts(&ExtentReader::CheckPart, offset, length);
   CO_RETURN_IF_ERROR(result.status);
   co_return result.crc32c;
 }
 
-Task<ReplicaReader::Result> ReplicaReader::FetchParts(PartFetcher fetch_part, uint64_t offset,
-                                                      uint64_t length) {
+Task<ExtentReader::Result> ExtentReader::FetchParts(PartFetcher fetch_part, uint64_t offset,
+                                                    uint64_t length) {
   Result result;
   std::vector<Buffer> buffers;
   for (const uint64_t end = offset + length; offset < end;) {
@@ -143,8 +143,9 @@ Task<ReplicaReader::Result> ReplicaReader::FetchParts(PartFetcher fetch_part, ui
   co_return result;
 }
 
-Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::FetchPartWithRetries(
-    PartFetcher fetch_part, uint64_t offset, uint64_t length) {
+Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(PartFetcher fetch_part,
+                                                                            uint64_t offset,
+                                                                            uint64_t length) {
   const TimePoint deadline = context_.GetDeadline();
   Backoff backoff;
   ExtentPointer damaged_extent;
@@ -182,9 +183,9 @@ Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::FetchPartWithRetries(
   }
 }
 
-Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::ReadPart(ExtentPointer extent,
-                                                                  uint64_t chunk_offset,
-                                                                  uint64_t length) {
+Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer extent,
+                                                                uint64_t chunk_offset,
+                                                                uint64_t length) {
   const ChunkId chunk_id = extent->extent().chunk_id();
   if (chunk_id == 0) {
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
@@ -233,9 +234,9 @@ Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::ReadPart(ExtentPointer 
   co_return error;
 }
 
-Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::CheckPart(ExtentPointer extent,
-                                                                   uint64_t chunk_offset,
-                                                                   uint64_t length) {
+Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer extent,
+                                                                 uint64_t chunk_offset,
+                                                                 uint64_t length) {
   if (extent->extent().chunk_id() == 0) co_return Part{{}, length, ComputeZerosCrc32c(length)};
   if (extent->extent().has_crc32c() && length == extent->extent().length()) {
     co_return Part{{}, length, extent->extent().crc32c()};
@@ -265,7 +266,7 @@ Task<absl::StatusOr<ReplicaReader::Part>> ReplicaReader::CheckPart(ExtentPointer
   co_return Part{{}, part.length, part.crc32c};
 }
 
-std::vector<size_t> ReplicaReader::RankReplicas(const proto::LocatedExtent& extent) {
+std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent) {
   const ChunkId chunk_id = extent.extent().chunk_id();
   auto preference =
       std::ranges::find(preferred_disks_, chunk_id, &std::pair<ChunkId, DiskId>::first);

@@ -14,9 +14,9 @@ namespace rackfs {
 // replaced when it has expired.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
-class Session {
+class ClientSession {
  public:
-  Session(Runtime& runtime, MasterClient& masters, Duration timeout)
+  ClientSession(Runtime& runtime, MasterClient& masters, Duration timeout)
       : runtime_(runtime), masters_(masters), timeout_(timeout), state_change_(runtime) {}
 
   // Returns the logged result of the operation in `request`. With `options.has_effect`, every error
