@@ -9,5 +9,5 @@ add_subdirectory(local_cluster)
 add_subdirectory(commands)
 add_subdirectory(bench)
 
-add_executable(rackfs EXCLUDE_FROM_ALL rackfs_main.cc)
+add_executable(rackfs rackfs_main.cc)
 target_link_libraries(rackfs PRIVATE rackfs_cli_commands rackfs_bench)

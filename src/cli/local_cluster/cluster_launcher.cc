@@ -160,7 +160,7 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   }
   if (is_new) {
     // A new master group forms only if all of its members run.
-    const absl::Status status = StartAndAwaitNodes(directory, nodes, nodes.size(), options.timeout);
+    absl::Status status = StartAndAwaitNodes(directory, nodes, nodes.size(), options.timeout);
     RETURN_IF_ERROR(StopNodes(status.ok() ? excluded_nodes : nodes));
     if (!status.ok() || excluded_nodes.empty()) return status;
   }

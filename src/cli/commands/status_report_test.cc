@@ -1,0 +1,47 @@
+#include "cli/commands/status_report.h"
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+namespace rackfs {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(StatusReportTest, FirstLineStatesWorstRedundancy) {
+  proto::ClusterStatus status;
+  EXPECT_THAT(FormatStatus(status).front(), HasSubstr("any 2 rack failures"));
+  status.mutable_chunks()->set_under_replicated(5);
+  EXPECT_THAT(FormatStatus(status).front(), HasSubstr("1 more rack failure"));
+  status.mutable_chunks()->set_single_replica(2);
+  EXPECT_THAT(FormatStatus(status).front(), HasSubstr("AT RISK"));
+  status.mutable_chunks()->set_lost(1);
+  EXPECT_THAT(FormatStatus(status).front(), HasSubstr("UNAVAILABLE"));
+}
+
+TEST(StatusReportTest, JsonHasZeroFieldsAndNumbers) {
+  proto::ClusterStatus status;
+  status.mutable_chunks()->set_total(uint64_t{1} << 40);
+  status.add_servers()->add_disks()->set_disk_id(255);
+
+  const Json report = ConvertStatusToJson(status);
+
+  EXPECT_EQ(report.at("chunks").at("total"), uint64_t{1} << 40);
+  EXPECT_EQ(report.at("chunks").at("lost"), 0);
+  EXPECT_EQ(report.at("chunkservers").at("dead"), 0);
+  EXPECT_EQ(report.at("background_policy").at("repair_rate"), 1);
+  EXPECT_EQ(report.at("servers").at(0).at("disks").at(0).at("disk_id"), "00000000000000ff");
+}
+
+TEST(StatusReportTest, UnrecoveredMasterReducesToleratedFailures) {
+  proto::ClusterStatus status;
+  for (int index = 0; index < 5; ++index) {
+    auto& master = *status.add_masters();
+    master.set_is_reachable(true);
+    master.set_is_recovered(index > 0);
+  }
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("tolerated_master_failures"), 1);
+}
+
+}  // namespace
+}  // namespace rackfs

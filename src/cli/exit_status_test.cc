@@ -1,0 +1,21 @@
+#include "cli/exit_status.h"
+
+#include <gtest/gtest.h>
+
+#include "rackfs/errors.h"
+
+namespace rackfs {
+namespace {
+
+TEST(ExitStatusTest, OnlyFailuresWithoutEffectAreRetryable) {
+  const absl::Status refusal = absl::UnavailableError("no leader");
+
+  EXPECT_EQ(ReportStatus(AddHint(absl::OkStatus(), "unused")), 0);
+  EXPECT_EQ(ReportStatus(AddHint(refusal, "retry")), kRetryableExitStatus);
+  EXPECT_EQ(ReportStatus(MarkPartiallyApplied(refusal, "2 files copied")), kFailureExitStatus);
+  EXPECT_EQ(ReportStatus(WithReason(absl::UnknownError("timeout"), ErrorReason::kOutcomeUnknown)),
+            kFailureExitStatus);
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,40 @@
+#include "cli/parallel_jobs.h"
+
+#include <atomic>
+
+#include "common/testing.h"
+
+namespace rackfs {
+namespace {
+
+TEST(ParallelJobsTest, FailureOfOneFileDoesNotStopOthers) {
+  std::atomic<int> run_count = 0;
+  ParallelJobs jobs(4);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(jobs.AddJob([&run_count, index] {
+      ++run_count;
+      return index == 7 ? absl::NotFoundError("missing") : absl::OkStatus();
+    }));
+  }
+
+  EXPECT_EQ(jobs.Finish().message(), "1 of 100 files failed");
+  EXPECT_EQ(run_count, 100);
+}
+
+TEST(ParallelJobsTest, UnavailableClusterStopsRemainingJobs) {
+  std::atomic<int> run_count = 0;
+  ParallelJobs jobs(4);
+  for (int index = 0; index < 100; ++index) {
+    jobs.AddJob([&run_count] {
+          ++run_count;
+          return absl::UnavailableError("no leader");
+        })
+        .IgnoreError();
+  }
+
+  EXPECT_TRUE(absl::IsUnavailable(jobs.Finish()));
+  EXPECT_LE(run_count, 4);
+}
+
+}  // namespace
+}  // namespace rackfs
