@@ -72,6 +72,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   const uint64_t commit_bytes = CountCommittedBytes(mutation.commit());
   proto::ClientCommand command;
   command.set_team_id(principal.team_id);
+  command.set_is_server(principal.is_server);
   command.set_key_id(principal.key_id);
   *command.mutable_request() = std::move(mutation);
   absl::StatusOr<proto::MutationResponse> response =

@@ -17,30 +17,37 @@ namespace rackfs {
 namespace {
 
 // Together these stay below a limit of 20,000 descriptors. Each running repair or scrub task holds
-// an outgoing connection.
-constexpr size_t kMaxOutgoingConnectionCount = 8192;
-constexpr size_t kMaxIncomingConnectionCount = 10240;
+// a connection to a chunkserver; a separate pool keeps those from displacing the ones of Paxos.
+constexpr size_t kMaxMasterConnectionCount = 64;
+constexpr size_t kMaxChunkserverConnectionCount = 12500;
+constexpr size_t kMaxIncomingConnectionCount = 7000;
+
+RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions& options,
+                                   size_t max_connection_count) {
+  return {keys.GetServerKey(), options.use_encryption, max_connection_count};
+}
 
 }  // namespace
 
 struct Master::Components {
   Components(Runtime& runtime, Runtime& heartbeat_runtime, const ClusterKeys& keys,
              const MasterOptions& options, std::shared_ptr<Disk> disk)
-      : rpc_client(runtime, {.key = keys.GetServerKey(),
-                             .require_encryption = options.use_encryption,
-                             .max_connection_count = kMaxOutgoingConnectionCount}),
+      : master_client(runtime, MakeClientOptions(keys, options, kMaxMasterConnectionCount)),
+        chunkserver_client(runtime,
+                           MakeClientOptions(keys, options, kMaxChunkserverConnectionCount)),
         rpc_server(runtime, keys,
                    {.address = options.listen_address,
                     .use_encryption = options.use_encryption,
                     .max_connection_count = kMaxIncomingConnectionCount}),
-        paxos(runtime, std::move(disk), rpc_server, rpc_client, state,
+        paxos(runtime, std::move(disk), rpc_server, master_client, state,
               {.name = options.name,
                .cluster_id = options.cluster_id,
                .initial_members = options.initial_members,
                .settings = options.settings.paxos}),
         log(runtime, paxos, state, [this] { return liveness.GetClusterTimeMs(); }),
-        liveness(runtime, heartbeat_runtime, rpc_server, rpc_client, keys, log, options.name),
-        controller(runtime, rpc_client, log, liveness, options.bandwidth, options.settings.control),
+        liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log, options.name),
+        controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
+                   options.settings.control),
         locator(runtime, keys, state, liveness, options.settings),
         expiry_manager(runtime, log, options.settings),
         team_load(runtime),
@@ -48,7 +55,8 @@ struct Master::Components {
         administration_service(rpc_server, log, controller, team_load) {}
 
   MetadataState state;
-  RpcClient rpc_client;
+  RpcClient master_client;
+  RpcClient chunkserver_client;
   RpcServer rpc_server;
   PaxosNode paxos;
   CommandLog log;

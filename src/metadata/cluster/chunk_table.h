@@ -74,6 +74,8 @@ class ChunkTable {
   // Returns null if the chunk does not exist. Any change of the table invalidates the pointer.
   const ChunkRecord* FindChunk(ChunkId chunk_id) const;
 
+  const Records& GetRecords() const { return records_; }
+
   bool IsSlotUsed(ChunkSlot slot) const {
     return slot < records_.GetSize() && !records_[slot].IsFree();
   }
