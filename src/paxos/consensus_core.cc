@@ -19,6 +19,9 @@ constexpr uint64_t kElectionRetryTicks = 3;
 // Commits do not need the leader's own disk, so a stall is tolerated for long.
 constexpr uint64_t kDiskStallTicks = 5 * kElectionTimeoutTicks;
 
+// Bounds the memory of a leader whose disk is slower than those of a majority.
+constexpr LogIndex kMaxUnsyncedEntryCount = 1'000'000;
+
 }  // namespace
 
 ConsensusCore::ConsensusCore(std::string name, std::vector<Member> initial_members,
@@ -156,7 +159,9 @@ void ConsensusCore::SetDiverged(bool is_diverged) {
 }
 
 bool ConsensusCore::IsDiskFailing() const {
-  return has_write_failed_ || (write_start_tick_ && tick_ - *write_start_tick_ >= kDiskStallTicks);
+  return has_write_failed_ ||
+         (write_start_tick_ && tick_ - *write_start_tick_ >= kDiskStallTicks) ||
+         acceptor_.GetCommitIndex() > acceptor_.GetDurableIndex() + kMaxUnsyncedEntryCount;
 }
 
 const Membership& ConsensusCore::GetMembership() const {

@@ -151,16 +151,21 @@ void CoreDriver::ReportState() {
       "rackfs_paxos_is_voting", "1 if this master is recovered and its log disk accepts writes");
   static prometheus::Gauge& commit_index =
       GetGauge("rackfs_paxos_commit_index", "Index of the last log entry known to be chosen");
+  static prometheus::Gauge& digest_conflict = GetGauge(
+      "rackfs_paxos_digest_conflict", "1 on the leader while the states of two masters differ");
+  const bool has_digest_conflict =
+      core_.GetLeader() != nullptr && core_.GetLeader()->HasDigestConflict();
+  digest_conflict.Set(has_digest_conflict ? 1 : 0);
   const Acceptor& acceptor = core_.GetAcceptor();
   is_leader.Set(core_.GetLeader() != nullptr ? 1 : 0);
   is_voting.Set(acceptor.IsRecovered() && !core_.IsDiskFailing() ? 1 : 0);
   commit_index.Set(static_cast<double>(acceptor.GetCommitIndex()));
 
   const std::optional<Member>& leader = core_.GetLeaderMember();
-  std::string state =
-      absl::StrFormat("leader=%s round=%d state=%s disk=%s", leader ? leader->name : "none",
-                      acceptor.GetPromisedBallot().round, DescribeRecovery(acceptor),
-                      core_.IsDiskFailing() ? "failing" : "ok");
+  std::string state = absl::StrFormat(
+      "leader=%s round=%d state=%s disk=%s%s", leader ? leader->name : "none",
+      acceptor.GetPromisedBallot().round, DescribeRecovery(acceptor),
+      core_.IsDiskFailing() ? "failing" : "ok", has_digest_conflict ? " digests=conflicting" : "");
   if (state == reported_state_) return;
   spdlog::info("consensus state: name={} {} commit_index={}", options_.name, state,
                acceptor.GetCommitIndex());

@@ -120,6 +120,9 @@ void Leader::UpdateAgreedDigest(const wire::StateDigest& own_digest) {
       acceptor_.AppendAsLeader(MakeControlEntry(control));
     }
   }
+  has_digest_conflict_ = std::ranges::adjacent_find(report_counts, {}, [](const auto& report) {
+                           return report.first.first;
+                         }) != report_counts.end();
 }
 
 MemberStatus Leader::GetMemberStatus(const Member& member) const {

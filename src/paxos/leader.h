@@ -58,6 +58,9 @@ class Leader {
   // Appends the digest on which a majority agrees, once per index.
   void UpdateAgreedDigest(const wire::StateDigest& own_digest);
 
+  // True if two members last reported different digests for one index, with or without a majority.
+  bool HasDigestConflict() const { return has_digest_conflict_; }
+
   MemberStatus GetMemberStatus(const Member& member) const;
 
   // True if a reachable peer still needs entries at or before `index`.
@@ -111,6 +114,7 @@ class Leader {
   uint64_t last_generation_ = 0;
   uint64_t read_round_ = 0;
   LogIndex agreed_digest_index_ = 0;
+  bool has_digest_conflict_ = false;
   bool is_election_requested_ = false;
 };
 

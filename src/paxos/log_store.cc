@@ -23,8 +23,21 @@ LogStore::LogStore(Runtime& runtime, Disk& disk, Manifest manifest, uint64_t seg
       manifest_(std::move(manifest)) {}
 
 Task<absl::Status> LogStore::Append(wire::LogRecord record, LogIndex last_index) {
+  const bool is_first_append = !durable_integrity_;
+  absl::Status status = co_await TryAppend(record, last_index);
+  if (GetReason(status) == ErrorReason::kNoSpace) {
+    is_space_low_ = true;
+    if ((co_await disk_.RemoveFile(kReservePath)).ok())
+      status = co_await TryAppend(record, last_index);
+  } else if (status.ok() && is_first_append) {
+    is_space_low_ = !(co_await AllocateReserve()).ok();
+  }
+  co_return status;
+}
+
+Task<absl::Status> LogStore::TryAppend(const wire::LogRecord& record, LogIndex last_index) {
   manifest_.promised_ballot = Decode(record.promised_ballot());
-  if (file_ && length_ < segment_bytes_) {
+  if (file_ && !is_segment_closed_ && length_ < segment_bytes_) {
     manifest_.segments.back().last_index =
         std::max(manifest_.segments.back().last_index, last_index);
     CO_RETURN_IF_ERROR(co_await AppendToOpenSegment(record.SerializeAsString()));
@@ -64,7 +77,23 @@ Task<absl::StatusOr<uint64_t>> LogStore::CommitSnapshot(LogIndex snapshot_index)
   }
   // Damaged files stay until their content has been fetched. A failed removal is retried next time.
   if (durable_integrity_ == wire::INTEGRITY_INTACT) (co_await RemoveObsoleteFiles()).IgnoreError();
+  if (is_space_low_) is_space_low_ = !(co_await AllocateReserve()).ok();
   co_return file_id;
+}
+
+Task<absl::Status> LogStore::AllocateReserve() {
+  const uint64_t reserve_bytes = 2 * segment_bytes_;
+  if (reserve_bytes == 0) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk_.GetSpace());
+  if (space.available_bytes < 2 * reserve_bytes) {
+    co_return absl::ResourceExhaustedError("too little space for the log reserve");
+  }
+  auto file = co_await disk_.OpenFile(kReservePath, {.mode = OpenMode::kCreateNew});
+  if (absl::IsAlreadyExists(file.status())) {
+    file = co_await disk_.OpenFile(kReservePath, {.mode = OpenMode::kReadWrite});
+  }
+  CO_RETURN_IF_ERROR(file.status());
+  co_return co_await (*file)->Preallocate(0, reserve_bytes);
 }
 
 Task<absl::Status> LogStore::AppendToOpenSegment(std::string payload) {
@@ -94,6 +123,7 @@ Task<absl::Status> LogStore::AppendToNewSegment(std::string payload) {
   file_id_ = runtime_.GetRandom();
   length_ = 0;
   zeroed_length_ = 0;
+  is_segment_closed_ = false;
   const std::string path = GetSegmentPath(file_id_);
   CO_ASSIGN_OR_RETURN(
       file_, co_await disk_.OpenFile(path, {.mode = OpenMode::kCreateNew, .use_direct_io = true}));

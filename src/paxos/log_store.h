@@ -11,7 +11,8 @@
 namespace rackfs::paxos {
 
 // Appends log records, and keeps the manifest up to date. Each boot starts a new segment, and so
-// does each failed write, because a file whose sync has failed cannot be trusted.
+// does each failed write, because a file whose sync has failed cannot be trusted. A reserve of
+// two segments is released when the disk fills up, so that the master can still restart and commit.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: `disk` must outlive the store.
 class LogStore {
@@ -26,10 +27,18 @@ class LogStore {
   // obsolete. Returns its file id. After an error, a restart finds either snapshot.
   Task<absl::StatusOr<uint64_t>> CommitSnapshot(LogIndex snapshot_index);
 
+  // Makes the next append start a segment, so that a snapshot can make the current one obsolete.
+  void CloseSegment() { is_segment_closed_ = true; }
+
+  // True if the reserve is in use or could not be allocated.
+  bool IsSpaceLow() const { return is_space_low_; }
+
   // Grows by the size of each appended record.
   uint64_t GetAppendedBytes() const { return appended_bytes_; }
 
  private:
+  Task<absl::Status> TryAppend(const wire::LogRecord& record, LogIndex last_index);
+  Task<absl::Status> AllocateReserve();
   Task<absl::Status> AppendToOpenSegment(std::string payload);
   Task<absl::Status> AppendToNewSegment(std::string payload);
   Task<absl::Status> RemoveObsoleteFiles();
@@ -43,11 +52,13 @@ class LogStore {
   Semaphore manifest_mutex_;
   Manifest manifest_;
 
-  // The newest segment, which may not be in the manifest yet. `file_` is null if it is closed.
+  // The newest segment, which may not be in the manifest yet. `file_` is null after an error.
   uint64_t file_id_ = 0;
   std::shared_ptr<File> file_;
   uint64_t length_ = 0;
   uint64_t zeroed_length_ = 0;
+  bool is_segment_closed_ = false;
+  bool is_space_low_ = false;
 
   // That of the last record that this boot has made durable.
   std::optional<wire::Integrity> durable_integrity_;

@@ -145,6 +145,7 @@ TEST_F(PaxosNodeTest, IsolatedLeaderStepsDownAndFailsItsRequests) {
   StartGroup(1);
   SimulatedMaster& leader = group_.WaitForLeader();
   world_.GetNetwork().IsolateHost(leader.member.name);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(group_.WaitForReadIndex(leader, 100ms)));
   const absl::Status status = group_.Propose(leader, "command").status();
   EXPECT_TRUE(absl::IsUnavailable(status));
   EXPECT_EQ(GetReason(status), ErrorReason::kNone);

@@ -14,6 +14,9 @@ namespace {
 // Bounds the replay time of a restart and the memory of the log, relative to the state.
 constexpr uint64_t kSnapshotBytesPerLogByte = 8;
 
+// Keeps the log within the reserve of the log store.
+constexpr uint64_t kLowSpaceLogDivisor = 16;
+
 // A quiet group also compares digests, and replaces files that may have rotted.
 constexpr Duration kMaxCheckpointInterval = 1h;
 
@@ -67,7 +70,7 @@ Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> SnapshotManager::ReadSnap
   absl::StatusOr<Buffer> bytes = co_await ReadPiece(request.file_id(), request.offset());
   if (!bytes.ok()) {
     if (request.file_id() == file_id_) is_file_damaged_ = true;
-    co_return bytes.status();
+    co_return absl::UnavailableError(bytes.status().message());
   }
   Message<wire::ReadSnapshotReply> reply{.payload = *std::move(bytes)};
   reply.header.set_file_id(request.file_id());
@@ -117,7 +120,8 @@ void SnapshotManager::CompactLog() {
 }
 
 uint64_t SnapshotManager::GetLogBytesThreshold() const {
-  return std::max(driver_.GetOptions().settings.snapshot_log_bytes,
+  const uint64_t minimum_bytes = driver_.GetOptions().settings.snapshot_log_bytes;
+  return std::max(store_.IsSpaceLow() ? minimum_bytes / kLowSpaceLogDivisor : minimum_bytes,
                   snapshot_.file_bytes / kSnapshotBytesPerLogByte);
 }
 
@@ -129,6 +133,7 @@ void SnapshotManager::StartWrite() {
   const MemoryLog& log = core_.GetAcceptor().GetLog();
   const LogIndex index = applier_.GetAppliedIndex();
   requested_index_ = index;
+  store_.CloseSegment();
   log_bytes_offset_ = -static_cast<int64_t>(store_.GetAppendedBytes());
   StartOperation(Write({.cluster_id = driver_.GetOptions().cluster_id,
                         .last = log.GetPosition(index),
@@ -153,6 +158,13 @@ Task<> SnapshotManager::RunOperation(Task<absl::Status> operation) {
 
 Task<absl::Status> SnapshotManager::Write(SnapshotInfo info,
                                           std::unique_ptr<SnapshotReader> reader) {
+  // A snapshot that cannot fit would make log writes fail too.
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk_.GetSpace());
+  if (space.available_bytes < snapshot_.file_bytes) {
+    co_return absl::ResourceExhaustedError(
+        absl::StrFormat("too little disk space: available_bytes=%d required_bytes=%d",
+                        space.available_bytes, snapshot_.file_bytes));
+  }
   CO_ASSIGN_OR_RETURN(info, co_await WriteSnapshot(runtime_, std::move(info), std::move(reader),
                                                    disk_, kIncomingSnapshotPath));
   CO_RETURN_IF_ERROR(co_await Commit(std::move(info)));

@@ -1,3 +1,4 @@
+#include "common/metrics.h"
 #include "paxos/testing/group_test_fixture.h"
 
 namespace rackfs::paxos {
@@ -25,6 +26,37 @@ TEST_F(SnapshotManagerTest, BoundsDiskUseAndRestartsFromSnapshot) {
   CutAllPower();
   group_.StartAll();
   EXPECT_EQ(GetLeaderCommandCount(), 2000U);
+}
+
+TEST_F(SnapshotManagerTest, FullDisksStillAllowRestartsAndCommits) {
+  settings_.snapshot_log_bytes = 8 * kMiB;
+  StartGroup(1);
+  CutAllPower();
+  for (SimulatedMaster& master : masters_) {
+    master.disk.GetConditions().capacity_bytes = master.disk.GetUsedBytes();
+  }
+  // The simulated disk does not charge for preallocation, so the test returns the reserve's space.
+  group_.StartAll();
+  world_.RunFor(100ms);
+  for (SimulatedMaster& master : masters_) {
+    ASSERT_TRUE(FindFiles(master.disk, "reserve").empty());
+    master.disk.GetConditions().capacity_bytes += 4 * kMiB;
+  }
+  for (int count = 0; count < 500; ++count) {
+    group_.CommitCommands(10);
+    world_.RunFor(10ms);
+  }
+  EXPECT_EQ(GetLeaderCommandCount(), 5001U);
+}
+
+TEST_F(SnapshotManagerTest, ReportsDigestsWithoutMajority) {
+  StartGroup(1);
+  for (size_t index = 0; index < masters_.size(); ++index) {
+    for (size_t count = 0; count < index; ++count) masters_[index].state_machine->Diverge();
+  }
+  group_.CommitCommands(40);
+  const prometheus::Gauge& gauge = GetGauge("rackfs_paxos_digest_conflict", "");
+  EXPECT_TRUE(world_.RunUntil([&] { return gauge.Value() == 1; }, 5s));
 }
 
 TEST_F(SnapshotManagerTest, EmptyMasterFetchesSnapshotAtConfiguredRateWhileCommitsContinue) {

@@ -14,6 +14,7 @@ namespace rackfs::paxos {
 
 inline constexpr const char* kDirectoryPath = "paxos";
 inline constexpr const char* kIncomingSnapshotPath = "paxos/incoming-snapshot";
+inline constexpr const char* kReservePath = "paxos/reserve";
 
 std::string GetSegmentPath(uint64_t file_id);
 std::string GetSnapshotPath(uint64_t file_id);
