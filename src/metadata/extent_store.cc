@@ -134,7 +134,11 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
     const SegmentSlot slot = unreferenced_slots_.extract(unreferenced_slots_.begin()).value();
     const Segment segment = std::exchange(segments_.GetMutable(slot), {});
     for (const Extent& extent : segment.extents) {
-      if (!extent.IsHole()) cluster_.RemoveReference(extent.GetChunkId(), extent.GetLength());
+      if (extent.IsHole()) continue;
+      cluster_.RemoveReference(extent.GetChunkId(), extent.GetLength());
+      if (cluster_.GetChunks().FindChunk(extent.GetChunkId())->referenced_bytes == 0) {
+        budget -= kChunkRemovalCost;
+      }
     }
     budget -= std::ssize(segment.extents);
     free_slots_.insert(slot);

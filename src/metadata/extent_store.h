@@ -88,7 +88,7 @@ class ExtentStore {
 
   size_t GetUnreferencedCount() const { return unreferenced_slots_.size(); }
 
-  // Frees unreferenced segments while `budget` is positive, and subtracts their extents from it.
+  // Frees unreferenced segments while `budget` is positive, and subtracts the cost from it.
   void ReleaseSegments(int64_t& budget);
 
   const Segments& GetSegments() const { return segments_; }

@@ -7,7 +7,7 @@ namespace rackfs::metadata {
 InodeSlot FileTree::CreateFile(ExtentList extents) {
   const uint64_t version = tables_.IssueSequence();
   return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
-                                  .content = FileContent{std::move(extents), version, version}},
+                                  .content = FileContent{std::move(extents), version}},
                                  tables_.cluster.GetEpoch());
 }
 

@@ -41,8 +41,9 @@ inline constexpr size_t kMaxPageBytes = 2 * kMiB;
 inline constexpr int kMaxLookupExtents = 1024;
 
 // Budgets of deferred work for one command. An inode or an extent costs one unit.
+inline constexpr int64_t kChunkRemovalCost = 2;
 inline constexpr int64_t kCopyBudget = 1024;
-inline constexpr int64_t kReleaseBudget = 1024;
+inline constexpr int64_t kReleaseBudget = 512;
 inline constexpr int64_t kExpiryBudget = 256;
 inline constexpr int64_t kInlineReleaseBudget = 256;
 

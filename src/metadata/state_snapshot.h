@@ -15,7 +15,7 @@ inline constexpr uint32_t kSnapshotFormatVersion = 1;
 enum class RecordKind : char {
   // A proto::MetadataRecord. The header comes first, then teams, sessions, segments and inodes.
   kMetadata = 'M',
-  // A record of the ClusterState. These come last.
+  // A record of the ClusterState. These precede the last record.
   kCluster = 'C',
 };
 

@@ -37,6 +37,7 @@ class Loader : public SnapshotLoader {
       : install_(std::move(install)) {}
 
   absl::Status AddRecord(std::string_view bytes) override {
+    ++record_count_;
     if (header_ && bytes.starts_with(static_cast<char>(RecordKind::kCluster))) {
       return tables_->cluster.LoadSnapshotRecord(bytes.substr(1));
     }
@@ -50,6 +51,7 @@ class Loader : public SnapshotLoader {
       return MakeSnapshotError("exactly the first record must be the header");
     }
     if (record.has_header()) return LoadHeader(record.header());
+    expected_record_count_ = record.record_count();
     for (const proto::StoredTeam& team : record.teams()) RETURN_IF_ERROR(LoadTeam(team));
     for (const proto::StoredSession& session : record.sessions()) {
       RETURN_IF_ERROR(LoadSession(session));
@@ -60,11 +62,9 @@ class Loader : public SnapshotLoader {
   }
 
   absl::Status Finish() override {
-    if (!header_ || header_->team_count() != tables_->teams.GetTeamCount() ||
-        header_->session_count() != tables_->sessions.ListSessionIds().size() ||
-        header_->segment_count() != tables_->extents.GetSegments().GetSize() ||
-        header_->inode_count() != tables_->inodes.GetSlotCount()) {
-      return MakeSnapshotError("the records must have the item counts of the header");
+    if (!header_ || record_count_ != expected_record_count_ ||
+        header_->team_count() != tables_->teams.GetTeamCount()) {
+      return MakeSnapshotError("a record or a team is missing or surplus");
     }
     return FinishLoading(*tables_);
   }
@@ -209,6 +209,8 @@ class Loader : public SnapshotLoader {
   std::function<void(std::unique_ptr<Tables>&)> install_;
   std::unique_ptr<Tables> tables_ = std::make_unique<Tables>();
   std::optional<proto::MetadataRecord::Header> header_;
+  uint64_t record_count_ = 0;
+  uint64_t expected_record_count_ = 0;
 };
 
 }  // namespace

@@ -95,14 +95,17 @@ class Reader : public SnapshotReader {
         cluster_reader_(tables.cluster.CreateSnapshotReader()) {}
 
   std::optional<std::string> ReadRecord() override {
+    if (is_finished_) return std::nullopt;
     google::protobuf::Arena arena;
     auto& record = *google::protobuf::Arena::CreateMessage<proto::MetadataRecord>(&arena);
-    if (!std::exchange(has_read_header_, true)) {
+    if (++record_count_ == 1) {
       AddHeader(record);
     } else if (!AddItems(record)) {
-      std::optional<std::string> cluster_record = cluster_reader_->ReadRecord();
-      if (cluster_record) cluster_record->insert(0, 1, static_cast<char>(RecordKind::kCluster));
-      return cluster_record;
+      if (const std::optional<std::string> cluster_record = cluster_reader_->ReadRecord()) {
+        return static_cast<char>(RecordKind::kCluster) + *cluster_record;
+      }
+      record.set_record_count(record_count_);
+      is_finished_ = true;
     }
     std::string bytes(1, static_cast<char>(RecordKind::kMetadata));
     record.AppendToString(&bytes);
@@ -118,9 +121,6 @@ class Reader : public SnapshotReader {
     header.set_format_version(kSnapshotFormatVersion);
     header.set_last_sequence(last_sequence_);
     header.set_team_count(teams_.size);
-    header.set_session_count(sessions_.size());
-    header.set_segment_count(segments_.size);
-    header.set_inode_count(inodes_.size);
   }
 
   // Returns false if no item remains.
@@ -168,7 +168,8 @@ class Reader : public SnapshotReader {
   std::unique_ptr<SnapshotReader> cluster_reader_;
 
   std::vector<std::pair<SessionId, const Session*>> sessions_;
-  bool has_read_header_ = false;
+  uint64_t record_count_ = 0;
+  bool is_finished_ = false;
   size_t team_index_ = 0;
   size_t session_index_ = 0;
   size_t segment_index_ = 0;

@@ -1,0 +1,146 @@
+#include "metadata/state_fixture.h"
+
+namespace rackfs::metadata {
+namespace {
+
+// The current client is team b. Team a owns the file /a/f.
+class TeamTest : public StateFixture {
+ protected:
+  TeamTest() {
+    AddTeam("a");
+    AddTeam("b");
+    file_id_ = PutFile("/a/f", 10).value().file_id();
+    SelectClient("b");
+  }
+
+  void MutateAs(const std::string& client, const std::string& request) {
+    SelectClient(client);
+    EXPECT_OK(Mutate(request));
+    SelectClient("b");
+  }
+
+  FileId file_id_ = 0;
+};
+
+TEST_F(TeamTest, DirectoryIsPrivateByPathAndById) {
+  for (const std::string& request : std::vector<std::string>{
+           "remove {path: '/a/f'}", "create_directory {path: '/new'}", "purge_trash {path: '/a'}",
+           "create_snapshot {source: '/a' destination: '/b/s'}", "undelete {path: '/a/f'}",
+           "update_file {file {path: '/'} modification_time_unix_ns: 1}",
+           StrFormat("truncate {file {file_id: %d}}", file_id_),
+           StrFormat("concatenate {sources {file {file_id: %d}} target {path: '/b/g'}}",
+                     file_id_)}) {
+    EXPECT_THAT(Mutate(request), HasCode(StatusCode::kPermissionDenied)) << request;
+  }
+  EXPECT_THAT(LookUpFileId(file_id_), HasCode(StatusCode::kPermissionDenied));
+  EXPECT_THAT(ListNames("/"), ElementsAre("b"));
+  EXPECT_EQ(GetFileInfo("/").value().size(), 0U);
+
+  MutateAs("a", "remove {path: '/a/f'}");
+  EXPECT_THAT(LookUpFileId(file_id_), HasCode(StatusCode::kPermissionDenied));
+  EXPECT_THAT(ListTrashPaths("/"), IsEmpty());
+  EXPECT_EQ(Mutate("purge_trash {path: '/'}").value().purged_count(), 0U);
+  EXPECT_THAT(Mutate(StrFormat("undelete {trash_id: %d destination: '/b/g'}", file_id_)),
+              HasCode(StatusCode::kNotFound));
+}
+
+TEST_F(TeamTest, ErrorsDoNotRevealWhichTeamsOrFilesExist) {
+  for (const char* path : {"/a", "/a/f/x", "/a/missing", "/missing"}) {
+    EXPECT_EQ(GetFileInfo(path).status().message(),
+              StrFormat("permission denied: team b has no read access to %s", path));
+  }
+  EXPECT_EQ(Query("list_teams {team: 'a'}").status(), Query("list_teams {team: 'x'}").status());
+  EXPECT_EQ(Query("list_teams {}").value().teams_size(), 1);
+}
+
+TEST_F(TeamTest, GrantsGiveAndWithdrawAccess) {
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_READ}");
+  EXPECT_OK(LookUpFileId(file_id_));
+  EXPECT_THAT(ListNames("/"), ElementsAre("a", "b"));
+  EXPECT_THAT(PutFile("/a/g", 1), HasCode(StatusCode::kPermissionDenied));
+
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}");
+  const FileId staged_id = StageFile("/a/g", 1);
+  ASSERT_OK(Mutate("rename {source: '/a/f' destination: '/b/f'}"));
+  EXPECT_EQ(Query("list_teams {}").value().teams(0).used_bytes(), 10U);
+
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b'}");
+  EXPECT_THAT(CommitData(StrFormat("file {file_id: %d} record_append {}", staged_id), 1),
+              HasCode(StatusCode::kPermissionDenied));
+  EXPECT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", staged_id)));
+}
+
+TEST_F(TeamTest, AdministrationNeedsTheAdministrator) {
+  for (const char* request :
+       {"create_team {name: 'c'}", "set_quota {team: 'b' max_bytes: 0}",
+        "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_READ}",
+        "create_access_key {team: 'admin'}", "remove {path: '/b' recursive: true}"}) {
+    EXPECT_THAT(Mutate(request), HasCode(StatusCode::kPermissionDenied)) << request;
+  }
+  EXPECT_THAT(Query("get_access_key {}"), HasCode(StatusCode::kPermissionDenied));
+  SelectClient("admin");
+  for (const char* name : {"", "..", "x/y", "x\\n"}) {
+    EXPECT_THAT(Mutate(StrFormat("create_team {name: '%s'}", name)),
+                HasCode(StatusCode::kInvalidArgument));
+  }
+  EXPECT_THAT(Mutate("create_team {name: 'admin'}"), HasCode(StatusCode::kAlreadyExists));
+}
+
+TEST_F(TeamTest, NewTeamDoesNotInheritTrashAtItsPath) {
+  SelectClient("admin");
+  ASSERT_OK(PutFile("/c/f", 1));
+  ASSERT_OK(Mutate("remove {path: '/c' recursive: true}"));
+  AddTeam("c");
+  SelectClient("c");
+  EXPECT_THAT(ListTrashPaths("/c"), IsEmpty());
+}
+
+TEST_F(TeamTest, KeysCanBeRotated) {
+  const Principal old_principal = GetClient().principal;
+  const uint64_t key_id = Mutate("create_access_key {team: 'b'}").value().access_key().key_id();
+  GetClient().principal.key_id = key_id;
+  ASSERT_OK(Mutate(StrFormat("revoke_access_key {team: 'b' key_id: %d}", old_principal.key_id)));
+  EXPECT_THAT(GetState().Authenticate(old_principal), HasCode(StatusCode::kUnauthenticated));
+  EXPECT_THAT(GetState().Authenticate({.team_id = 99}), HasCode(StatusCode::kUnauthenticated));
+  EXPECT_OK(GetFileInfo("/b"));
+  SelectClient("admin");
+  EXPECT_THAT(Mutate("revoke_access_key {team: 'admin' key_id: 1}"),
+              HasCode(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(TeamTest, QuotaCoversEveryWayToGrow) {
+  MutateAs("admin", "set_quota {team: 'b' max_bytes: 100 max_files: 3}");
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}");
+  ASSERT_OK(PutFile("/b/deleted", 10));
+  ASSERT_OK(Mutate("remove {path: '/b/deleted'}"));
+  ASSERT_OK(PutFile("/b/f", 60));
+  StageFile("/b/g", 40);
+  for (const char* request :
+       {"truncate {file {path: '/b/f'} size: 61}", "undelete {path: '/b/deleted'}",
+        "create_snapshot {source: '/b/f' destination: '/b/s'}",
+        "rename {source: '/a/f' destination: '/b/s'}",
+        "concatenate {sources {file {path: '/a/f'}} target {path: '/b/s'}}"}) {
+    EXPECT_THAT(Mutate(request), HasReason(ErrorReason::kQuotaExceeded)) << request;
+  }
+  EXPECT_THAT(CommitData("file {path: '/b/f'} record_append {}", 1),
+              HasReason(ErrorReason::kQuotaExceeded));
+  EXPECT_OK(Mutate("open_or_create_file {path: '/b/third'}"));
+  EXPECT_THAT(Mutate("open_or_create_file {path: '/b/fourth'}"),
+              HasReason(ErrorReason::kQuotaExceeded));
+
+  MutateAs("admin", "set_quota {team: 'b' max_bytes: 1}");
+  EXPECT_OK(CommitData("file {path: '/b/f'} write_at {}", 60));
+  EXPECT_OK(Mutate("remove {path: '/b/f'}"));
+}
+
+TEST_F(TeamTest, TrashCannotExceedTwiceTheQuota) {
+  MutateAs("admin", "set_quota {team: 'b' max_bytes: 100}");
+  ASSERT_OK(PutFile("/b/f", 100));
+  ASSERT_OK(PutFile("/b/f", 100));
+  EXPECT_THAT(PutFile("/b/f", 1), HasReason(ErrorReason::kQuotaExceeded));
+  ASSERT_OK(Mutate("purge_trash {path: '/b'}"));
+  EXPECT_OK(PutFile("/b/f", 100));
+}
+
+}  // namespace
+}  // namespace rackfs::metadata
