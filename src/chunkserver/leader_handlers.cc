@@ -139,7 +139,10 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
                                                 Message<proto::ListReplicasRequest> request) {
   const proto::ListReplicasRequest& header = request.header;
   CO_RETURN_IF_ERROR(server.fence.AcceptStamp(header.stamp()));
-  CO_ASSIGN_OR_RETURN(const ServedDisk* const disk, server.FindDisk(header.disk_id()));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(header.disk_id()));
+  CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
+  // No repair of an older ballot may add a replica after this listing.
+  co_await disk->store.WaitForPendingChanges();
   const size_t limit = header.limit() == 0
                            ? kMaxListedReplicaCount
                            : std::min<size_t>(header.limit(), kMaxListedReplicaCount);

@@ -69,8 +69,9 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_await sources.AddLocalReplica();
 
   absl::Status status = co_await BuildReplica(committed, sources, path);
-  if (status.ok()) status = CheckActive();
-  if (status.ok()) status = co_await disk_.store.InstallReplica(path, name);
+  if (status.ok()) {
+    status = co_await disk_.store.InstallReplica(path, name, [this] { return CheckActive(); });
+  }
   if (status.ok()) co_return status;
   // If this fails, the next start-up removes the file.
   (co_await disk_.device.RemoveFile(path)).IgnoreError();

@@ -275,7 +275,7 @@ TEST_F(PacingTest, RequestAchievesItsRateWithSmallAndLargeChunksAndSlowSyncs) {
        {std::tuple(9e6, 48, kMiB), std::tuple(9e6, 2, 24 * kMiB), std::tuple(3e5, 3, kMiB)}) {
     AddRequest(destination, source, rate, chunk_count, chunk_bytes);
     const Measurement measurement = RunRequests(GetIngressCounter(destination));
-    EXPECT_GT(measurement.payload_bytes_per_second, 0.89 * rate);
+    EXPECT_GT(measurement.payload_bytes_per_second, 0.93 * rate);
     EXPECT_LT(measurement.peak_window_bytes, 1.05 * rate);
   }
 }

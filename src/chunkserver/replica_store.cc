@@ -147,9 +147,11 @@ Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deleti
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, ReplicaName name) {
+Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, ReplicaName name,
+                                                std::function<absl::Status()> check_active) {
   const ChunkId chunk_id = name.chunk_id;
   const ChunkLock lock = co_await LockChunk(chunk_id);
+  CO_RETURN_IF_ERROR(check_active());
   std::optional<ReplicaName> old_name;
   if (const auto entry = inventory_.find(chunk_id); entry != inventory_.end()) {
     old_name = entry->second.name;
@@ -169,6 +171,11 @@ Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, Repl
   CO_RETURN_IF_ERROR(co_await device_.SyncReplicaDirectory());
   if (old_name && old_name != name) co_await RemoveObsoleteFile(device_, old_name->FormatPath());
   co_return absl::OkStatus();
+}
+
+Task<> ReplicaStore::WaitForPendingChanges() {
+  const std::vector<ChunkId> chunk_ids(locked_chunks_.begin(), locked_chunks_.end());
+  for (const ChunkId chunk_id : chunk_ids) co_await LockChunk(chunk_id);
 }
 
 void ReplicaStore::FillRegistration(proto::DiskRegistration& registration) const {

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
 #include "chunkserver/finding_queue.h"
@@ -58,7 +59,12 @@ class ReplicaStore {
 
   // Makes the synced and sealed file at `temporary_path` the replica of `name.chunk_id`, durably.
   // The placement index never decreases. Returns Aborted if a later deletion covers this placement.
-  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name);
+  // `check_active` can refuse the installation at the moment that it starts.
+  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name,
+                                    std::function<absl::Status()> check_active);
+
+  // Waits for the seals, deletions and installations that have started.
+  Task<> WaitForPendingChanges();
 
   // Sets the digest and the unsealed chunks.
   void FillRegistration(proto::DiskRegistration& registration) const;
@@ -97,7 +103,7 @@ class ReplicaStore {
   ReplicaCache writable_replicas_;
   ReplicaCache readable_replicas_;
   TombstoneSet tombstones_;
-  absl::flat_hash_set<ChunkId> locked_chunks_;
+  absl::btree_set<ChunkId> locked_chunks_;
   ConditionVariable chunk_unlocked_;
 };
 

@@ -109,6 +109,23 @@ TEST(PowerCutTest, RepairKeepsTheOldReplicaUntilTheNewOneIsDurable) {
   });
 }
 
+TEST(InterleavingTest, RepairOfAnOlderBallotAddsNothingAfterAListing) {
+  EventSweep::RunScenario([](EventSweep& sweep) {
+    const TestNode& node = sweep.node_;
+    const TestNode& source = sweep.AddNode();
+    const TestChunk chunk = sweep.WriteSealedChunk({&source}, 1000);
+    node.disk->GetConditions().access_latency = 10ms;
+    const Promise<int> repair = StartTask(sweep.runtime_, sweep.Repair(node, chunk, {&source}));
+    sweep.RunForEvents(repair);
+    sweep.stamp_.set_ballot_round(6);
+    sweep.stamp_.set_first_log_index(21);
+    const auto request = sweep.MakeCommand<proto::ListReplicasRequest>(node);
+    const auto listing = sweep.Await(sweep.Call(kListReplicasMethod, node, request)).value();
+    sweep.Await(repair.TakeValue());
+    EXPECT_EQ(listing.header.chunk_ids().empty(), node.FindReplicaPath(chunk).empty());
+  });
+}
+
 TEST(InterleavingTest, ConcurrentOperationsRaiseNoFalseAlarmAndKeepTheNewestPlacement) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(absl::StrFormat("seed=%d", seed));

@@ -11,7 +11,10 @@ constexpr size_t kMaxOpenReplicaCount = 4096;
 // The rest of the cap is for the acknowledgements of traffic in the opposite direction.
 constexpr double kUsableCapFraction = 0.98;
 
-// The leader budgets 90% of each cap, so a request may exceed its rate by this factor in a window.
+// TCP, IP and Ethernet headers add 4.6% at an MTU of 1,500 bytes, and TLS adds 0.2%.
+constexpr uint64_t kPayloadBytesPerOverheadByte = 20;
+
+// The leader budgets 90% of each cap as payload, which leaves this factor for overhead and bursts.
 constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
 
 }  // namespace
@@ -32,7 +35,7 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
 
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second) {
   if (!settings.enable_pacing) return {};
-  return {.bytes_per_second = bytes_per_second,
+  return {.bytes_per_second = bytes_per_second + bytes_per_second / kPayloadBytesPerOverheadByte,
           .window_bytes =
               static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor)};
 }
@@ -46,9 +49,8 @@ RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwid
 }
 
 uint64_t EstimateWireBytes(uint64_t payload_bytes) {
-  // TCP, IP and Ethernet headers add 4.6% at an MTU of 1,500 bytes, and TLS adds 0.2%.
   constexpr uint64_t kMessageHeaderBytes = 256;
-  return payload_bytes + payload_bytes / 20 + kMessageHeaderBytes;
+  return payload_bytes + payload_bytes / kPayloadBytesPerOverheadByte + kMessageHeaderBytes;
 }
 
 uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length) {

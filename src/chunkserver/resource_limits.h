@@ -22,7 +22,7 @@ struct ResourceLimits {
 
 ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options);
 
-// Returns the limit for `bytes_per_second` of repair traffic that the leader has budgeted.
+// Returns the limit on wire bytes for `bytes_per_second` of payload that the leader has budgeted.
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second);
 
 // Returns the limit for background traffic on a link or disk of capacity `bandwidth`.
