@@ -22,7 +22,8 @@ Outcome WorkloadContext::RecordMutation(const absl::Status& status,
     return Outcome::kApplied;
   }
   const bool is_unknown = GetReason(status) == ErrorReason::kOutcomeUnknown;
-  if (!are_failures_allowed_ || !(is_unknown || IsRetryable(status))) {
+  const bool is_refusal = IsRetryable(status) || GetReason(status) == ErrorReason::kNoSpace;
+  if (!are_failures_allowed_ || !(is_unknown || is_refusal)) {
     ReportViolation(AddContext(status, "unexpected mutation error: " + description));
   }
   ++(is_unknown ? counts_.outcome_unknown : counts_.refused);
