@@ -55,7 +55,7 @@ def test_missing_local_file_creates_nothing(shared_cluster, directory, tmp_path,
 
 
 @pytest.mark.parametrize("path, expected_text", [
-    ("relative", "absolute"),
+    ("relative", 'begin with "/"'),
     ("/a/../b", ".."),
     ("/\udcff", "UTF-8"),
     ("/" + "n" * 256, "255"),

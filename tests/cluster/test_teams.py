@@ -47,7 +47,7 @@ def test_access_to_another_team_follows_grants(add_team):
                       ("snapshot", path, f"/{other_name}/copy"),
                       ("concat", path, f"/{other_name}/copy"),
                       ("team", "grant", owner_name, other_name, "read")]:
-        assert other_name in other.get_error(*arguments), arguments
+        assert "permission denied" in other.get_error(*arguments), arguments
 
     owner.run_command("team", "grant", owner_name, other_name, "read")
     assert other.read_file(path) == b"content"

@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/chunkserver.h"
+#include "cli/exit_status.h"
 #include "cli/local_file.h"
 #include "cli/node/key_file.h"
 #include "cli/output.h"
@@ -106,8 +107,10 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
     spdlog::info("{} stopped", config.name);
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(
+  const absl::Status error = absl::FailedPreconditionError(
       absl::StrFormat("cannot start %s: %s", config.name, start_status.message()));
+  const bool lacks_disk = config.role == NodeRole::kChunkserver && absl::IsNotFound(start_status);
+  return AddHint(error, lacks_disk ? "check the mounts, or pass --format for new disks" : "");
 }
 
 MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings) {
