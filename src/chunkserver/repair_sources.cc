@@ -49,6 +49,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
   absl::Status last_error = absl::NotFoundError("every source lacks the replica");
   // A source that is failing, or fails now, is appended to this list for one late attempt.
   std::vector<Source*> attempts;
+  attempts.reserve(2 * sources_.size());
   for (Source& source : sources_) attempts.push_back(&source);
   for (size_t index = 0; index < attempts.size(); ++index) {
     Source& source = *attempts[index];

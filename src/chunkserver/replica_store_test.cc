@@ -12,9 +12,19 @@ using SealTest = ChunkserverTest;
 using DeleteTest = ChunkserverTest;
 using InventoryTest = ChunkserverTest;
 
+// For tests that need a new world for each of many seeds.
+struct SeededFixture : ChunkserverFixture {
+  using ChunkserverFixture::ChunkserverFixture;
+  using ChunkserverFixture::runtime_;
+  using ChunkserverFixture::stamp_;
+  using ChunkserverFixture::world_;
+
+  TestNode& node = AddNode();
+};
+
 // Runs a scenario once for each event count, until its operation completes within that count. The
 // scenario calls RunForEvents() and then injects its fault.
-class EventSweep : public ChunkserverFixture {
+class EventSweep : public SeededFixture {
  public:
   static void RunScenario(const std::function<void(EventSweep&)>& scenario) {
     for (uint64_t event_count = 0, complete_run_count = 0; complete_run_count < 8; ++event_count) {
@@ -32,11 +42,9 @@ class EventSweep : public ChunkserverFixture {
     is_complete_ = operation.IsSet();
   }
 
-  TestNode& node_ = AddNode();
-
  private:
   explicit EventSweep(uint64_t event_count)
-      : ChunkserverFixture(/*seed=*/event_count), event_count_(event_count) {}
+      : SeededFixture(/*seed=*/event_count), event_count_(event_count) {}
 
   uint64_t event_count_;
   bool is_complete_ = false;
@@ -50,9 +58,9 @@ TEST(PowerCutTest, AcknowledgedAppendsSurviveACutAtEveryStep) {
       const auto append_frames = [&]() -> Task<bool> {
         for (uint64_t offset = 0; offset < chunk.data.size(); offset += 2 * frame_bytes) {
           std::vector<Task<absl::Status>> writes;
-          writes.push_back(sweep.WriteFrame({&sweep.node_}, chunk, offset, frame_bytes));
+          writes.push_back(sweep.WriteFrame({&sweep.node}, chunk, offset, frame_bytes));
           writes.push_back(
-              sweep.WriteFrame({&sweep.node_}, chunk, offset + frame_bytes, frame_bytes));
+              sweep.WriteFrame({&sweep.node}, chunk, offset + frame_bytes, frame_bytes));
           for (const absl::Status& status :
                co_await WaitForAll(sweep.runtime_, std::move(writes))) {
             if (!status.ok()) co_return false;
@@ -63,22 +71,22 @@ TEST(PowerCutTest, AcknowledgedAppendsSurviveACutAtEveryStep) {
       };
       const Promise<bool> appends = StartTask(sweep.runtime_, append_frames());
       sweep.RunForEvents(appends);
-      sweep.node_.host->CutPower();
+      sweep.node.host->CutPower();
       sweep.Await(appends.TakeValue());
-      sweep.CyclePower(sweep.node_);
+      sweep.CyclePower(sweep.node);
       if (acknowledged_length == 0) return;
       const TestChunk committed = chunk.GetPrefix(acknowledged_length);
-      EXPECT_TRUE(sweep.HasContent(sweep.node_, committed));
-      EXPECT_EQ(sweep.Await(sweep.Seal(sweep.node_, committed)), kOk);
-      EXPECT_EQ(sweep.Await(sweep.Verify(sweep.node_, committed)), kOk);
-      EXPECT_THAT(sweep.GetFindings(sweep.node_), IsEmpty());
+      EXPECT_TRUE(sweep.HasContent(sweep.node, committed));
+      EXPECT_EQ(sweep.Await(sweep.Seal(sweep.node, committed)), kOk);
+      EXPECT_EQ(sweep.Await(sweep.Verify(sweep.node, committed)), kOk);
+      EXPECT_THAT(sweep.GetFindings(sweep.node), IsEmpty());
     });
   }
 }
 
 TEST(PowerCutTest, SealSurvivesOrCanBeRepeatedAfterACutAtEveryStep) {
   EventSweep::RunScenario([](EventSweep& sweep) {
-    TestNode& node = sweep.node_;
+    TestNode& node = sweep.node;
     const TestChunk committed =
         sweep.WriteChunk({&node}, sweep.MakeChunk(300'000), 70'000).GetPrefix(150'000);
     const Promise<int> seal = StartTask(sweep.runtime_, sweep.Seal(node, committed));
@@ -96,7 +104,7 @@ TEST(PowerCutTest, SealSurvivesOrCanBeRepeatedAfterACutAtEveryStep) {
 
 TEST(PowerCutTest, RepairKeepsTheOldReplicaUntilTheNewOneIsDurable) {
   EventSweep::RunScenario([](EventSweep& sweep) {
-    TestNode& node = sweep.node_;
+    TestNode& node = sweep.node;
     const TestNode& source = sweep.AddNode();
     const TestChunk chunk = sweep.WriteSealedChunk({&node, &source}, 2 * kBlockBytes);
     ASSERT_OK(node.disk->FlipBit(node.FindReplicaPath(chunk), 4096 + kBlockBytes));
@@ -111,7 +119,7 @@ TEST(PowerCutTest, RepairKeepsTheOldReplicaUntilTheNewOneIsDurable) {
 
 TEST(InterleavingTest, RepairOfAnOlderBallotAddsNothingAfterAListing) {
   EventSweep::RunScenario([](EventSweep& sweep) {
-    const TestNode& node = sweep.node_;
+    const TestNode& node = sweep.node;
     const TestNode& source = sweep.AddNode();
     const TestChunk chunk = sweep.WriteSealedChunk({&source}, 1000);
     node.disk->GetConditions().access_latency = 10ms;
@@ -129,8 +137,8 @@ TEST(InterleavingTest, RepairOfAnOlderBallotAddsNothingAfterAListing) {
 TEST(InterleavingTest, ConcurrentOperationsRaiseNoFalseAlarmAndKeepTheNewestPlacement) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(absl::StrFormat("seed=%d", seed));
-    ChunkserverFixture fixture(seed);
-    TestNode& node = fixture.AddNode();
+    SeededFixture fixture(seed);
+    TestNode& node = fixture.node;
     const TestNode& source = fixture.AddNode();
     const TestChunk chunk = fixture.MakeChunk(300'000);
     const TestChunk committed = fixture.WriteChunk({&node, &source}, chunk.GetPrefix(100'000));

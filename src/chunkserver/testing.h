@@ -284,6 +284,7 @@ class ChunkserverFixture {
     return heartbeats_[node.options.name];
   }
 
+ protected:
   SimulatedWorld world_;
   const ClusterKeys keys_ = ClusterKeys::Create({std::string(32, 'k')}).value();
   SimulatedProcess& client_process_ = world_.StartProcess("master");
