@@ -6,11 +6,25 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
 #include "common/status.h"
 
 namespace rackfs {
+namespace {
+
+// The parser quotes input in its error `description`. Keeps single, possibly escaped, characters.
+std::string RedactQuotedInput(const std::string& description) {
+  constexpr size_t kMaxEscapeBytes = 6;
+  std::vector<std::string> parts = absl::StrSplit(description, '\'');
+  for (size_t index = 1; index < parts.size(); index += 2) {
+    if (parts[index].size() > kMaxEscapeBytes) parts[index] = "...";
+  }
+  return absl::StrJoin(parts, "'");
+}
+
+}  // namespace
 
 // Flattens a TOML table into a ConfigFile.
 class ConfigFileBuilder {
@@ -74,12 +88,11 @@ absl::StatusOr<ConfigFile> ConfigFile::Parse(std::string_view text, const std::s
   try {
     return ConfigFileBuilder::BuildFile(toml::parse(text), path, 0);
   } catch (const toml::parse_error& error) {
-    // The parser's description can quote the input.
-    const bool may_contain_secret = text.find("secret") != std::string_view::npos;
+    std::string description(error.description());
+    if (text.find("secret") != std::string_view::npos) description = RedactQuotedInput(description);
     return absl::InvalidArgumentError(absl::StrFormat(
-        "%s:%d:%d: invalid TOML%s; expected UTF-8 lines of the form key = \"value\"", path,
-        error.source().begin.line, error.source().begin.column,
-        may_contain_secret ? "" : absl::StrFormat(" (%s)", error.description())));
+        "%s:%d:%d: invalid TOML (%s); expected UTF-8 lines of the form key = \"value\"", path,
+        error.source().begin.line, error.source().begin.column, description));
   }
 }
 

@@ -65,6 +65,7 @@ def test_rack_loss_is_invisible_to_clients_and_repaired_within_bound(cluster):
              if entry["type"] == "file"]
     assert cluster.find_underreplicated_chunks(paths) == []
     assert cluster.get_report("status")["chunkservers"] == {"live": 8, "suspect": 0, "dead": 2}
+    assert cluster.get_report("fsck", "--deep")["affected_files"] == []
 
     repair_seconds = max(Path(node.data_directory, replica["path"]).stat().st_mtime
                          for node, replica in cluster.audit_disks()

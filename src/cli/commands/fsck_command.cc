@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
@@ -53,6 +55,22 @@ void PrintCheck(const std::string& path, const FileCheck& check) {
   }
 }
 
+// `ranges` must be sorted and disjoint.
+bool OverlapsAnyRange(const FileRange& range, const std::vector<FileRange>& ranges) {
+  const auto next = std::ranges::partition_point(
+      ranges, [&](const FileRange& other) { return other.offset + other.length <= range.offset; });
+  return next != ranges.end() && next->offset < range.offset + range.length;
+}
+
+// The masters keep listing the replicas of a dead server after repair has replaced them.
+void RemoveReplacedReplicas(FileCheck& check) {
+  std::erase_if(check.problems, [&](const ReplicaProblem& problem) {
+    return problem.replica.state == "dead" &&
+           !OverlapsAnyRange(problem.range, check.under_replicated_ranges) &&
+           !OverlapsAnyRange(problem.range, check.lost_ranges);
+  });
+}
+
 // Counts the checked files. Prints each affected file at once, or collects it for the JSON report.
 //
 // Thread ownership: thread-safe.
@@ -60,7 +78,8 @@ class FsckReport {
  public:
   explicit FsckReport(bool is_json) : is_json_(is_json) {}
 
-  void AddCheck(const std::string& path, const FileCheck& check) {
+  void AddCheck(const std::string& path, FileCheck check) {
+    RemoveReplacedReplicas(check);
     const MutexLock lock(mutex_);
     ++file_count_;
     total_bytes_ += check.file.size;
