@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 import tomllib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -29,6 +29,13 @@ def generate_bytes(size: int, seed: int | str = 0) -> bytes:
     """Returns `size` incompressible bytes that depend only on `seed`."""
     generator = random.Random(seed)
     return b"".join(generator.randbytes(min(MIB, size - offset)) for offset in range(0, size, MIB))
+
+
+def generate_blocks(size: int) -> Iterator[memoryview]:
+    """Yields `size` bytes in blocks of 1 MiB that all differ, much faster than generate_bytes()."""
+    pool = memoryview(generate_bytes(2 * MIB))
+    for index, offset in enumerate(range(0, size, MIB)):
+        yield pool[index * 97 % MIB:][:min(MIB, size - offset)]
 
 
 def wait_until(predicate: Callable[[], T], timeout_seconds: float = 60) -> T:

@@ -6,16 +6,9 @@ import subprocess
 
 import pytest
 
-from local_cluster import BLOCK_BYTES, GIB, MIB, generate_bytes
+from local_cluster import BLOCK_BYTES, GIB, MIB, generate_blocks
 
 MAX_CLIENT_MEMORY_BYTES = 512 * MIB
-
-
-def generate_blocks(size):
-    """Yields `size` incompressible bytes, in blocks of 1 MiB that all differ."""
-    pool = memoryview(generate_bytes(2 * MIB))
-    for index, offset in enumerate(range(0, size, MIB)):
-        yield pool[index * 97 % MIB:][:min(MIB, size - offset)]
 
 
 def assert_success_within_memory_limit(process):
