@@ -1,1 +1,6 @@
-rackfs_add_module(client DEPENDS rackfs_linux_runtime rackfs_protocol)
+rackfs_add_module(client
+  DEPENDS rackfs_linux_runtime rackfs_protocol
+  TEST_DEPENDS rackfs_simulation)
+
+add_executable(store_file ${PROJECT_SOURCE_DIR}/examples/store_file.cc)
+target_link_libraries(store_file PRIVATE rackfs_client)

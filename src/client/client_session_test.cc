@@ -1,0 +1,147 @@
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ClientSessionTest : public ClientCoreTest {
+ protected:
+  ClientSessionTest() { EXPECT_OK(RunTask(core_.CreateDirectory("/first"))); }
+
+  void DropRepliesFromMasters() {
+    for (ServerNode* master : cluster_.GetRunningMasters()) {
+      world_.GetNetwork().PartitionOneWay(master->GetName(), "client");
+    }
+  }
+
+  ClientNode StartClientWithKey(const std::string& access_key, const std::string& secret_key) {
+    SimulatedProcess& process = world_.StartProcess("team-client");
+    const ClientConfig config{
+        .masters = {"master0:7000"}, .access_key = access_key, .secret_key = secret_key};
+    return {&world_, &process, &process.CreateComponent<ClientCore>(process.GetRuntime(), config)};
+  }
+};
+
+TEST_F(ClientSessionTest, MutationWhoseReplyIsLostInFailoverReturnsItsFirstResult) {
+  DropRepliesFromMasters();
+  const auto result = StartInBackground(core_.Rename("/first", "/second"));
+  world_.RunFor(100ms);
+  cluster_.FindLeader()->host->CutPower();
+  world_.GetNetwork().HealPartitions();
+
+  EXPECT_OK(WaitForResult(result));
+  EXPECT_OK(RunTask(core_.GetFileInfo("/second")));
+}
+
+TEST_F(ClientSessionTest, UnresolvedMutationIsOutcomeUnknownAndNotRetryable) {
+  DropRepliesFromMasters();
+
+  const absl::Status status = RunTask(core_.Rename("/first", "/second"));
+
+  EXPECT_EQ(GetReason(status), ErrorReason::kOutcomeUnknown) << status;
+  EXPECT_FALSE(IsRetryable(status));
+}
+
+TEST_F(ClientSessionTest, MutationInDoubtIsNotRepeatedInANewSession) {
+  DropRepliesFromMasters();
+  const auto result = StartInBackground(core_.CreateDirectory("/second"));
+  world_.RunFor(100ms);
+  world_.GetNetwork().IsolateHost("client");
+  world_.GetHost("client").ResetConnections();
+  world_.RunFor(2 * cluster_.GetOptions().master.session_timeout);
+  world_.GetNetwork().HealPartitions();
+
+  EXPECT_EQ(GetReason(WaitForResult(result).status()), ErrorReason::kOutcomeUnknown);
+  EXPECT_OK(RunTask(core_.Remove("/second")));
+}
+
+TEST_F(ClientSessionTest, ExpiredSessionIsReopened) {
+  WriteRandomFile("/before", 100);
+  client_.process->Pause();
+  world_.RunFor(2 * cluster_.GetOptions().master.session_timeout);
+  client_.process->Resume();
+
+  ExpectContent("/after", WriteRandomFile("/after", 100).GetView());
+}
+
+TEST_F(ClientSessionTest, IdleSessionIsKeptAliveAndCloseEndsIt) {
+  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file,
+                       RunTask(core_.CreateStagingFile({.target = {.path = "/file"}})));
+  const FileReference file = FileReference::FromId(staging_file.file_id);
+  world_.RunFor(3 * cluster_.GetOptions().master.session_timeout);
+  EXPECT_OK(RunTask(core_.GetFileInfo(file)));
+
+  EXPECT_OK(RunTask(core_.Close()));
+
+  EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo(file)).status()));
+  EXPECT_TRUE(absl::IsCancelled(RunTask(core_.Remove("/first"))));
+}
+
+TEST_F(ClientSessionTest, CloseDoesNotWaitForAnUnreachableCluster) {
+  world_.GetNetwork().IsolateHost("client");
+  const TimePoint start_time = world_.GetTime();
+
+  EXPECT_FALSE(RunTask(core_.Close()).ok());
+  EXPECT_LT(GetSecondsSince(start_time), 1.1);
+}
+
+TEST_F(ClientSessionTest, MoreMutationsThanTheSequenceWindowAllSucceed) {
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  results.reserve(5000);
+  for (int index = 0; index < 5000; ++index) {
+    results.push_back(StartInBackground(core_.CreateDirectory(absl::StrFormat("/d%d", index))));
+  }
+  for (const auto& result : results) ASSERT_OK(WaitForResult(result));
+}
+
+TEST_F(ClientSessionTest, MutationsResumeWithinThreeSecondsOfAPausedLeader) {
+  cluster_.FindLeader()->process->Pause();
+  const TimePoint start_time = world_.GetTime();
+
+  EXPECT_OK(RunTask(core_.CreateDirectory("/second")));
+  EXPECT_LT(GetSecondsSince(start_time), 3);
+}
+
+TEST_F(ClientSessionTest, QueriesLeaveAPausedFollowerQuickly) {
+  for (ServerNode* master : cluster_.GetRunningMasters()) {
+    if (master == cluster_.FindLeader()) continue;
+    master->process->Pause();
+    const TimePoint start_time = world_.GetTime();
+    for (int count = 0; count < 20; ++count) EXPECT_OK(RunTask(core_.GetFileInfo("/first")));
+    EXPECT_LT(GetSecondsSince(start_time), 0.25);
+    master->process->Resume();
+    world_.RunFor(1s);
+  }
+}
+
+TEST_F(ClientSessionTest, UnreachableClusterIsRetryableAndNamedAtTheTimeout) {
+  for (ServerNode* master : cluster_.GetRunningMasters()) master->process->Kill();
+  const ClientNode client = cluster_.StartClient("other", 5s);
+  const TimePoint start_time = world_.GetTime();
+
+  const absl::Status status = client.RunTask(client.core->CreateDirectory("/second")).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_THAT(status.ToString(), HasSubstr("master"));
+  EXPECT_NEAR(GetSecondsSince(start_time), 5, 0.1);
+}
+
+TEST_F(ClientSessionTest, WrongAndRevokedKeysFailAtOnce) {
+  ASSERT_OK_AND_ASSIGN(const AccessKey key, RunTask(core_.CreateTeam("video")));
+  const ClientNode impostor = StartClientWithKey(key.access_key, std::string(40, 'x'));
+  const ClientNode member = StartClientWithKey(key.access_key, key.secret_key);
+  EXPECT_OK(member.RunTask(member.core->CreateDirectory("/video/first")));
+  EXPECT_OK(RunTask(core_.RevokeAccessKey("video", key.key_id)));
+  const TimePoint start_time = world_.GetTime();
+
+  for (const ClientNode& client : {impostor, member}) {
+    EXPECT_TRUE(absl::IsUnauthenticated(client.RunTask(client.core->Remove("/video/first"))));
+    EXPECT_TRUE(
+        absl::IsUnauthenticated(client.RunTask(client.core->ReadFile("/video/f")).status()));
+  }
+  EXPECT_LT(GetSecondsSince(start_time), 0.1);
+}
+
+}  // namespace
+}  // namespace rackfs

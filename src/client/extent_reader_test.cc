@@ -1,0 +1,116 @@
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ExtentReaderTest : public LargeChunkTest {
+ protected:
+  // Returns the seconds of the slowest of `count` small reads.
+  double MeasureSlowestRead(int count) {
+    double slowest_seconds = 0;
+    for (int index = 0; index < count; ++index) {
+      const TimePoint start_time = world_.GetTime();
+      const uint64_t offset = world_.GetRandom().GetBits() % (data_.size() - 4096);
+      EXPECT_TRUE(RunTask(core_.ReadFile("/file", {offset, 4096})).value().GetView() ==
+                  data_.GetView().substr(offset, 4096));
+      slowest_seconds = std::max(slowest_seconds, GetSecondsSince(start_time));
+    }
+    return slowest_seconds;
+  }
+
+  const Buffer data_ = WriteRandomFile("/file", 12 * kMiB);
+  const std::vector<ReplicaInfo> replicas_ = LocateExtents("/file").at(0).replicas;
+};
+
+TEST_F(ExtentReaderTest, SequentialReadUsesOneDisk) {
+  const auto get_read_bytes = [&] {
+    std::vector<uint64_t> counts;
+    for (const auto& replica : replicas_)
+      counts.push_back(GetDisk(replica).GetCounters().read_bytes);
+    return counts;
+  };
+  const std::vector<uint64_t> before = get_read_bytes();
+  ExpectContent("/file", data_.GetView());
+  const std::vector<uint64_t> after = get_read_bytes();
+
+  size_t used_disk_count = 0;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (after[index] > before[index]) ++used_disk_count;
+  }
+  EXPECT_EQ(used_disk_count, 1);
+}
+
+TEST_F(ExtentReaderTest, ReadsAroundABlockThatIsDamagedInTwoReplicas) {
+  for (const size_t replica_index : {0, 1}) DamageByte("/file", data_, 3'000'000, replica_index);
+  for (int count = 0; count < 3; ++count) ExpectContent("/file", data_.GetView());
+}
+
+TEST_F(ExtentReaderTest, MergesThreeDifferentlyDamagedReplicas) {
+  for (size_t block = 0; block < 9; ++block) {
+    DamageByte("/file", data_, block * kBlockBytes + 100, block % kReplicaCount);
+    DamageByte("/file", data_, block * kBlockBytes + 200, (block + 1) % kReplicaCount);
+  }
+  ExpectContent("/file", data_.GetView());
+}
+
+TEST_F(ExtentReaderTest, LostBlockIsNamedAndTheBytesAroundItAreDelivered) {
+  const uint64_t block_offset = 5 * kMiB + 3 * kBlockBytes;
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, block_offset + 100, index);
+  ASSERT_OK_AND_ASSIGN(const auto stream, RunTask(core_.OpenReadStream("/file")));
+
+  std::string output;
+  const absl::Status status = DrainStream(*stream, output);
+
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+  EXPECT_THAT(status.ToString(),
+              HasSubstr(absl::StrFormat("[%d, %d)", block_offset, block_offset + kBlockBytes)));
+  EXPECT_TRUE(output == data_.GetView().substr(0, block_offset));
+  EXPECT_TRUE(RunTask(core_.ReadFile("/file", {block_offset + kBlockBytes})).value().GetView() ==
+              data_.GetView().substr(block_offset + kBlockBytes));
+}
+
+TEST_F(ExtentReaderTest, DamageThatAReadFindsIsRepairedBeforeTheNextScrub) {
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, index * kMiB + 100, index);
+  ExpectContent("/file", data_.GetView());
+  world_.RunFor(5s);
+
+  EXPECT_LT(RunTask(core_.CheckFile("/file", {.verify_data = true}))->problems.size(), 3);
+}
+
+TEST_F(ExtentReaderTest, UnreachableReplicaIsNotDataLoss) {
+  for (const size_t replica_index : {0, 1}) DamageByte("/file", data_, 100, replica_index);
+  const ClientNode client = cluster_.StartClient("other", 100ms);
+  world_.GetHost(replicas_[2].server_name).CutPower();
+
+  const absl::Status status = client.RunTask(client.core->ReadFile("/file")).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
+}
+
+TEST_F(ExtentReaderTest, CorruptionInTransitIsNeverReturned) {
+  world_.GetNetwork().GetConditions().stream_corruption_probability = 0.002;
+  for (int count = 0; count < 3; ++count) ExpectContent("/file", data_.GetView());
+}
+
+TEST_F(ExtentReaderTest, SlowDiskIsHedged) {
+  MeasureSlowestRead(50);
+  GetDisk(replicas_[0]).GetConditions().slowdown_factor = 1000;
+  EXPECT_LT(MeasureSlowestRead(200), 0.02);
+}
+
+TEST_F(ExtentReaderTest, TwoSilentReplicasStallForLessThanASecond) {
+  MeasureSlowestRead(50);
+  for (const size_t index : {0, 1}) world_.GetHost(replicas_[index].server_name).CutPower();
+  EXPECT_LT(MeasureSlowestRead(200), 1);
+}
+
+TEST_F(ExtentReaderTest, SlowClientLinkCausesFewHedges) {
+  GetClientInterface().ingress.bytes_per_second = 2'000'000;
+  for (int count = 0; count < 3; ++count) ExpectContent("/file", data_.GetView());
+  EXPECT_LT(GetClientInterface().ingress.transferred_bytes, 4 * data_.size());
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,56 @@
+#include "client/testing.h"
+#include "common/crc32c.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class FileInspectionTest : public ClientCoreTest {
+ protected:
+  const Buffer data_ = WriteRandomFile("/file", 3 * kMiB);
+};
+
+TEST_F(FileInspectionTest, ChecksumCoversWholeExtentsSplitExtentsAndHolesWithoutTheData) {
+  ASSERT_OK(RunTask(core_.WriteAt("/file", kMiB + 12345, GenerateData(1000))));
+  ASSERT_OK(RunTask(core_.WriteAt("/file", 5 * kMiB, GenerateData(1000))));
+  ASSERT_OK_AND_ASSIGN(const Buffer content, RunTask(core_.ReadFile("/file")));
+  const uint64_t received_bytes = GetClientInterface().ingress.transferred_bytes;
+
+  EXPECT_EQ(RunTask(core_.ComputeChecksum("/file"))->crc32c, ComputeCrc32c(content.GetView()));
+  EXPECT_EQ(RunTask(core_.ComputeChecksum("/file", {7, 4 * kMiB}))->crc32c,
+            ComputeCrc32c(content.GetView().substr(7, 4 * kMiB)));
+  EXPECT_LT(GetClientInterface().ingress.transferred_bytes - received_bytes, 32 * kKiB);
+}
+
+TEST_F(FileInspectionTest, VerificationNamesDamagedAndLostRanges) {
+  EXPECT_THAT(RunTask(core_.CheckFile("/file", {.verify_data = true}))->problems, IsEmpty());
+  const ReplicaInfo replica = LocateExtents("/file").at(1).replicas.at(0);
+  DamageByte("/file", data_, kMiB + kBlockBytes + 5, 0);
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, 2 * kMiB + 5, index);
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check,
+                       RunTask(core_.CheckFile("/file", {.verify_data = true})));
+
+  ASSERT_EQ(check.problems.size(), 4);
+  EXPECT_EQ(check.problems[0].replica.disk_id, replica.disk_id);
+  EXPECT_THAT(check.under_replicated_ranges,
+              ElementsAre(FileRange{kMiB + kBlockBytes, kBlockBytes}));
+  EXPECT_THAT(check.lost_ranges, ElementsAre(FileRange{2 * kMiB, kBlockBytes}));
+}
+
+TEST_F(FileInspectionTest, CheckReportsReplicasOnASilentServer) {
+  const ReplicaInfo replica = LocateExtents("/file").at(0).replicas.at(0);
+  world_.GetHost(replica.server_name).CutPower();
+  world_.RunFor(5s);
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check, RunTask(core_.CheckFile("/file")));
+
+  EXPECT_EQ(check.problems.at(0).replica.server_name, replica.server_name);
+  EXPECT_EQ(check.under_replicated_ranges.at(0).offset, 0);
+  EXPECT_THAT(check.lost_ranges, IsEmpty());
+}
+
+}  // namespace
+}  // namespace rackfs

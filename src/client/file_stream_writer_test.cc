@@ -1,0 +1,150 @@
+#include <set>
+
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+using FileStreamWriterTest = ClientCoreTest;
+
+TEST_F(FileStreamWriterTest, SizesAroundBlockChunkAndCommitBoundariesRoundTrip) {
+  for (const uint64_t boundary : {uint64_t{1}, kBlockBytes, kMiB, 8 * kMiB}) {
+    for (const uint64_t size : {boundary - 1, boundary, boundary + 1}) {
+      const std::string path = absl::StrFormat("/file%d", size);
+      ExpectContent(path, WriteRandomFile(path, size).GetView());
+    }
+  }
+}
+
+TEST_F(FileStreamWriterTest, WritesOfMixedSizesKeepTheirOrder) {
+  const auto writer = core_.CreateFile({.path = "/file"});
+  std::string expected;
+  for (const size_t size : {1, 300'000, 5, 200'000, 0, 3'000'000, 255'000, 255'000, 700'000, 7}) {
+    const Buffer data = GenerateData(size);
+    expected += data.GetView();
+    StartInBackground(writer->Write(data));
+  }
+
+  ASSERT_OK_AND_ASSIGN(const FileInfo file, RunTask(writer->Close({{"key", "value"}})));
+
+  EXPECT_EQ(file.attributes.at("key"), "value");
+  ExpectContent("/file", expected);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunTask(writer->Write(GenerateData(1)))));
+}
+
+TEST_F(FileStreamWriterTest, NewFileIsHiddenUntilCloseAndDiscardedWithItsWriter) {
+  auto writer = core_.CreateFile({.path = "/file"});
+  ASSERT_OK(RunTask(writer->Write(GenerateData(3 * kMiB))));
+  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file, RunTask(writer->Flush()));
+  EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo("/file")).status()));
+
+  writer.reset();
+  world_.RunFor(1s);
+
+  EXPECT_TRUE(absl::IsNotFound(
+      RunTask(core_.GetFileInfo(FileReference::FromId(staging_file.file_id))).status()));
+}
+
+TEST_F(FileStreamWriterTest, ExistingFileIsReplacedOnlyOnRequest) {
+  const Buffer original = WriteRandomFile("/file", 100);
+  for (const uint64_t size : {uint64_t{10}, 70 * kMiB}) {
+    EXPECT_TRUE(absl::IsAlreadyExists(
+        RunTask(core_.WriteFile({.path = "/file"}, Buffer::AllocateZeroed(size))).status()));
+  }
+  ExpectContent("/file", original.GetView());
+
+  const Buffer replacement = GenerateData(100);
+  ASSERT_OK(RunTask(core_.WriteFile({.path = "/file", .overwrite = true}, replacement)));
+  ExpectContent("/file", replacement.GetView());
+}
+
+TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
+  std::set<ChunkId> chunk_ids;
+  for (int index = 0; index < 20; ++index) {
+    const std::string path = absl::StrFormat("/file%d", index);
+    WriteRandomFile(path, 1000);
+    chunk_ids.insert(LocateExtents(path).at(0).chunk_id);
+  }
+  EXPECT_EQ(chunk_ids.size(), 1);
+}
+
+TEST_F(FileStreamWriterTest, FlushedAppendsMergeIntoOneExtent) {
+  ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  std::string expected;
+  for (int count = 0; count < 10; ++count) {
+    const Buffer data = GenerateData(kBlockBytes + 1);
+    expected += data.GetView();
+    ASSERT_OK(RunTask(writer->Write(data)));
+    ASSERT_OK(RunTask(writer->Flush()));
+    ExpectContent("/log", expected);
+  }
+  EXPECT_EQ(LocateExtents("/log").size(), 1);
+}
+
+TEST_F(FileStreamWriterTest, AppenderFailsIfAnotherWriterChangesTheFile) {
+  ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  ASSERT_OK(RunTask(core_.AppendRecord("/log", Buffer::CopyFrom("record"))));
+  ASSERT_OK(RunTask(writer->Write(GenerateData(10))));
+
+  EXPECT_EQ(GetReason(RunTask(writer->Flush()).status()), ErrorReason::kFileChanged);
+  ExpectContent("/log", "record");
+}
+
+TEST_F(FileStreamWriterTest, AppendThatFailsPartWayIsNotRetryable) {
+  ASSERT_OK_AND_ASSIGN(const auto partial_writer, RunTask(core_.OpenAppender("/partial")));
+  ASSERT_OK_AND_ASSIGN(const auto flushed_writer, RunTask(core_.OpenAppender("/flushed")));
+  ASSERT_OK(RunTask(partial_writer->Write(GenerateData(100))));
+  ASSERT_OK(RunTask(flushed_writer->Write(GenerateData(100))));
+  world_.RunFor(2s);
+  ASSERT_OK(RunTask(flushed_writer->Flush()));
+  for (const char* rack : {"rack0", "rack1", "rack2"}) {
+    FailChunkservers(rack, &SimulatedHost::KillProcesses);
+  }
+
+  ASSERT_OK(RunTask(partial_writer->Write(GenerateData(100))));
+  ASSERT_OK(RunTask(flushed_writer->Write(GenerateData(100))));
+
+  EXPECT_TRUE(absl::IsAborted(RunTask(partial_writer->Flush()).status()));
+  const absl::Status status = RunTask(flushed_writer->Flush()).status();
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_EQ(GetReason(status), ErrorReason::kTooFewRacks) << status;
+  EXPECT_EQ(RunTask(core_.GetFileInfo("/flushed"))->size, 100);
+}
+
+TEST_F(FileStreamWriterTest, IdleWritersDoNotKeepTheMemoryBudget) {
+  const Buffer data = GenerateData(kMiB);
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  for (int index = 0; index < 150; ++index) {
+    writers.push_back(core_.CreateFile({.path = absl::StrFormat("/file%d", index)}));
+    ASSERT_OK(RunTask(writers.back()->Write(data)));
+  }
+  for (const auto& writer : writers) ASSERT_OK(RunTask(writer->Close({})));
+  ExpectContent("/file0", data.GetView());
+}
+
+TEST_F(FileStreamWriterTest, WriteAtReplacesARangeAndLeavesAHole) {
+  WriteRandomFile("/file", 0);
+  ASSERT_OK(RunTask(core_.WriteAt("/file", 2, Buffer::CopyFrom("abcd"))));
+  const auto writer = core_.OpenWriterAt("/file", 3);
+  ASSERT_OK(RunTask(writer->Write(Buffer::CopyFrom("XY"))));
+  ASSERT_OK(RunTask(writer->Close({})));
+
+  ExpectContent("/file", std::string("\0\0aXYd", 6));
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      RunTask(core_.WriteAt("/file", 0, Buffer::Allocate(kMaxAtomicWriteBytes + 1))).status()));
+}
+
+TEST_F(LargeChunkTest, FastSourceIsStripedOverSeveralChunksInLargeExtents) {
+  const Buffer data = WriteRandomFile("/file", 100 * kMiB);
+
+  const std::vector<ExtentInfo> extents = LocateExtents("/file");
+
+  ASSERT_GE(extents.size(), 3);
+  for (size_t index = 0; index + 1 < extents.size(); ++index) {
+    EXPECT_GE(extents[index].length, 32 * kMiB);
+  }
+  ExpectContent("/file", data.GetView());
+}
+
+}  // namespace
+}  // namespace rackfs

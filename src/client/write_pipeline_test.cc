@@ -1,0 +1,167 @@
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+// An appender that has an open chunk, whose replicas a test can then fail.
+class WritePipelineTest : public LargeChunkTest {
+ protected:
+  WritePipelineTest() : writer_(RunTask(core_.OpenAppender("/log")).value()) {
+    for (int count = 0; count < 10; ++count) AppendAndFlush(kBlockBytes);
+    chain_ = LocateExtents("/log").back().replicas;
+  }
+
+  // Returns the seconds until the acknowledgement.
+  double AppendAndFlush(size_t size) {
+    const Buffer data = GenerateData(size);
+    expected_ += data.GetView();
+    const TimePoint start_time = world_.GetTime();
+    EXPECT_OK(RunTask(writer_->Write(data)));
+    EXPECT_OK(RunTask(writer_->Flush()));
+    return GetSecondsSince(start_time);
+  }
+
+  void TearDown() override { ExpectContent("/log", expected_); }
+
+  std::shared_ptr<StreamWriter> writer_;
+  std::string expected_;
+  std::vector<ReplicaInfo> chain_;
+};
+
+class ReplicaFailureTest : public WritePipelineTest, public ::testing::WithParamInterface<size_t> {
+ protected:
+  const ReplicaInfo& GetReplica() const { return chain_.at(GetParam()); }
+};
+
+TEST_P(ReplicaFailureTest, KilledRackStallsForLessThanHalfASecond) {
+  FailChunkservers(GetReplica().rack, &SimulatedHost::KillProcesses);
+  EXPECT_LT(AppendAndFlush(3 * kMiB), 0.5);
+}
+
+TEST_P(ReplicaFailureTest, SilentRackStallsForLessThanASecond) {
+  FailChunkservers(GetReplica().rack, &SimulatedHost::CutPower);
+  EXPECT_LT(AppendAndFlush(3 * kMiB), 1);
+}
+
+TEST_P(ReplicaFailureTest, FailedSyncMovesTheWriteToAnotherDisk) {
+  GetDisk(GetReplica()).GetConditions().failing_sync_count = 1;
+  EXPECT_LT(AppendAndFlush(kBlockBytes), 0.1);
+  for (const ReplicaInfo& replica : LocateExtents("/log").back().replicas) {
+    EXPECT_NE(replica.disk_id, GetReplica().disk_id);
+  }
+}
+
+TEST_P(ReplicaFailureTest, StalledDiskIsLeft) {
+  GetDisk(GetReplica()).GetConditions().is_stalled = true;
+  EXPECT_LT(AppendAndFlush(kBlockBytes), 1.5);
+}
+
+TEST_P(ReplicaFailureTest, PersistentlySlowDiskIsLeft) {
+  GetDisk(GetReplica()).GetConditions().slowdown_factor = 100;
+  for (int count = 0; count < 4; ++count) AppendAndFlush(kBlockBytes);
+  EXPECT_LT(AppendAndFlush(kBlockBytes), 0.02);
+}
+
+INSTANTIATE_TEST_SUITE_P(ChainIndex, ReplicaFailureTest,
+                         ::testing::Range<size_t>(0, kReplicaCount));
+
+TEST_F(WritePipelineTest, ChunkSealedForIdlenessIsReplaced) {
+  world_.RunFor(3 * cluster_.GetOptions().master.chunk_idle_timeout);
+  EXPECT_LT(AppendAndFlush(kBlockBytes), 0.1);
+  EXPECT_EQ(LocateExtents("/log").size(), 2);
+}
+
+TEST_F(WritePipelineTest, DurableBytesAreRewrittenIfTheirChunkIsSealedBeforeTheCommit) {
+  const Buffer data = GenerateData(kMiB);
+  expected_ += data.GetView();
+  ASSERT_OK(RunTask(writer_->Write(data)));
+  world_.RunFor(200ms);
+  client_.process->Pause();
+  world_.RunFor(2 * cluster_.GetOptions().master.session_timeout);
+  client_.process->Resume();
+
+  EXPECT_OK(RunTask(writer_->Flush()));
+  EXPECT_EQ(LocateExtents("/log").size(), 2);
+}
+
+TEST_F(WritePipelineTest, LeaderAndReplicaFailureInMidStreamLoseAndRepeatNothing) {
+  const Buffer data = GenerateData(40 * kMiB);
+  expected_ += data.GetView();
+  ASSERT_OK(RunTask(writer_->Write(data)));
+  world_.RunFor(100ms);
+  cluster_.FindLeader()->process->Pause();
+  world_.RunFor(100ms);
+  FailChunkservers(chain_[1].rack, &SimulatedHost::KillProcesses);
+
+  EXPECT_OK(RunTask(writer_->Flush()));
+}
+
+// Healthy chains that are slow for a common reason must not be abandoned over and over.
+class SlowWriteTest : public LargeChunkTest {
+ protected:
+  // Returns the bytes that the client sent, relative to the bytes of the files.
+  double WriteFilesConcurrently(int file_count, size_t file_size) {
+    const Buffer data = GenerateData(file_size);
+    std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+    results.reserve(file_count);
+    for (int index = 0; index < file_count; ++index) {
+      results.push_back(
+          StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
+    }
+    for (const auto& result : results) EXPECT_OK(WaitForResult(result));
+    return static_cast<double>(GetClientInterface().egress.transferred_bytes) /
+           static_cast<double>(file_count * file_size);
+  }
+};
+
+TEST_F(SlowWriteTest, SlowClientLinkCausesLittleRetransmission) {
+  GetClientInterface().egress.bytes_per_second = 2'000'000;
+  EXPECT_LT(WriteFilesConcurrently(8, 8 * kMiB), 1.3);
+}
+
+TEST_F(SlowWriteTest, UniformlySlowDisksCauseLittleRetransmission) {
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) node.disks.front()->GetConditions().slowdown_factor = 30;
+  }
+  EXPECT_LT(WriteFilesConcurrently(8, 8 * kMiB), 1.3);
+}
+
+TEST_F(SlowWriteTest, ManyWritersCauseLittleRetransmission) {
+  EXPECT_LT(WriteFilesConcurrently(64, 3 * kMiB), 1.1);
+}
+
+class OverloadTest : public ClientCoreTest {
+ protected:
+  static SimulatedClusterOptions MakeSmallCluster() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.rack_count = 3;
+    options.chunkservers_per_rack = 1;
+    options.bandwidth.host_bandwidth = 1'250'000'000;
+    options.chunkserver.memory_limit = 64 * kMiB;
+    return options;
+  }
+
+  OverloadTest() : ClientCoreTest(MakeSmallCluster()) {}
+};
+
+TEST_F(OverloadTest, RefusedFramesAreResentToTheSameChunk) {
+  const Buffer data = GenerateData(12 * kMiB);
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  results.reserve(10);
+  for (int index = 0; index < 10; ++index) {
+    results.push_back(
+        StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
+  }
+  for (const auto& result : results) ASSERT_OK(WaitForResult(result));
+
+  // The excess shows that there were refusals.
+  EXPECT_GT(GetClientInterface().egress.transferred_bytes, 10 * data.size() + kMiB);
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = absl::StrFormat("/file%d", index);
+    EXPECT_EQ(LocateExtents(path).size(), 1);
+    ExpectContent(path, data.GetView());
+  }
+}
+
+}  // namespace
+}  // namespace rackfs
