@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -26,6 +27,13 @@ class [[nodiscard]] Future {
     std::unique_lock lock(state_->mutex);
     while (!state_->result.has_value()) state_->completion.wait(lock);
     return *std::move(state_->result);
+  }
+
+  // Blocks for `timeout` at most. Returns true if Get() will not block.
+  bool WaitFor(std::chrono::nanoseconds timeout) const {
+    std::unique_lock lock(state_->mutex);
+    return state_->completion.wait_for(lock, timeout,
+                                       [this] { return state_->result.has_value(); });
   }
 
   // Runs `callback` with the result: on a thread of the client, or before returning if the result

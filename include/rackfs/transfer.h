@@ -18,7 +18,7 @@ struct TransferProgress {
 struct TransferOptions {
   // Called on threads of the transfer, one call at a time, about once per MiB.
   std::function<void(const TransferProgress&)> report_progress;
-  // A stop request ends the transfer with Cancelled.
+  // A stop request ends the transfer with Cancelled. A publication that has started may complete.
   std::stop_token stop_token;
   // A failed transfer between paths of at least this size keeps its partial result, from which the
   // same call continues. If the source has changed by then, that call discards the partial result

@@ -102,7 +102,7 @@ absl::Status CopyStream(const ReadStream& stream, const LocalFile& output,
   uint64_t writeback_offset = offset.value_or(0);
   Future<absl::StatusOr<Buffer>> next_data = stream.ReadNext();
   while (true) {
-    ASSIGN_OR_RETURN(const Buffer data, next_data.Get());
+    ASSIGN_OR_RETURN(const Buffer data, state.WaitForResult(std::move(next_data)));
     if (data.empty()) return absl::OkStatus();
     next_data = stream.ReadNext();
     RETURN_IF_ERROR(output.WriteBytes(data.GetView(), offset));
@@ -176,8 +176,8 @@ class Download {
       segment = {segment.offset + length, segment.length - length};
     }
     if (segment.length == 0) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const ReadStream stream,
-                     client_.OpenReadStream(FileReference::FromId(file_.file_id), segment).Get());
+    ASSIGN_OR_RETURN(const ReadStream stream, state_.WaitForResult(client_.OpenReadStream(
+                                                  FileReference::FromId(file_.file_id), segment)));
     RETURN_IF_ERROR(CheckVersion(stream.GetFileInfo()));
     return CopyStream(stream, output_, segment.offset, state_);
   }
@@ -191,7 +191,7 @@ class Download {
           output_.ReadBytes(std::min(kFrameBytes, range.length - offset), range.offset + offset));
       local_crc32c = ExtendCrc32c(local_crc32c, data.GetView());
     }
-    ASSIGN_OR_RETURN(const FileChecksum checksum, remote.Get());
+    ASSIGN_OR_RETURN(const FileChecksum checksum, state_.WaitForResult(std::move(remote)));
     RETURN_IF_ERROR(CheckVersion(checksum.file));
     return checksum.crc32c == local_crc32c;
   }
@@ -217,8 +217,9 @@ absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& sou
                                         const DownloadOptions& options) {
   RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
   // Unlike GetFileInfo(), this refuses a directory.
-  ASSIGN_OR_RETURN(const ReadStream empty_stream,
-                   client.OpenReadStream(source, {.length = 0}).Get());
+  ASSIGN_OR_RETURN(
+      const ReadStream empty_stream,
+      WaitForResult(client.OpenReadStream(source, {.length = 0}), options.transfer.stop_token));
   const FileInfo& file = empty_stream.GetFileInfo();
   const fs::path partial_path = GetPartialPath(local_path);
   ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenPartialFile(partial_path));
@@ -238,7 +239,8 @@ absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& sou
 absl::StatusOr<FileInfo> DownloadToDescriptor(Client& client, const FileReference& source,
                                               int descriptor, FileRange range,
                                               const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const ReadStream stream, client.OpenReadStream(source, range).Get());
+  ASSIGN_OR_RETURN(const ReadStream stream,
+                   WaitForResult(client.OpenReadStream(source, range), options.stop_token));
   uint64_t written_bytes = 0;
   TransferOptions counting_options = options;
   counting_options.report_progress = [&](const TransferProgress& progress) {

@@ -11,11 +11,8 @@
 #include "runtime/linux/system_call.h"
 
 namespace rackfs {
-namespace {
 
-constexpr int kStopCheckIntervalMs = 100;
-
-}  // namespace
+absl::Status MakeStoppedError() { return absl::CancelledError("the transfer was stopped"); }
 
 absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
   const int error_number = errno;
@@ -54,6 +51,7 @@ absl::StatusOr<Buffer> LocalFile::ReadBytes(size_t length, std::optional<uint64_
 }
 
 absl::Status LocalFile::WriteBytes(std::string_view bytes, std::optional<uint64_t> offset) const {
+  const MutexLock lock(write_mutex_);
   while (!bytes.empty()) {
     if (!offset) RETURN_IF_ERROR(WaitForEvent(POLLOUT));
     const ssize_t count = offset ? pwrite(descriptor_, bytes.data(), bytes.size(), *offset)
@@ -76,11 +74,11 @@ void LocalFile::EnlargePipeBuffer() const {
 absl::Status LocalFile::WaitForEvent(short event) const {
   pollfd request = {.fd = descriptor_, .events = event};
   while (!stop_token_.stop_requested()) {
-    const int ready_count = poll(&request, 1, kStopCheckIntervalMs);
+    const int ready_count = poll(&request, 1, kStopCheckInterval.count());
     if (ready_count > 0) return absl::OkStatus();
     if (ready_count < 0 && errno != EINTR) return MakeLocalError("poll", name_);
   }
-  return absl::CancelledError("the transfer was stopped");
+  return MakeStoppedError();
 }
 
 }  // namespace rackfs

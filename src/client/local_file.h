@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <stop_token>
@@ -10,6 +11,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "common/mutex.h"
 #include "rackfs/buffer.h"
 
 namespace rackfs {
@@ -18,6 +20,10 @@ namespace rackfs {
 absl::Status MakeLocalError(std::string_view operation, std::string_view path);
 
 int64_t ToUnixTimeNs(const timespec& time);
+
+// The delay with which a blocked transfer notices a stop request, and the error that it returns.
+inline constexpr std::chrono::milliseconds kStopCheckInterval{100};
+absl::Status MakeStoppedError();
 
 // Blocking I/O on a descriptor that it does not own. Without an offset, calls use and advance the
 // position of the descriptor, which may then be a pipe.
@@ -46,6 +52,8 @@ class LocalFile {
   int descriptor_;
   std::string name_;
   std::stop_token stop_token_;
+  // The kernel serializes buffered writes to one file too, but its waiters spin.
+  mutable Mutex write_mutex_;
 };
 
 }  // namespace rackfs

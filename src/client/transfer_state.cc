@@ -38,7 +38,7 @@ absl::Status TransferState::RecordProgress(uint64_t byte_count, bool is_resumed)
   if (is_resumed) progress_.resumed_bytes += byte_count;
   if (options_.report_progress) options_.report_progress(progress_);
   if (options_.stop_token.stop_requested()) {
-    status_.Update(absl::CancelledError("the transfer was stopped"));
+    status_.Update(MakeStoppedError());
   }
   return status_;
 }

@@ -7,7 +7,9 @@
 
 #include <absl/status/status.h>
 
+#include "client/local_file.h"
 #include "common/mutex.h"
+#include "rackfs/future.h"
 #include "rackfs/transfer.h"
 #include "rackfs/types.h"
 
@@ -16,6 +18,15 @@ namespace rackfs {
 // Divides `ranges` of a file of `file_size` bytes into the units of work of a parallel transfer.
 std::vector<FileRange> DivideIntoSegments(const std::vector<FileRange>& ranges, uint64_t file_size);
 
+// Returns the result of `future`, or Cancelled soon after a stop request.
+template <typename T>
+T WaitForResult(Future<T> future, const std::stop_token& stop_token) {
+  while (!future.WaitFor(kStopCheckInterval)) {
+    if (stop_token.stop_requested()) return MakeStoppedError();
+  }
+  return future.Get();
+}
+
 // The progress and the first error of one upload or download.
 //
 // Thread ownership: thread-safe.
@@ -23,6 +34,11 @@ class TransferState {
  public:
   TransferState(TransferOptions options, std::optional<uint64_t> total_bytes)
       : options_(std::move(options)), progress_{.total_bytes = total_bytes} {}
+
+  template <typename T>
+  T WaitForResult(Future<T> future) const {
+    return rackfs::WaitForResult(std::move(future), options_.stop_token);
+  }
 
   // Reports progress. Returns an error if the transfer has been stopped or has failed.
   absl::Status RecordProgress(uint64_t byte_count, bool is_resumed = false);

@@ -23,6 +23,8 @@ constexpr uint64_t kReadBytes = 1 * kMiB;
 // A smaller file is uploaded through one writer.
 constexpr uint64_t kMinParallelBytes = 64 * kMiB;
 
+constexpr Duration kDiscardTimeout = 5s;
+
 // The staging file of a resumable upload has this prefix in its key, and this attribute. The number
 // is the version of the format of both.
 constexpr const char* kStagingKeyPrefix = "rackfs-upload-1/";
@@ -69,7 +71,7 @@ class Upload {
     RETURN_IF_ERROR(state_.RecordProgress(0));
     RETURN_IF_ERROR(CopyRange({.length = size_.value_or(kToEndOfFile)}, writer));
     RETURN_IF_ERROR(CheckSourceUnchanged());
-    return writer.Close().Get();
+    return state_.WaitForResult(writer.Close());
   }
 
   // `staging_key` is empty unless the upload is resumable.
@@ -83,7 +85,7 @@ class Upload {
     }
     const Attributes attributes = {{kFingerprintAttribute, GetFingerprint(attributes_)}};
     absl::StatusOr<FileInfo> staging_file =
-        client.CreateStagingFile({target, staging_key, attributes}).Get();
+        state_.WaitForResult(client.CreateStagingFile({target, staging_key, attributes}));
     if (!staging_file.ok()) return DescribeUnpublishedError(staging_file.status());
     const absl::Status status =
         staging_file->attributes == attributes
@@ -92,13 +94,13 @@ class Upload {
                                      "has changed since its upload was interrupted; the partial "
                                      "upload is discarded, and the next one starts over");
     absl::StatusOr<FileInfo> result =
-        status.ok() ? client.PublishStagingFile(staging_file->file_id, *size_, target).Get()
-                    : DescribeUnpublishedError(status);
+        status.ok()
+            ? state_.WaitForResult(client.PublishStagingFile(staging_file->file_id, *size_, target))
+            : DescribeUnpublishedError(status);
     if (!result.ok() && (staging_key.empty() || GetReason(status) == ErrorReason::kFileChanged ||
                          GetReason(status) == ErrorReason::kQuotaExceeded)) {
       // A staging file that this fails to discard expires.
-      Future<absl::Status> discard = client.DiscardStagingFiles({staging_file->file_id});
-      if (!IsRetryable(result.status())) discard.Get().IgnoreError();
+      client.DiscardStagingFiles({staging_file->file_id}).WaitFor(kDiscardTimeout);
     }
     return result;
   }
@@ -132,7 +134,7 @@ class Upload {
       constexpr uint64_t kPageBytes = 16 * kGiB;
       const uint64_t page_bytes = std::min(kPageBytes, staging_file.size - present_end);
       ASSIGN_OR_RETURN(const FileLayout layout,
-                       client.LocateFile(file, {present_end, page_bytes}).Get());
+                       state_.WaitForResult(client.LocateFile(file, {present_end, page_bytes})));
       for (const ExtentInfo& extent : layout.extents) {
         if (extent.chunk_id == 0) {
           missing_ranges.push_back({extent.file_offset, extent.length});
@@ -148,7 +150,7 @@ class Upload {
         DivideIntoSegments(missing_ranges, *size_), [&](FileRange segment) -> absl::Status {
           const FileWriter writer = client.OpenWriterAt(file, segment.offset);
           RETURN_IF_ERROR(CopyRange(segment, writer));
-          RETURN_IF_ERROR(writer.Close().Get().status());
+          RETURN_IF_ERROR(state_.WaitForResult(writer.Close()).status());
           return CheckSourceUnchanged();
         }));
     return CheckSourceUnchanged();
@@ -165,7 +167,7 @@ class Upload {
       if (size_ && data.size() < length) {
         return MakeSourceChangedError(source_, "shrank during the upload");
       }
-      if (pending_write) RETURN_IF_ERROR(pending_write->Get());
+      if (pending_write) RETURN_IF_ERROR(state_.WaitForResult(*std::move(pending_write)));
       pending_write = writer.Write(data);
       RETURN_IF_ERROR(state_.RecordProgress(data.size()));
       if (data.size() < length) break;

@@ -42,7 +42,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
  private:
   struct Frame {
     bool IsDurable() const {
-      return lease && placement->GetEnd() <= lease->writer->GetDurableLength();
+      return placement && placement->GetEnd() <= lease->writer->GetDurableLength();
     }
 
     uint64_t sequence = 0;

@@ -46,7 +46,8 @@ TEST_P(ReplicaFailureTest, SilentRackStallsForLessThanASecond) {
 TEST_P(ReplicaFailureTest, FailedSyncMovesTheWriteToAnotherDisk) {
   GetDisk(GetReplica()).GetConditions().failing_sync_count = 1;
   EXPECT_LT(AppendAndFlush(kBlockBytes), 0.1);
-  for (const ReplicaInfo& replica : LocateExtents("/log").back().replicas) {
+  const ExtentInfo extent = LocateExtents("/log").back();
+  for (const ReplicaInfo& replica : extent.replicas) {
     EXPECT_NE(replica.disk_id, GetReplica().disk_id);
   }
 }
@@ -137,7 +138,7 @@ class OverloadTest : public ClientCoreTest {
     options.rack_count = 3;
     options.chunkservers_per_rack = 1;
     options.bandwidth.host_bandwidth = 1'250'000'000;
-    options.chunkserver.memory_limit = 64 * kMiB;
+    options.chunkserver.memory_limit_bytes = 64 * kMiB;
     return options;
   }
 
