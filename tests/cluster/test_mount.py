@@ -1,0 +1,190 @@
+"""The FUSE mount, driven by system calls and by unmodified programs."""
+
+import contextlib
+import errno
+import filecmp
+import os
+import signal
+import subprocess
+import threading
+
+import pytest
+
+from local_cluster import MIB, generate_bytes, wait_until
+
+pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK),
+                                reason="needs access to /dev/fuse")
+
+
+@contextlib.contextmanager
+def run_mount(cluster, mount_point, *options):
+    mount_point.mkdir()
+    with cluster.start_command("mount", mount_point, *options) as process:
+        try:
+            wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None)
+            assert process.poll() is None
+            yield mount_point
+        finally:
+            process.terminate()
+            if process.wait() != 0:
+                subprocess.run(["fusermount3", "-uz", mount_point], check=False)
+    assert process.returncode == 0
+
+
+@pytest.fixture
+def mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory) as mount_point:
+        yield mount_point
+
+
+def run_program(*arguments, **options):
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def get_errno(function, *arguments):
+    with pytest.raises(OSError) as error:
+        function(*arguments)
+    return error.value.errno
+
+
+def test_writes_at_offsets_and_truncation_match_a_local_file(mount, tmp_path):
+    for path in (mount / "file", tmp_path / "file"):
+        with open(path, "w+b", buffering=0) as file:
+            file.write(generate_bytes(3 * MIB + 5))
+            os.pwrite(file.fileno(), b"header", 2)
+            assert os.pread(file.fileno(), 6, 2) == b"header"
+            os.pwrite(file.fileno(), b"after a hole", 5 * MIB)
+            file.truncate(5 * MIB + 4)
+            assert os.fstat(file.fileno()).st_size == 5 * MIB + 4
+        with open(path, "ab") as file:
+            file.write(b"tail")
+    assert (mount / "file").read_bytes() == (tmp_path / "file").read_bytes()
+
+
+def test_directory_operations_have_posix_results(mount):
+    (mount / "a/b").mkdir(parents=True)
+    (mount / "a/b/file").write_bytes(b"content")
+    descriptor = os.open(mount / "a/b", os.O_RDONLY)
+    os.rename(mount / "a", mount / "c")
+    assert os.listdir(descriptor) == ["file"]
+    os.close(descriptor)
+
+    assert get_errno(os.rmdir, mount / "c") == errno.ENOTEMPTY
+    assert get_errno(os.stat, mount / "a") == errno.ENOENT
+    assert get_errno(os.mkdir, mount / ("x" * 256)) == errno.ENAMETOOLONG
+    os.utime(mount / "c/b/file", ns=(0, 1_234_567_890_123_456_789))
+    assert (mount / "c/b/file").stat().st_mtime_ns == 1_234_567_890_123_456_789
+    assert 0 < os.statvfs(mount).f_bavail <= os.statvfs(mount).f_blocks
+
+    with open(mount / "c/b/file", "rb") as file:
+        os.unlink(mount / "c/b/file")
+        assert file.read() == b"content"
+
+
+def test_listing_spans_several_pages(mount):
+    names = [f"{index:04}" for index in range(2100)]
+    for name in names:
+        os.mkdir(mount / name, 0o755)
+    assert sorted(os.listdir(mount)) == names
+
+
+def test_open_descriptor_sees_writes_of_other_clients(shared_cluster, directory, mount):
+    content = generate_bytes(8 * MIB)
+    shared_cluster.write_file(f"{directory}/file", content)
+    with open(mount / "file", "rb", buffering=0) as file:
+        # Three sequential reads start the read-ahead.
+        assert b"".join(file.read(MIB) for _ in range(3)) == content[:3 * MIB]
+        shared_cluster.run_command("write", "-", f"{directory}/file", f"--offset={3 * MIB}",
+                                   stdin=b"new")
+        assert file.readall() == b"new" + content[3 * MIB + 3:]
+        shared_cluster.run_command("append", "-", f"{directory}/file", stdin=b"appended")
+        assert file.readall() == b"appended"
+
+
+def test_append_does_not_overwrite_another_clients_append(shared_cluster, directory, mount):
+    with open(mount / "log", "ab", buffering=0) as file:
+        file.write(b"first,")
+        os.fsync(file.fileno())
+        shared_cluster.run_command("append", "-", f"{directory}/log", stdin=b"second,")
+        file.write(b"third")
+    assert shared_cluster.read_file(f"{directory}/log") == b"first,second,third"
+
+
+def test_fsync_and_close_report_unacknowledged_writes(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with run_mount(cluster, tmp_path / "mount", "--timeout=3s") as mount:
+        descriptor = os.open(mount / "file", os.O_CREAT | os.O_WRONLY)
+        os.write(descriptor, b"acknowledged")
+        os.fsync(descriptor)
+        cluster.signal_nodes(rack="rack3", role="chunkserver")
+        os.write(descriptor, b"refused")
+        assert get_errno(os.fsync, descriptor) == errno.EIO
+        assert get_errno(os.close, descriptor) == errno.EIO
+    assert cluster.read_file("/file") == b"acknowledged"
+
+
+def create_tree(root):
+    (root / "nested").mkdir(parents=True, mode=0o750)
+    for index in range(20):
+        (root / f"nested/{index} é.bin").write_bytes(generate_bytes(index * 300_001, index))
+    (root / "large").write_bytes(generate_bytes(64 * MIB))
+    (root / "large").chmod(0o700)
+    (root / "link").symlink_to("large")
+
+
+def assert_trees_are_equal(expected, actual):
+    assert run_program("rsync", "--archive", "--checksum", "--delete", "--itemize-changes",
+                       "--dry-run", "--modify-window=1", f"{expected}/", f"{actual}/") == b""
+
+
+def run_cp(local, mount):
+    run_program("cp", "--archive", local / "tree", mount)
+    assert_trees_are_equal(local / "tree", mount / "tree")
+
+
+def run_rsync(local, mount):
+    run_program("rsync", "--archive", local / "tree", mount)
+    assert_trees_are_equal(local / "tree", mount / "tree")
+
+
+def run_tar(local, mount):
+    run_program("tar", "--create", "--file", mount / "tree.tar", "--directory", local, "tree")
+    run_program("tar", "--extract", "--file", mount / "tree.tar", "--directory", mount)
+    assert_trees_are_equal(local / "tree", mount / "tree")
+
+
+def run_ffmpeg(local, mount):
+    ffmpeg = ["ffmpeg", "-nostdin", "-loglevel", "error"]
+    frame_checksums = []
+    for path in (mount / "video.mp4", local / "video.mp4"):
+        run_program(*ffmpeg, "-f", "lavfi", "-i", "testsrc=duration=60:size=640x360", "-codec:v",
+                    "mpeg4", "-q:v", "1", "-threads", "1", "-movflags", "+faststart", path)
+        frame_checksums.append(
+            run_program(*ffmpeg, "-ss", "45", "-i", path, "-frames:v", "5", "-f", "framemd5", "-"))
+    assert filecmp.cmp(mount / "video.mp4", local / "video.mp4", shallow=False)
+    assert frame_checksums[0] == frame_checksums[1]
+
+
+def run_fio(local, mount):
+    run_program("fio", f"--directory={mount}", "--verify=crc32c", "--verify_fatal=1",
+                "--name=sequential", "--rw=write", "--bs=1M", "--size=64M",
+                "--name=random", "--rw=randwrite", "--bs=64k", "--size=16M", cwd=local)
+
+
+@pytest.mark.parametrize("run_workload", [run_cp, run_rsync, run_tar, run_ffmpeg, run_fio])
+def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
+    cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    create_tree(tmp_path / "tree")
+    lost_nodes = cluster.get_nodes(rack=cluster.get_leader().rack)
+
+    def kill_rack_after_first_commit():
+        wait_until(lambda: cluster.get_report("stat", "/")["size"] > 0)
+        for node in lost_nodes:
+            os.kill(node.pid, signal.SIGKILL)
+
+    with run_mount(cluster, tmp_path / "mount") as mount:
+        killer = threading.Thread(target=kill_rack_after_first_commit)
+        killer.start()
+        run_workload(tmp_path, mount)
+        assert not killer.is_alive()
+    assert len(cluster.get_nodes(pid=None)) == len(lost_nodes)
