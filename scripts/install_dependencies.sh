@@ -9,7 +9,7 @@ packages=(
   liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
 )
 if [[ ${1:-} == test ]]; then
-  packages+=(e2fsprogs python3-pytest python3-pytest-xdist)
+  packages+=(e2fsprogs python3-pytest python3-pytest-xdist ffmpeg fio rsync)
 fi
 
 installed_packages=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n')
