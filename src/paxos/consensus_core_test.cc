@@ -98,7 +98,10 @@ TEST(ConsensusCoreTest, PromiseOfEarlierBootIsNotCounted) {
     send e prevote cde
     send e first c
     restart c old
-    elect a abcd
+    timeout a
+    send a prevote abcd
+    send a first abcd
+    send a second abcd
     propose a x
     run a bc
     expect a: leader recovered log=##x commit=3

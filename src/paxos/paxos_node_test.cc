@@ -212,6 +212,7 @@ TEST_F(PaxosNodeTest, EntriesOfFailedSyncAreRewrittenBeforeTheyCount) {
   StartGroup(1);
   for (SimulatedMaster* follower : group_.GetFollowers()) {
     follower->disk.GetConditions().failing_sync_count = 1;
+    follower->disk.GetConditions().survival_probability = 0;
   }
   SimulatedMaster& leader = group_.WaitForLeader();
   ASSERT_OK(group_.Propose(leader, "command"));

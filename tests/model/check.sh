@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Verifies paxos.pml with SPIN, and checks that it fails without each part of the restart rule.
-# Every search that passes is exhaustive within its bounds. Needs spin, cc and 2 GiB of memory.
+# Every search that passes is exhaustive within its bounds. Needs spin, cc and 1 GiB of memory.
 set -euo pipefail
 
 model_path="$(dirname "$(realpath "$0")")/paxos.pml"

@@ -203,8 +203,10 @@ inline handle_accept() {
             assert(IS_PREFIX(chosen_log, scratch_log));
             chosen_log = scratch_log;
             for (loop_index : 0 .. MASTERS - 1) {
-              SET_REPLY(loop_index, ballot,
-                        (GET_REPLY(loop_index, ballot) > length -> GET_REPLY(loop_index, ballot) : 0))
+              if
+              :: GET_REPLY(loop_index, ballot) <= length -> SET_REPLY(loop_index, ballot, 0)
+              :: else
+              fi
             }
        :: else
        fi
@@ -254,7 +256,8 @@ active proctype run_group() {
             if
             :: select (ballot : 1 .. BALLOTS); step_master()
             :: restart_count < RESTARTS && COUNT(IS_UNRECOVERED) == IS_UNRECOVERED(master) &&
-               !AWAITS_SECOND_PREPARE(1) && !AWAITS_SECOND_PREPARE(2) && !AWAITS_SECOND_PREPARE(3) ->
+               !(AWAITS_SECOND_PREPARE(1) || AWAITS_SECOND_PREPARE(2) ||
+                 AWAITS_SECOND_PREPARE(3)) ->
                  step_restart()
             fi
        fi;
