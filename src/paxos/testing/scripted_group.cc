@@ -116,7 +116,7 @@ void ScriptedGroup::DeliverOldestRequests(Node& sender, const std::string& recip
       return outgoing.recipient.name[0] == name;
     });
     ASSERT_NE(oldest, sender.requests.end());
-    const OutgoingRequest outgoing = *oldest;
+    const OutgoingRequest outgoing = std::move(*oldest);
     sender.requests.erase(oldest);
     DeliverRequest(sender, outgoing);
   }
