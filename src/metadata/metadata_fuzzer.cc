@@ -16,8 +16,8 @@ constexpr const char* kRequests[] = {
     "create_staging_file {target {path: '/a/g'} key: 'k' attributes {key: 'k'}}",
     "create_staging_file {target {path: '/a/g'}}",
     "create_snapshot {source: '/a' destination: '/a/s'}",
-    "concatenate {sources {file {path: '/a/f'} offset: 3} sources {file {path: '/a/f'} length: 9} "
-    "target {path: '/a/c' overwrite: true}}",
+    "concatenate {sources {file {path: '/a/f'} offset: 3 length: 9} target {path: '/a/c'}}",
+    "concatenate {sources {file {path: '/a/f'}} target {path: '/a/c' overwrite: true}}",
     "update_file {file {path: '/a/c'} set_attributes {key: 'k'} retain_until_unix_ms: 2000}",
     "rename {source: '/a/d/e' destination: '/a/e' overwrite: true}",
     "remove {path: '/a/d' recursive: true}",

@@ -8,6 +8,8 @@
 namespace rackfs::metadata {
 namespace {
 
+constexpr size_t kExtentLengthOffset = 12;
+
 // The inode slots are 0 for the root, 1 for /d/f, 2 for /d and 3 for /d/g.
 class StateSnapshotTest : public StateFixture {
  protected:
@@ -64,6 +66,7 @@ TEST_F(StateSnapshotTest, RefusesInconsistentRecords) {
       [](auto& record) { record.mutable_inodes(2)->mutable_directory()->set_byte_count(1); },
       [](auto& record) { record.mutable_segments(0)->pop_back(); },
       [](auto& record) { record.mutable_segments(0)->front() ^= 4; },
+      [](auto& record) { --record.mutable_segments(0)->at(kExtentLengthOffset); },
       [](auto& record) { record.mutable_sessions(0)->set_team_id(5); }};
   for (const auto& edit : edits) {
     EXPECT_THAT(LoadEditedRecord(1, edit), HasCode(StatusCode::kDataLoss)) << &edit - edits;

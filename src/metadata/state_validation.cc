@@ -75,17 +75,23 @@ absl::Status ValidateTotals(const InodeTable& inodes) {
   return absl::OkStatus();
 }
 
+// Compares a weighted sum of the extents with that of the chunks, which needs no random access.
 absl::Status ValidateChunkReferences(const Tables& tables) {
-  const ChunkTable& chunks = tables.cluster.GetChunks();
+  const auto get_weight = [](ChunkId chunk_id) { return absl::HashOf(chunk_id) | 1; };
+  uint64_t difference = 0;
   const ExtentStore::Segments& segments = tables.extents.GetSegments();
   for (size_t slot = 0; slot < segments.GetSize(); ++slot) {
     for (const Extent& extent : segments[slot].extents) {
-      if (!extent.IsHole() && chunks.FindChunk(extent.GetChunkId()) == nullptr) {
-        return MakeSnapshotError("an extent refers to an unknown chunk");
-      }
+      if (!extent.IsHole()) difference += get_weight(extent.GetChunkId()) * extent.GetLength();
     }
   }
-  return absl::OkStatus();
+  const ChunkTable& chunks = tables.cluster.GetChunks();
+  for (ChunkSlot slot = 0; slot < chunks.GetRecords().GetSize(); ++slot) {
+    const ChunkRecord& chunk = chunks.GetRecords()[slot];
+    if (!chunk.IsFree()) difference -= get_weight(chunks.GetChunkId(slot)) * chunk.referenced_bytes;
+  }
+  if (difference == 0) return absl::OkStatus();
+  return MakeSnapshotError("the references of the chunks must be those of the extents");
 }
 
 absl::Status RebuildTeamUsage(Tables& tables) {
