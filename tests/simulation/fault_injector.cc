@@ -7,8 +7,15 @@
 #include "simulation/disk_damage.h"
 
 namespace rackfs {
+namespace {
 
 using enum FaultKind;
+
+// The share of faults that wait for a disk operation of their server, so that they interrupt the
+// short steps of recovery, sealing, repair and snapshots.
+constexpr double kDiskTriggerProbability = 0.4;
+
+}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
                              std::vector<ClientNode>& clients,
@@ -19,7 +26,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, Fa
       options_(std::move(options)),
       record_(record),
       clients_(clients),
-      start_client_(std::move(start_client)) {
+      start_client_(std::move(start_client)),
+      operator_(cluster.StartClient("operator")) {
   damageable_nodes_ = cluster_.GetNodesInRack(
       SimulatedCluster::GetRackName(random_.GetBelow(cluster_.GetOptions().rack_count)));
   std::erase_if(damageable_nodes_, [](const ServerNode* node) { return node->is_master; });
@@ -55,22 +63,33 @@ void FaultInjector::ScheduleNextFault() {
   next_fault_time_ = world_.GetTime() + random_.GetDuration(0s, max_interval);
   world_.GetEvents().ScheduleAt(next_fault_time_, [this] {
     if (next_fault_time_ == kNoDeadline) return;
-    duration_ =
-        random_.GetDuration(0s, options_.max_duration / random_.ChooseValue({1, 1, 4, 16, 256}));
-    InjectFault(random_.ChooseElement(options_.kinds));
+    const FaultKind kind = random_.ChooseElement(options_.kinds);
+    ServerNode& node = ChooseServer();
+    if (random_.DrawBernoulli(kDiskTriggerProbability)) {
+      SimulatedDisk& disk = *random_.ChooseElement(node.disks);
+      disk.SetTrigger(random_.GetLogUniform(64), [this, kind, &node] { InjectFault(kind, node); });
+    } else {
+      InjectFault(kind, node);
+    }
     ScheduleNextFault();
   });
 }
 
-void FaultInjector::InjectFault(FaultKind kind) {
+void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
+  if (next_fault_time_ == kNoDeadline) return;
+  duration_ =
+      random_.GetDuration(0s, options_.max_duration / random_.ChooseValue({1, 1, 4, 16, 256}));
   if (kind == kKillLeader) {
     if (ServerNode* leader = cluster_.FindLeader()) StopServer(*leader, random_.DrawBernoulli(0.5));
+  } else if (kind == kDrainServer) {
+    if (!node.is_master)
+      operator_.process->GetRuntime().Spawn(DrainServer(node.GetName(), duration_));
   } else if (kind <= kIsolateServer) {
-    InjectServerFault(kind, ChooseServer());
+    InjectServerFault(kind, node);
   } else if (kind <= kShiftWallClock) {
     InjectNetworkFault(kind);
   } else if (kind <= kFillDisk) {
-    InjectDiskFault(kind, ChooseServer());
+    InjectDiskFault(kind, node);
   } else if (kind <= kPauseClient) {
     InjectClientFault(kind);
   } else if (kind <= kWipeDisk) {
@@ -119,14 +138,15 @@ void FaultInjector::InjectNetworkFault(FaultKind kind) {
   } else if (kind == kDegradeNetwork) {
     spdlog::info("fault: degraded network: seconds={}", ToSeconds(duration_));
     const auto draw_probability = [this] { return random_.ChooseValue({0.0, 0.002, 0.02}); };
-    network.GetConditions() = {.delay_probability = 5 * draw_probability(),
+    network.GetConditions() = {.max_latency = network.GetConditions().max_latency,
+                               .delay_probability = 5 * draw_probability(),
                                .max_delay = random_.ChooseValue<Duration>({10ms, 300ms, 2s}),
                                .datagram_loss_probability = 5 * draw_probability(),
                                .datagram_duplication_probability = 5 * draw_probability(),
                                .datagram_corruption_probability = draw_probability(),
                                .stream_corruption_probability = draw_probability(),
                                .stream_reset_probability = draw_probability()};
-    ScheduleRecovery([&network] { network.GetConditions() = {}; });
+    ScheduleRecovery([this, &network] { network.GetConditions() = cluster_.GetOptions().network; });
   } else {
     // Either blocks the routes between two sides, or a random subset of all one-way routes.
     std::set<std::string> first_side;
@@ -176,9 +196,11 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
       conditions.error_number, ToSeconds(duration_));
   // A server that starts during the fault may be unable to finish its startup.
   RecordSilence(node);
-  if (kind == kFailSync || kind == kDiskErrors) servers_with_disk_errors_.insert(node.GetName());
+  if (!node.is_master && (kind == kFailSync || kind == kDiskErrors))
+    servers_with_disk_errors_.insert(node.GetName());
   ScheduleRecovery([&disk] {
-    disk.GetConditions() = {.bytes_per_second = disk.GetConditions().bytes_per_second};
+    DiskConditions& current = disk.GetConditions();
+    current = {.bytes_per_second = current.bytes_per_second, .sync_latency = current.sync_latency};
     disk.EvictCache();
   });
 }
@@ -215,6 +237,18 @@ void FaultInjector::DestroyData(FaultKind kind) {
   }
   record_.damaged_servers.insert(node.GetName());
   spdlog::info("fault: stored data: name={} disk={} {}", node.GetName(), disk_index, description);
+}
+
+Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
+  proto::DrainRequest request;
+  request.set_target(name);
+  const absl::Status status = (co_await operator_.core->DrainTarget(request)).status();
+  spdlog::info("fault: drain: name={} seconds={} status={}", name, ToSeconds(duration),
+               status.ToString());
+  co_await operator_.process->GetRuntime().Sleep(duration);
+  request.set_is_cancellation(true);
+  while (!(co_await operator_.core->DrainTarget(request)).ok())
+    co_await operator_.process->GetRuntime().Sleep(1s);
 }
 
 void FaultInjector::LoseRack() {

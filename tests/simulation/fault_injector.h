@@ -13,6 +13,8 @@ namespace rackfs {
 
 enum class FaultKind {
   kKillLeader,
+  // Not a fault, but it moves and trims replicas during the others.
+  kDrainServer,
   kKillServer,
   kCutServerPower,
   kCutRackPower,
@@ -57,20 +59,22 @@ class FaultInjector {
   void StartFaults();
   TimePoint GetNextFaultTime() const { return next_fault_time_; }
 
-  // Ends all faults except a lost rack. As an operator would, restarts the servers that had disk
-  // errors, since they may have stopped using those disks.
+  // Ends all faults except a lost rack. As an operator would, restarts the chunkservers that had
+  // disk errors, since they may have stopped using those disks.
   void StopFaults();
   void RestoreLostRack();
 
  private:
   void ScheduleNextFault();
-  void InjectFault(FaultKind kind);
+  // `node` is the target of the kinds that affect one server or its rack.
+  void InjectFault(FaultKind kind, ServerNode& node);
   void InjectServerFault(FaultKind kind, ServerNode& node);
   void InjectNetworkFault(FaultKind kind);
   void InjectDiskFault(FaultKind kind, ServerNode& node);
   void InjectClientFault(FaultKind kind);
   void DestroyData(FaultKind kind);
   void LoseRack();
+  Task<> DrainServer(std::string name, Duration duration);
 
   // Stops `node` until the end of the current fault.
   void StopServer(ServerNode& node, bool cut_power);
@@ -89,6 +93,7 @@ class FaultInjector {
   FaultRecord& record_;
   std::vector<ClientNode>& clients_;
   std::function<void(size_t)> start_client_;
+  ClientNode operator_;
 
   std::vector<ServerNode*> damageable_nodes_;
   // By server name and disk index.

@@ -14,6 +14,9 @@ SimulatedClusterOptions DrawClusterOptions(SeededRandom& random) {
   options.bandwidth.host_bandwidth = random.ChooseValue({20'000'000, 125'000'000});
   options.bandwidth.rack_bandwidth = options.bandwidth.host_bandwidth * random.ChooseValue({1, 10});
 
+  options.network.max_latency = random.ChooseValue<Duration>({150us, 150us, 2ms, 10ms});
+  options.max_sync_latency = random.ChooseValue<Duration>({1ms, 10ms, 40ms});
+
   MasterSettings& master = options.master;
   master.chunk_bytes = random.ChooseValue({1, 1, 4}) * kMiB;
   master.chunk_idle_timeout = random.GetDuration(2s, 20s);

@@ -20,6 +20,7 @@ Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions options)
     : options_(options), keys_(*ClusterKeys::Create({std::string(32, 'k')})), world_(seed) {
+  world_.GetNetwork().GetConditions() = options_.network;
   for (size_t index = 0; index < kMasterCount; ++index) {
     AddNode(absl::StrFormat("master%d", index), index, /*is_master=*/true);
   }
@@ -100,7 +101,9 @@ void SimulatedCluster::AddNode(const std::string& name, size_t rack_index, bool 
   for (size_t index = 0; index < (is_master ? 1 : options_.disks_per_chunkserver); ++index) {
     node.disk_directories.push_back(absl::StrFormat("/disk%d", index));
     node.disks.push_back(&node.host->AddDisk(node.disk_directories.back()));
-    node.disks.back()->GetConditions().bytes_per_second = options_.bandwidth.disk_bandwidth;
+    node.disks.back()->GetConditions() = {
+        .bytes_per_second = options_.bandwidth.disk_bandwidth,
+        .sync_latency = world_.GetRandom().GetDuration(100us, options_.max_sync_latency)};
   }
 }
 

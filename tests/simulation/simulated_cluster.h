@@ -19,6 +19,9 @@ struct SimulatedClusterOptions {
   size_t disks_per_chunkserver = 1;
   bool use_encryption = true;
   BandwidthSettings bandwidth;
+  NetworkConditions network;
+  // Each disk draws its sync latency, so that replicas finish at different times.
+  Duration max_sync_latency = 2ms;
   MasterSettings master = {.chunk_bytes = kMinChunkBytes,
                            .chunk_idle_timeout = 10s,
                            .session_timeout = 20s,

@@ -232,6 +232,11 @@ absl::Status SimulatedDisk::TruncateFile(const std::string& path, uint64_t size)
   return absl::OkStatus();
 }
 
+void SimulatedDisk::SetTrigger(uint64_t operation_count, EventQueue::Callback callback) {
+  operations_until_trigger_ = operation_count;
+  trigger_ = std::move(callback);
+}
+
 void SimulatedDisk::EvictCache() {
   for (const auto& [path, node] : file_system_.ListFiles()) node->inode.EvictCache();
 }
@@ -274,6 +279,9 @@ Task<absl::Status> SimulatedDisk::PerformOperation(SimulatedRuntime& runtime,
   const Duration transfer_time(byte_count * std::nano::den / conditions_.bytes_per_second);
   busy_until_ =
       std::max(busy_until_, events_.GetTime()) + transfer_time * conditions_.slowdown_factor;
+  if (operations_until_trigger_ > 0 && --operations_until_trigger_ == 0) {
+    events_.ScheduleAfter(events_.GetRandom().GetDuration(0s, 2 * latency), std::move(trigger_));
+  }
   co_await runtime.SleepUntil(busy_until_ +
                               runtime.AddJitter(latency * conditions_.slowdown_factor));
   while (conditions_.is_stalled) co_await runtime.Sleep(kStallPollInterval);

@@ -72,6 +72,10 @@ class SimulatedDisk {
   absl::Status TruncateFile(const std::string& path, uint64_t size);
   absl::Status RemoveFile(const std::string& path) { return file_system_.DestroyFile(path); }
 
+  // Schedules `callback` once, at a random time during the `operation_count`-th operation from now
+  // or just after it. Replaces an earlier trigger.
+  void SetTrigger(uint64_t operation_count, EventQueue::Callback callback);
+
   // Drops the cached data that failed syncs never wrote.
   void EvictCache();
 
@@ -103,6 +107,8 @@ class SimulatedDisk {
   DiskConditions conditions_;
   DiskCounters counters_;
   TimePoint busy_until_;
+  uint64_t operations_until_trigger_ = 0;
+  EventQueue::Callback trigger_;
   std::weak_ptr<Disk> lock_holder_;
   const SimulatedRuntime* lock_holder_runtime_ = nullptr;
 };

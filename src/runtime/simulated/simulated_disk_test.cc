@@ -181,6 +181,16 @@ TEST_F(SimulatedDiskTest, ImageHoldsOnlySyncedStateAndIsUnaffectedByLaterDamage)
   EXPECT_EQ(*device_.ReadFile("file"), "synced");
 }
 
+TEST_F(SimulatedDiskTest, TriggerRunsOnceAtRequestedOperation) {
+  int trigger_count = 0;
+  device_.SetTrigger(2, [&] { ++trigger_count; });
+  for (const int expected_count : {0, 1, 1}) {
+    ASSERT_OK(RunTask(disk_->GetSpace()));
+    world_.RunFor(1s);
+    EXPECT_EQ(trigger_count, expected_count);
+  }
+}
+
 TEST_F(SimulatedDiskTest, RefusesLockedAndMissingDirectories) {
   Runtime& other_runtime = host_.StartProcess().GetRuntime();
   EXPECT_TRUE(absl::IsFailedPrecondition(other_runtime.OpenDisk("/data").status()));
