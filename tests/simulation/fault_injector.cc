@@ -194,8 +194,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
       node.GetName(), disk_index, conditions.slowdown_factor, conditions.is_stalled,
       conditions.is_full, conditions.failing_sync_count, conditions.error_probability,
       conditions.error_number, ToSeconds(duration_));
-  // A server that starts during the fault may be unable to finish its startup.
-  RecordSilence(node);
+
   if (!node.is_master && (kind == kFailSync || kind == kDiskErrors))
     servers_with_disk_errors_.insert(node.GetName());
   ScheduleRecovery([&disk] {

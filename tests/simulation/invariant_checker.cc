@@ -12,7 +12,7 @@ namespace rackfs {
 namespace {
 
 // After a server's last silence, the time in which a declaration of its death may still be chosen.
-constexpr Duration kDeathCommitAllowance = 5s;
+constexpr Duration kDeathCommitAllowance = 2s;
 
 // Reads replicas from copies of the synced state of disks, in a world of its own.
 class ReplicaReader {
@@ -151,9 +151,13 @@ absl::Status InvariantChecker::CheckDeaths(const ServerTable& servers) {
     const ServerRecord& server = servers.GetServer(index);
     if (!server.is_dead) dead_servers_.erase(server.name);
     if (!server.is_dead || !dead_servers_.insert(server.name).second) continue;
-    const auto silence_end = faults_.silence_end_times.find(server.name);
-    if (silence_end == faults_.silence_end_times.end() ||
-        silence_end->second < previous_check_time - kDeathCommitAllowance) {
+    // A server sends no heartbeats until its startup, which a slow disk prolongs, has completed.
+    TimePoint silence_end = cluster_.GetNode(server.name).ready_time;
+    if (const auto fault = faults_.silence_end_times.find(server.name);
+        fault != faults_.silence_end_times.end()) {
+      silence_end = std::max(silence_end, fault->second);
+    }
+    if (silence_end < previous_check_time - kDeathCommitAllowance) {
       return absl::InternalError("live server was declared dead: name=" + server.name);
     }
   }

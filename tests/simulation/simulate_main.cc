@@ -25,6 +25,7 @@ struct Arguments {
   uint64_t first_seed = 0;
   uint64_t last_seed = 0;
   size_t job_count = std::thread::hardware_concurrency();
+  bool is_fail_fast = false;
   spdlog::level::level_enum log_level = spdlog::level::critical;
 };
 
@@ -63,8 +64,10 @@ bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid) {
 int RunSeeds(const Arguments& arguments) {
   std::map<pid_t, uint64_t> seeds_by_pid;
   uint64_t failure_count = 0;
-  for (uint64_t seed = arguments.first_seed; seed <= arguments.last_seed; ++seed) {
+  uint64_t seed = arguments.first_seed;
+  for (; seed <= arguments.last_seed; ++seed) {
     if (seeds_by_pid.size() >= arguments.job_count) failure_count += !WaitForSeed(seeds_by_pid);
+    if (arguments.is_fail_fast && failure_count > 0) break;
     const pid_t pid = fork();
     RACKFS_CHECK(pid >= 0);
     if (pid == 0) {
@@ -74,8 +77,7 @@ int RunSeeds(const Arguments& arguments) {
     seeds_by_pid[pid] = seed;
   }
   while (!seeds_by_pid.empty()) failure_count += !WaitForSeed(seeds_by_pid);
-  absl::PrintF("%d of %d seeds failed\n", failure_count,
-               arguments.last_seed - arguments.first_seed + 1);
+  absl::PrintF("%d of %d seeds failed\n", failure_count, seed - arguments.first_seed);
   return failure_count == 0 ? 0 : 1;
 }
 
@@ -102,6 +104,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       "--seeds", [&](const std::string& text) { rackfs::ParseSeedRange(text, arguments); },
       "Run the inclusive range FIRST..LAST");
   seeds->require_option(1);
+  app.add_flag("--fail-fast", arguments.is_fail_fast, "Start no more seeds after a failure");
   app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);
   app.add_option_function<std::string>(
          "--log-level",

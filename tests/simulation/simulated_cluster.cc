@@ -54,6 +54,7 @@ std::string SimulatedCluster::GetRackName(size_t rack_index) {
 void SimulatedCluster::StartNode(ServerNode& node) {
   if (node.IsRunning()) return;
   node.master = nullptr;
+  node.ready_time = kNoDeadline;
   node.process = &node.host->StartProcess();
   node.process->GetRuntime().Spawn(SuperviseStartup(node));
 }
@@ -149,7 +150,10 @@ Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
 Task<> SimulatedCluster::SuperviseStartup(ServerNode& node) {
   const absl::Status status =
       co_await (node.is_master ? StartMaster(node) : StartChunkserver(node));
-  if (status.ok()) co_return;
+  if (status.ok()) {
+    node.ready_time = world_.GetTime();
+    co_return;
+  }
   spdlog::error("startup failed: {}", status.ToString());
   world_.GetEvents().ScheduleAfter(kRestartDelay, [this, &node, process = node.process] {
     if (!process->IsAlive()) return;

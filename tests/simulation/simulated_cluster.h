@@ -44,6 +44,8 @@ struct ServerNode {
   // The latest process, and its master if that has started.
   SimulatedProcess* process = nullptr;
   Master* master = nullptr;
+  // When the latest process completed its startup, or kNoDeadline.
+  TimePoint ready_time = kNoDeadline;
 };
 
 // A client process. `core` is valid until the process is killed.
