@@ -49,6 +49,9 @@ other builds were running. "Files" is the same three copies written directly, wi
 | 8 streams, MB/s (one earlier run) | 722 | 562 | 1740 |
 | 64 KiB append, median ms | 0.65, 0.68, 0.68 | 0.99, 1.11, 0.67 | |
 
+With 1,000 streams of 64 KiB frames (one run), the process with all three servers and the client
+peaked at 277 MiB resident.
+
 The CPU goals of 2 and 0.7 s/GiB are missed. The largest items of the profile are thread wakeups and
 context switches (about 25%), socket copies (11%), pinning pages for direct I/O (7%) and CRCs (5%).
 With `malloc` on huge pages, in runs alternating with the first row, files reached 1676, 1221 and
