@@ -48,6 +48,7 @@ void AddCommands(Command& root) {
   root.BeginSection("Servers");
   AddClusterCommands(root);
   AddServerCommands(root);
+  AddMasterStateCommands(root);
   AddMountCommand(root);
 
   root.BeginSection("Benchmarks");

@@ -29,5 +29,7 @@ void AddMountCommand(Command& root);
 void AddClusterCommands(Command& root);
 // master, chunkserver, settings
 void AddServerCommands(Command& root);
+// master-state backup, restore, inspect, recover
+void AddMasterStateCommands(Command& root);
 
 }  // namespace rackfs

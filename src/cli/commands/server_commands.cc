@@ -10,7 +10,6 @@ namespace {
 void SetNodeAction(Command& command, NodeRole role, const bool* format_empty_disks) {
   const auto& config_path = command.AddConfigOption("Configuration file of the node; required");
   command.SetAction([&config_path, role, format_empty_disks] {
-    if (config_path.empty()) return absl::InvalidArgumentError("--config FILE is required");
     return RunNode(role, config_path, format_empty_disks != nullptr && *format_empty_disks);
   });
 }

@@ -79,7 +79,8 @@ absl::Status WaitForCluster(const ClusterDirectory& directory, const std::vector
     const absl::StatusOr<proto::ClusterStatus> status = GetClusterStatus(*client, request).Get();
     if (!status.ok() && !IsRetryable(status.status())) return status.status();
     if (status.ok() && !status->freeze_reason().empty()) {
-      return absl::FailedPreconditionError("the cluster is frozen: " + status->freeze_reason());
+      return absl::FailedPreconditionError(absl::StrCat(
+          "the cluster is frozen: ", status->freeze_reason(), "; see `rackfs accept-restore`"));
     }
     const TimePoint now = std::chrono::steady_clock::now();
     if (status.ok() && status->writable_racks() >= required_rack_count) {

@@ -16,7 +16,7 @@
 #include "chunkserver/chunkserver.h"
 #include "cli/exit_status.h"
 #include "cli/local_file.h"
-#include "cli/node/key_file.h"
+#include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "common/status.h"
 #include "master/master.h"
@@ -144,16 +144,8 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
 }  // namespace
 
 absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_empty_disks) {
-  ASSIGN_OR_RETURN(NodeConfig config, LoadNodeConfig(config_path));
-  if (config.role != role) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "%s configures a %s; a master has the key data_directory, and a chunkserver the key disks",
-        config_path, GetRoleName(config.role)));
-  }
-  for (std::string& path : config.directories) path = ResolveConfigPath(config_path, path);
-  ASSIGN_OR_RETURN(const NodeSettings settings, ParseNodeSettings(config.settings));
-  config.key_file = ResolveConfigPath(config_path, config.key_file);
-  ASSIGN_OR_RETURN(const ClusterKeys keys, LoadKeyFile(config.key_file));
+  ASSIGN_OR_RETURN(const NodeSetup node, LoadNodeSetup(role, config_path));
+  const auto& [config, settings, keys] = node;
   ConfigureLogging(settings);
   RaiseDescriptorLimit();
   if (role == NodeRole::kChunkserver) {

@@ -1,0 +1,120 @@
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands/commands.h"
+#include "cli/node/node_setup.h"
+#include "cli/output.h"
+#include "common/status.h"
+#include "common/units.h"
+#include "paxos/backup.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace rackfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Runs the procedures of paxos/backup.h for one master.
+class MasterStateTool {
+ public:
+  explicit MasterStateTool(const NodeSetup& node)
+      : data_directory_(node.config.directories.front()),
+        options_{node.config.name, node.config.cluster_id, node.config.masters,
+                 node.settings.master.paxos},
+        rpc_client_(runtime_, {node.keys.GetServerKey(), node.config.encryption}) {}
+  ~MasterStateTool() { runtime_.Shutdown(); }
+
+  absl::Status CreateBackup(const fs::path& path, Duration timeout) {
+    if (fs::exists(path)) {
+      return absl::AlreadyExistsError(path.string() + " already exists; choose another name");
+    }
+    // The backup holds the names of every team's files.
+    umask(S_IRWXG | S_IRWXO);
+    ASSIGN_OR_RETURN(const auto output, OpenParentDirectory(path));
+    ASSIGN_OR_RETURN(const BackupInfo backup, runtime_.RunUntilComplete(ExportBackup(
+                                                  runtime_, rpc_client_, options_, *output,
+                                                  path.filename(), runtime_.GetTime() + timeout)));
+    PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
+                              FormatSize(backup.size_bytes), path.string()));
+    return absl::OkStatus();
+  }
+
+  absl::Status RestoreBackup(const fs::path& path) {
+    ASSIGN_OR_RETURN(const auto input, OpenParentDirectory(path));
+    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_));
+  }
+
+  absl::Status RecoverFromSurvivor(bool allow_damage) {
+    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage));
+  }
+
+  absl::Status InspectDirectory(bool is_json) {
+    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    ASSIGN_OR_RETURN(const MasterDirectoryInfo state,
+                     runtime_.RunUntilComplete(InspectMasterDirectory(runtime_, *disk, options_)));
+    const Json report = {{"ballot_round", state.last_ballot.round},
+                         {"ballot_boot_id", FormatIdentifier(state.last_ballot.boot_id)},
+                         {"last_log_index", state.last_log_index},
+                         {"is_damaged", state.is_damaged}};
+    is_json ? PrintJson(report) : PrintFields(report);
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::StatusOr<std::shared_ptr<Disk>> OpenParentDirectory(const fs::path& path) {
+    return runtime_.OpenDiskWithoutLock(fs::absolute(path).parent_path());
+  }
+
+  absl::Status FinishRestore(Task<absl::StatusOr<uint64_t>> restore) {
+    RETURN_IF_ERROR(runtime_.RunUntilComplete(std::move(restore)).status());
+    PrintLine(options_.name + " now holds the state of a new master group. Next:");
+    PrintLine("  1. Stop the other masters and empty their data directories.");
+    PrintLine("  2. Start all masters.");
+    PrintLine("  3. Check the files, then run `rackfs accept-restore`.");
+    return absl::OkStatus();
+  }
+
+  const std::string data_directory_;
+  const PaxosOptions options_;
+  LinuxRuntime runtime_;
+  RpcClient rpc_client_;
+};
+
+void SetToolAction(Command& command, std::function<absl::Status(MasterStateTool&)> action) {
+  const auto& config_path = command.AddConfigOption("Configuration file of a master; required");
+  command.SetAction([&config_path, action = std::move(action)]() -> absl::Status {
+    ASSIGN_OR_RETURN(const NodeSetup node, LoadNodeSetup(NodeRole::kMaster, config_path));
+    MasterStateTool tool(node);
+    return action(tool);
+  });
+}
+
+}  // namespace
+
+void AddMasterStateCommands(Command& root) {
+  Command& group = root.AddCommand("master-state", "Back up or restore the state of the masters");
+
+  Command& backup = group.AddCommand("backup", "Write the state of the running masters to a file");
+  const auto& output_path = backup.AddArgument("FILE", "New backup file");
+  const auto& timeout = backup.AddTimeoutOption();
+  SetToolAction(backup, [&](auto& tool) { return tool.CreateBackup(output_path, timeout); });
+
+  Command& restore = group.AddCommand("restore", "Begin a new master group from a backup");
+  const auto& input_path = restore.AddArgument("FILE", "Backup file");
+  SetToolAction(restore, [&](auto& tool) { return tool.RestoreBackup(input_path); });
+
+  Command& inspect = group.AddCommand("inspect", "Show how recent a stopped master's state is");
+  const auto& is_json = inspect.AddJsonFlag();
+  SetToolAction(inspect, [&](auto& tool) { return tool.InspectDirectory(is_json); });
+
+  Command& recover = group.AddCommand("recover", "Begin a new master group from one survivor");
+  const auto& allow_damage = recover.AddFlag("--allow-damage", "Use the intact part of the state");
+  SetToolAction(recover, [&](auto& tool) { return tool.RecoverFromSurvivor(allow_damage); });
+}
+
+}  // namespace rackfs

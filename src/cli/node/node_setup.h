@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "cli/node/node_config.h"
+#include "rpc/credentials.h"
+
+namespace rackfs {
+
+// Everything that the files of one node specify. The paths in `config` are absolute.
+struct NodeSetup {
+  NodeConfig config;
+  NodeSettings settings;
+  ClusterKeys keys;
+};
+
+// Returns InvalidArgument if `config_path` is empty or describes a node with another role.
+absl::StatusOr<NodeSetup> LoadNodeSetup(NodeRole role, const std::string& config_path);
+
+}  // namespace rackfs

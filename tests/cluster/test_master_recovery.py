@@ -1,0 +1,89 @@
+"""Backup, restore and replacement of masters."""
+
+import shutil
+import socket
+from pathlib import Path
+
+from local_cluster import MIB, generate_bytes, wait_until
+from workload import Workload
+
+CONTENT = generate_bytes(3 * MIB)
+
+
+def empty_data_directories(nodes):
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+        Path(node.data_directory).mkdir()
+
+
+def start_restored_cluster(cluster):
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore")
+    cluster.start_nodes()
+
+
+def test_restored_backup_serves_old_files_and_keeps_newer_replicas(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"gc.deletion_delay": "100ms"})
+    masters = cluster.get_nodes(role="master")
+    master_config = ("--config", masters[0].config_file)
+    cluster.write_file("/old", CONTENT)
+    cluster.run_command("master-state", "backup", tmp_path / "backup", *master_config)
+    cluster.write_file("/newer", CONTENT[::-1])
+    newer_chunk_ids = {extent["chunk_id"] for extent in cluster.get_report("locate", "/newer")}
+    cluster.get_error("master-state", "restore", tmp_path / "backup", *master_config)
+    cluster.stop_nodes()
+    empty_data_directories(masters)
+
+    cluster.run_command("master-state", "restore", tmp_path / "backup", *master_config)
+    start_restored_cluster(cluster)
+
+    assert cluster.list_names("/") == ["old"]
+    assert cluster.read_file("/old") == CONTENT
+    # The deletion of these replicas shows that garbage collection has run since the restore.
+    cluster.write_file("/temporary", CONTENT)
+    [chunk_id, *_] = [extent["chunk_id"] for extent in cluster.get_report("locate", "/temporary")]
+    cluster.run_command("rm", "--purge", "/temporary")
+    wait_until(lambda: all(replica["chunk_id"] != chunk_id for _, replica in cluster.audit_disks()))
+    assert (sum(replica["chunk_id"] in newer_chunk_ids for _, replica in cluster.audit_disks())
+            == 3 * len(newer_chunk_ids))
+
+
+def test_one_surviving_master_recovers_cluster(cluster):
+    cluster.start_nodes("--chunkservers-per-rack=1")
+    cluster.write_file("/file", CONTENT)
+    survivor = cluster.get_leader()
+    cluster.stop_nodes()
+    empty_data_directories(node for node in cluster.get_nodes(role="master")
+                           if node.name != survivor.name)
+
+    state = cluster.get_report("master-state", "inspect", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    start_restored_cluster(cluster)
+
+    assert state["last_log_index"] > 0 and not state["is_damaged"]
+    assert cluster.read_file("/file") == CONTENT
+    cluster.write_file("/after", CONTENT)
+
+
+def test_master_is_replaced_under_load(cluster):
+    cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    old = cluster.get_leader()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    identity, separator, rest = Path(old.config_file).read_text().partition("masters = [")
+    (cluster.directory / "config/new.toml").write_text(
+        identity.replace(old.name, "new").replace(old.address, address) + separator + rest)
+    cluster.try_command("cluster", "up", cluster.directory, "--timeout=1s")
+
+    with Workload(cluster) as workload:
+        workload.wait_for_steps(3)
+        cluster.run_command("replace-master", old.name, "new", "--address", address,
+                            "--rack", old.rack)
+        cluster.signal_nodes(name=old.name)
+        workload.wait_for_steps(5)
+
+    workload.verify_results()
+    masters = cluster.get_report("status")["masters"]
+    assert [master["name"] for master in masters if master["rack"] == old.rack] == ["new"]
+    assert all(master["is_recovered"] for master in masters)
