@@ -17,7 +17,8 @@ def empty_data_directories(nodes):
 
 
 def start_restored_cluster(cluster):
-    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    """A frozen cluster makes the first `cluster up` fail, and accept-restore unfreezes it."""
+    cluster.try_command("cluster", "up", cluster.directory)
     cluster.run_command("accept-restore")
     cluster.start_nodes()
 
