@@ -19,6 +19,8 @@ namespace {
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 16 * kMiB;
 
+constexpr uint64_t kMaxUnpacedBytes = 2 * kBlockBytes;
+
 // Far above the stall timeout, so that a late reply still corrects the latency estimate.
 constexpr Duration kWriteCallTimeout = 30s;
 
@@ -78,26 +80,29 @@ void ChunkWriter::Abandon(const absl::Status& cause) {
   }
   status_ = cause;
   frames_.clear();
+  context_.send_window.ReleaseBytes(std::exchange(send_window_bytes_, 0));
   sender_wakeup_.NotifyOne();
   if (observer_ != nullptr) observer_->NotifyAll();
 }
 
 Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   while (!frames_.empty()) {
-    if (!refusal_.ok() && pending_call_count_ == 0) ScheduleResend();
+    if (!refusal_.ok() && !is_frame_waiting_ && pending_call_count_ == 0) ScheduleResend();
     TimePoint wakeup_time = CheckProgress();
     if (frames_.empty()) break;
     if (context_.runtime.GetTime() < resend_time_) {
       wakeup_time = std::min(wakeup_time, resend_time_);
     } else if (refusal_.ok()) {
-      SendFrames();
+      SendNextFrame();
     }
     co_await sender_wakeup_.Wait(wakeup_time);
   }
   is_sender_running_ = false;
 }
 
-void ChunkWriter::SendFrames() {
+// Only one frame waits for the send window of the client, so that chunks take turns.
+void ChunkWriter::SendNextFrame() {
+  if (is_frame_waiting_) return;
   for (const std::shared_ptr<ChunkFrame>& frame : frames_) {
     if (frame->offset < sent_length_) continue;
     if (frame->offset - durable_length_ >= window_bytes_) break;
@@ -107,8 +112,9 @@ void ChunkWriter::SendFrames() {
     request.set_offset(frame->offset);
     request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
     sent_length_ = frame->GetEnd();
-    ++pending_call_count_;
+    is_frame_waiting_ = true;
     context_.runtime.Spawn(SendFrame(shared_from_this(), std::move(request), frame->data));
+    break;
   }
 }
 
@@ -126,8 +132,13 @@ void ChunkWriter::ComputeChecksums(ChunkFrame& frame) {
 
 Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
                               proto::WriteChunkRequest request, Buffer data) {
+  const uint64_t byte_count = data.size();
+  const uint64_t end_offset = request.offset() + byte_count;
+  // A small frame does not queue behind the bulk data of other chunks.
+  const uint64_t window_bytes =
+      byte_count <= kMaxUnpacedBytes && request.offset() == durable_length_ ? 0 : byte_count;
+  if (!co_await WaitForSendWindow(window_bytes)) co_return;
   const TimePoint send_time = context_.runtime.GetTime();
-  const uint64_t end_offset = request.offset() + data.size();
   const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
   const auto reply = co_await context_.rpc.Call(
       kWriteChunkMethod, chunk_.replicas(0).address(), std::move(request),
@@ -137,16 +148,36 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   }
   if (reply.ok()) {
     context_.retry_budget.RecordSuccess();
+    context_.send_window.RecordDelivery(byte_count);
     context_.write_health.RecordWrite(chunk_.replicas(), send_time,
                                       reply->header.disk_latencies_us());
   }
   if (!status_.ok()) co_return;
+  send_window_bytes_ -= window_bytes;
+  context_.send_window.ReleaseBytes(window_bytes);
   if (reply.ok()) {
     HandleAcknowledgement(end_offset);
   } else if (end_offset > durable_length_) {
     HandleError(reply.status());
   }
   sender_wakeup_.NotifyOne();
+}
+
+Task<bool> ChunkWriter::WaitForSendWindow(uint64_t byte_count) {
+  const TimePoint start_time = context_.runtime.GetTime();
+  if (byte_count > 0) co_await context_.send_window.AcquireBytes(byte_count);
+  is_frame_waiting_ = false;
+  sender_wakeup_.NotifyOne();
+  if (!status_.ok() || !refusal_.ok()) {
+    context_.send_window.ReleaseBytes(byte_count);
+    co_return false;
+  }
+  send_window_bytes_ += byte_count;
+  // The wait is not a stall of this chain.
+  if (pending_call_count_++ == 0) {
+    progress_time_ += context_.runtime.GetTime() - std::max(start_time, progress_time_);
+  }
+  co_return true;
 }
 
 void ChunkWriter::HandleAcknowledgement(uint64_t end_offset) {
@@ -198,6 +229,7 @@ TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
   const Duration probe_delay = std::max(kMinProbeDelay, health.GetLatencyBound());
+  if (pending_call_count_ == 0 && is_frame_waiting_) return now + probe_delay;
   const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_);
   if (status_.ok() && now >= stall_time && now >= resend_time_) {
     health.RecordChainFailure(chunk_.replicas());

@@ -60,10 +60,12 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
 
  private:
   Task<> RunSender(std::shared_ptr<ChunkWriter> self);
-  void SendFrames();
+  void SendNextFrame();
   void ComputeChecksums(ChunkFrame& frame);
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, proto::WriteChunkRequest request,
                    Buffer data);
+  // Returns false if the frame must no longer be sent.
+  Task<bool> WaitForSendWindow(uint64_t byte_count);
   void HandleAcknowledgement(uint64_t end_offset);
   void HandleError(const absl::Status& error);
   void ScheduleResend();
@@ -87,7 +89,10 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   uint64_t durable_length_ = 0;
   uint32_t crc32c_ = 0;
   uint64_t window_bytes_;
+  bool is_frame_waiting_ = false;
   size_t pending_call_count_ = 0;
+  // What the sent frames hold of the send window.
+  uint64_t send_window_bytes_ = 0;
 
   bool is_sender_running_ = false;
   bool is_continuation_ = false;

@@ -5,6 +5,7 @@
 #include "client/master_client.h"
 #include "client/replica_health.h"
 #include "client/retry.h"
+#include "client/send_window.h"
 #include "common/constants.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
@@ -74,6 +75,7 @@ struct ClientContext {
   MemoryBudget memory{runtime};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};
+  SendWindow send_window{runtime};
   WriteHealth write_health{runtime};
   ReadHealth read_health{runtime, config.rack};
   ChunkPool chunk_pool{*this};

@@ -17,6 +17,9 @@ constexpr size_t kMaxChainCount = 3;
 constexpr uint64_t kCommitBytes = 8 * kMiB;
 constexpr Duration kCommitDelay = 500ms;
 
+// Bytes that take longer to write are committed in parts, before their chunk is sealed as idle.
+constexpr Duration kMaxCoalescingTime = 2s;
+
 // Charged for each buffer, which bounds the number of tiny ones.
 constexpr uint64_t kBufferOverheadBytes = 128;
 
@@ -152,11 +155,15 @@ class FileStreamWriter : public StreamWriter,
   Task<> RunCommitter([[maybe_unused]] std::shared_ptr<FileStreamWriter> self) {
     while (status_.ok() && written_bytes_ > committed_bytes_) {
       co_await state_change_.WaitUntil([this] { return IsCommitDue(); }, commit_time_);
-      // A small new file is committed and published in one step.
-      const bool is_single_step =
-          is_publishing_ && !has_staging_file_ && written_bytes_ <= kMaxAtomicWriteBytes;
-      if (!status_.ok() || is_single_step) break;
-      if (const absl::Status status = co_await CommitPrefix(); !status.ok()) {
+      uint64_t minimum_bytes = std::min(kCommitBytes, written_bytes_ - committed_bytes_);
+      if (!co_await pipeline_->WaitUntilDurable(minimum_bytes, GetTime() + kMaxCoalescingTime)) {
+        minimum_bytes = 1;
+      } else if (is_publishing_ && !has_staging_file_ && minimum_bytes == written_bytes_) {
+        // Publish() commits a small new file in the step that creates it.
+        break;
+      }
+      if (!status_.ok()) break;
+      if (const absl::Status status = co_await CommitPrefix(minimum_bytes); !status.ok()) {
         Fail(DescribeEffect(status));
       }
       commit_time_ = GetTime() + kCommitDelay;
@@ -167,7 +174,7 @@ class FileStreamWriter : public StreamWriter,
     state_change_.NotifyAll();
   }
 
-  Task<absl::Status> CommitPrefix() {
+  Task<absl::Status> CommitPrefix(uint64_t minimum_bytes) {
     if (IsNewFile() && !has_staging_file_) CO_RETURN_IF_ERROR(co_await CreateStagingFile());
     proto::Commit commit;
     commit.mutable_file()->set_file_id(file_.file_id);
@@ -180,7 +187,7 @@ class FileStreamWriter : public StreamWriter,
     } else {
       commit.mutable_write_at()->set_offset(committed_bytes_);
     }
-    const uint64_t minimum_bytes = std::min(kCommitBytes, written_bytes_ - committed_bytes_);
+
     CO_ASSIGN_OR_RETURN(const auto result,
                         co_await pipeline_->CommitPrefix(std::move(commit), minimum_bytes));
     file_ = DecodeFileInfo(result.response.file());

@@ -106,15 +106,13 @@ size_t MasterClient::ChooseQueryMaster() {
   return query_index_;
 }
 
-void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bool is_query,
-                                    TimePoint start_time) {
-  const TimePoint now = runtime_.GetTime();
+void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bool is_query) {
   --masters_[index].pending_count;
   if (!IsRetryable(status)) {
     retry_budget_.RecordSuccess();
-    if (is_query) query_latency_.RecordLatency(now - start_time);
+
   } else if (is_query && !IsOverloaded(status)) {
-    masters_[index].avoided_until = now + kQueryAvoidanceTime;
+    masters_[index].avoided_until = runtime_.GetTime() + kQueryAvoidanceTime;
   }
 }
 
@@ -147,6 +145,8 @@ TimePoint MasterClient::Call::RecordAttempt() {
     client_.masters_[*awaited_index_].avoided_until = now + kQueryAvoidanceTime;
   }
   ++client_.masters_[target_index_].pending_count;
+  start_times_.resize(client_.masters_.size());
+  start_times_[target_index_] = now;
   awaited_index_ = target_index_;
   target_index_ = (target_index_ + 1) % client_.masters_.size();
   attempt_time_ =
@@ -159,6 +159,15 @@ TimePoint MasterClient::Call::RecordAttempt() {
 void MasterClient::Call::SkipTarget() {
   target_index_ = (target_index_ + 1) % client_.masters_.size();
   attempt_time_ = client_.runtime_.GetTime() + client_.runtime_.AddJitter(kLeaderFailoverDelay / 2);
+}
+
+void MasterClient::Call::RecordSuccess(size_t master_index) {
+  if (needs_leader_) {
+    client_.leader_index_ = master_index;
+  } else {
+    // The late reply of a master that was passed over does not count.
+    client_.query_latency_.RecordLatency(client_.runtime_.GetTime() - start_times_[master_index]);
+  }
 }
 
 void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& error) {

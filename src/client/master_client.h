@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "client/attempt_set.h"
 #include "client/retry.h"
 #include "protocol/master_methods.h"
@@ -69,6 +71,7 @@ class MasterClient {
     TimePoint RecordAttempt();
     // Passes over a target that has not answered its previous attempt yet.
     void SkipTarget();
+    void RecordSuccess(size_t master_index);
     void RecordFailure(size_t master_index, const absl::Status& error);
 
     // True if no further attempt will start.
@@ -88,6 +91,8 @@ class MasterClient {
     TimePoint attempt_time_;
     // The master whose reply is awaited until `attempt_time_`.
     std::optional<size_t> awaited_index_;
+    // The start of the latest attempt on each master.
+    absl::InlinedVector<TimePoint, 8> start_times_;
     size_t failure_count_ = 0;
     Duration attempt_timeout_;
     Backoff backoff_;
@@ -115,7 +120,7 @@ class MasterClient {
       auto completion = co_await attempts.WaitForCompletion(call.GetWakeupTime());
       if (!completion) continue;
       if (completion->result.ok()) {
-        if (needs_leader) leader_index_ = completion->target_index;
+        call.RecordSuccess(completion->target_index);
         co_return std::move(completion->result);
       }
       call.RecordFailure(completion->target_index, completion->result.status());
@@ -126,11 +131,9 @@ class MasterClient {
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> SendAttempt(Method<Request, Response> method, size_t index,
                                              Request request, TimePoint deadline) {
-    const TimePoint start_time = runtime_.GetTime();
-    const bool is_query = method.id == kQueryMethod.id;
     absl::StatusOr<Message<Response>> reply =
         co_await rpc_.Call(method, masters_[index].address, std::move(request), {deadline});
-    RecordCompletion(index, reply.status(), is_query, start_time);
+    RecordCompletion(index, reply.status(), /*is_query=*/method.id == kQueryMethod.id);
     if (!reply.ok()) co_return reply.status();
     CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
     co_return std::move(reply->header);
@@ -144,8 +147,7 @@ class MasterClient {
   static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
 
   size_t ChooseQueryMaster();
-  void RecordCompletion(size_t index, const absl::Status& status, bool is_query,
-                        TimePoint start_time);
+  void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
 
   Runtime& runtime_;
   RpcClient& rpc_;

@@ -19,6 +19,7 @@ constexpr uint64_t kMinSlowWriteUs = 20'000;
 constexpr uint64_t kSlowWriteFactor = 8;
 constexpr int kSlowWriteLimit = 3;
 
+constexpr Duration kInitialStallTimeout = 3s;
 constexpr Duration kMinStallTimeout = 1s;
 constexpr int kMaxStallTimeoutDoublings = 4;
 
@@ -103,7 +104,8 @@ std::vector<DiskId> WriteHealth::GetAvoidedDisks() const {
 }
 
 Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
-  const Duration timeout = std::max(kMinStallTimeout, 2 * GetLatencyBound());
+  const Duration timeout = latency_.HasSample() ? std::max(kMinStallTimeout, 2 * GetLatencyBound())
+                                                : kInitialStallTimeout;
   if (newest_completed_send_time_ > progress_time) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));
 }

@@ -50,6 +50,7 @@ class LatencyEstimator {
 
   void RecordLatency(Duration latency);
 
+  bool HasSample() const { return has_sample_; }
   Duration GetMean() const { return mean_; }
 
   // A latency that few requests exceed.

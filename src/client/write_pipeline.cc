@@ -164,13 +164,17 @@ uint64_t WritePipeline::GetDurableBytes() const {
   return byte_count;
 }
 
+Task<bool> WritePipeline::WaitUntilDurable(uint64_t byte_count, TimePoint deadline) {
+  if (byte_count > uncommitted_bytes_ - partial_frame_bytes_) FinishPartialFrame();
+  co_return co_await progress_.WaitUntil(
+      [&] { return !status_.ok() || MeasureDurablePrefix().second >= byte_count; }, deadline);
+}
+
 Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
     proto::Commit target, uint64_t minimum_bytes) {
-  if (minimum_bytes > uncommitted_bytes_ - partial_frame_bytes_) FinishPartialFrame();
   std::optional<TimePoint> refusal_deadline;
   while (true) {
-    co_await progress_.WaitUntil(
-        [&] { return !status_.ok() || MeasureDurablePrefix().second >= minimum_bytes; });
+    co_await WaitUntilDurable(minimum_bytes, kNoDeadline);
     if (!status_.ok()) break;
     const auto [frame_count, byte_count] = MeasureDurablePrefix();
     proto::MutationRequest request;

@@ -28,6 +28,10 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Large buffers are sent without a copy. Small ones are collected until they fill a frame.
   void AddData(const Buffer& data);
 
+  // Returns false if the first `byte_count` (at most kMaxAtomicWriteBytes) of the uncommitted bytes
+  // are still being written at `deadline`. Returns true also after a failure.
+  Task<bool> WaitUntilDurable(uint64_t byte_count, TimePoint deadline);
+
   // Waits until at least the first `minimum_bytes` (at most kMaxAtomicWriteBytes) of the
   // uncommitted bytes are durable, and commits a prefix that includes them to the file and
   // placement in `target`. Every error is final, and except for kOutcomeUnknown means that this
