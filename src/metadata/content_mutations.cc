@@ -109,6 +109,7 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
   RETURN_IF_ERROR(CheckItemCount("expected_extents", compact.expected_extents_size()));
   ASSIGN_OR_RETURN(const ResolvedFile file,
                    ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+  if (IsLocked(file.slot)) return MakeLockedError(file.slot, DescribeFile(request.file()));
 
   const uint64_t length = GetTotalLength(extents);
   std::vector<Extent> old_extents;

@@ -118,7 +118,6 @@ TEST_F(ContentTest, CompactionKeepsVersionsAndRequiresSameExtentsAndCrc) {
   ASSERT_OK(CommitBytes("create {path: '/f'}", old_chunk_id, 0, "ab"));
   ASSERT_OK(CommitBytes("file {path: '/f'} record_append {}", old_chunk_id, 5, "cd"));
   ASSERT_OK(Mutate(StrFormat("release_chunks {chunk_ids: %d}", old_chunk_id)));
-  ASSERT_OK(Mutate("update_file {file {path: '/f'} retain_until_unix_ms: 99999}"));
   ASSERT_OK_AND_ASSIGN(proto::FileInfo expected, GetFileInfo("/f"));
   AdvanceTime(5);
 
@@ -184,8 +183,10 @@ TEST_F(ContentTest, RetentionLockBindsTheAdministratorUntilItsDate) {
         "update_file {file {path: '/d/e/f'} modification_time_unix_ns: 1}"}) {
     EXPECT_THAT(Mutate(request), HasReason(ErrorReason::kRetentionLocked)) << request;
   }
-  EXPECT_THAT(CommitData("file {path: '/d/e/f'} record_append {}", 1),
-              HasReason(ErrorReason::kRetentionLocked));
+  for (const char* placement : {"record_append {}", "write_at {}", "compact {}"}) {
+    EXPECT_THAT(CommitData(StrFormat("file {path: '/d/e/f'} %s", placement), 10),
+                HasReason(ErrorReason::kRetentionLocked));
+  }
 
   ASSERT_OK(Mutate("create_snapshot {source: '/d' destination: '/copy'}"));
   EXPECT_OK(Mutate("remove {path: '/copy/e/f'}"));

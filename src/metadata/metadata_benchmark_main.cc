@@ -87,6 +87,20 @@ class Benchmark : public StateDriver {
     PrintSamples(name + ": snapshot");
   }
 
+  void MeasureMultipartCompletion() {
+    auto request = ParseText<proto::MutationRequest>("concatenate {target {path: '/upload'}}");
+    for (int part = 0; part < kMaxRequestItems; ++part) {
+      const FileId file_id =
+          Mutate("create_staging_file {target {path: '/upload'}}").value().file().file_id();
+      RACKFS_CHECK(CommitData(StrFormat("file {file_id: %d} write_at {}", file_id), kMiB, 4).ok());
+      request.mutable_concatenate()->add_sources()->mutable_file()->set_file_id(file_id);
+      request.mutable_concatenate()->add_discarded_file_ids(file_id);
+    }
+    samples_us_.clear();
+    RACKFS_CHECK(Mutate(std::move(request)).ok());
+    PrintSamples("concatenate and discard 10,000 parts");
+  }
+
   void MeasureLargeDirectory() {
     for (int index = 0; index < kLargeDirectoryEntries; ++index) {
       RACKFS_CHECK(PutFile(StrFormat("/large/%016x", random_()), kExtentBytes).ok());
@@ -199,6 +213,7 @@ int main(int argument_count, char** arguments) {
   Benchmark().MeasureLargeFile("2TiB-of-256MiB", 2048 * kGiB, 256 * kMiB);
   Benchmark().MeasureLargeFile("1GiB-of-1MiB", kGiB, kMiB);
   Benchmark().MeasureLargeFile("2TiB-of-1MiB", 2048 * kGiB, kMiB);
+  Benchmark().MeasureMultipartCompletion();
   Benchmark().MeasureLargeDirectory();
   return 0;
 }
