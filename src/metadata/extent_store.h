@@ -69,6 +69,12 @@ class ExtentStore {
   void VisitExtents(const ExtentList& list, uint64_t offset, uint64_t length,
                     Visitor visitor) const;
 
+  // Lets the cache misses of an append overlap with those of its validation.
+  void PrefetchLastSegment(const ExtentList& list) const {
+    if (list.segments.empty()) return;
+    __builtin_prefetch(&segments_[list.segments.back().slot].extents.back());
+  }
+
   // Takes time proportional to the number of segments.
   bool ContainsHole(const ExtentList& list) const;
 

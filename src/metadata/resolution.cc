@@ -41,6 +41,9 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
                                            proto::AccessLevel level) {
   const std::optional<InodeSlot> slot = tables.inodes.FindInode(reference.file_id());
   if (!slot) return MakeNotFoundError(DescribeFile(reference));
+  if (const Inode& inode = tables.inodes[*slot]; !inode.IsDirectory()) {
+    tables.extents.PrefetchLastSegment(inode.GetFile().extents);
+  }
   const InodeLocation location = tables.inodes.LocateInode(*slot);
   if (location.state == InodeState::kReleased) return MakeNotFoundError(DescribeFile(reference));
 
