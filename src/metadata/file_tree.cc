@@ -25,7 +25,8 @@ void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name
   inode.name = name;
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kLinked);
-  RaiseBounds(slot);
+  tables_.inodes.UpdatePathBounds(parent);
+  PropagateRetention(slot);
 }
 
 void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {
@@ -76,7 +77,7 @@ void FileTree::TouchStagingFile(InodeSlot slot) {
 
 void FileTree::ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms) {
   ModifyInode(slot).retain_until_unix_ms = retain_until_unix_ms;
-  RaiseBounds(slot);
+  PropagateRetention(slot);
 }
 
 void FileTree::DetachInode(InodeSlot slot) {
@@ -88,13 +89,8 @@ void FileTree::DetachInode(InodeSlot slot) {
   AddUsage(slot, -inodes[slot].GetUsage());
   inodes.DetachInode(slot);
   if (state != InodeState::kLinked) return;
-
-  Inode& parent = inodes.GetMutable(parent_slot);
-  parent.modification_time_unix_ns = GetTimeUnixNs();
-  if (DirectoryContent& directory = parent.GetDirectory(); directory.usage.GetEntryCount() == 0) {
-    directory.max_depth = 0;
-    directory.max_path_bytes = 0;
-  }
+  inodes.GetMutable(parent_slot).modification_time_unix_ns = GetTimeUnixNs();
+  inodes.UpdatePathBounds(parent_slot);
 }
 
 void FileTree::AttachInode(InodeSlot slot, InodeState state) {
@@ -113,24 +109,13 @@ void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
   tables_.teams.AddUsage(location.team_id, location.state, change);
 }
 
-void FileTree::RaiseBounds(InodeSlot slot) {
+void FileTree::PropagateRetention(InodeSlot slot) {
   InodeTable& inodes = tables_.inodes;
   const int64_t retain_until_unix_ms = inodes[slot].retain_until_unix_ms;
-  uint16_t depth = 0;
-  uint16_t path_bytes = 0;
-  if (inodes[slot].IsDirectory()) {
-    depth = inodes[slot].GetDirectory().max_depth;
-    path_bytes = inodes[slot].GetDirectory().max_path_bytes;
-  }
-  while (inodes[slot].parent != kRootSlot) {
-    ++depth;
-    path_bytes += 1 + inodes[slot].name.size();
-    slot = inodes[slot].parent;
-    Inode& ancestor = inodes.GetMutable(slot);
-    ancestor.retain_until_unix_ms = std::max(ancestor.retain_until_unix_ms, retain_until_unix_ms);
-    DirectoryContent& directory = ancestor.GetDirectory();
-    directory.max_depth = std::max(directory.max_depth, depth);
-    directory.max_path_bytes = std::max(directory.max_path_bytes, path_bytes);
+  for (InodeSlot ancestor = inodes[slot].parent;
+       ancestor != kRootSlot && inodes[ancestor].retain_until_unix_ms < retain_until_unix_ms;
+       ancestor = inodes[ancestor].parent) {
+    inodes.GetMutable(ancestor).retain_until_unix_ms = retain_until_unix_ms;
   }
 }
 

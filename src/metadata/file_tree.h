@@ -51,8 +51,8 @@ class FileTree {
   // Adds `change` to the ancestors of `slot` and to its team.
   void AddUsage(InodeSlot slot, const Usage& change);
 
-  // Raises the depth, path length and retention bounds of the ancestors to cover `slot`.
-  void RaiseBounds(InodeSlot slot);
+  // Raises the retention date of the ancestors to that of `slot`.
+  void PropagateRetention(InodeSlot slot);
 
   Tables& tables_;
   int64_t time_unix_ms_;

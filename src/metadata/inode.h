@@ -43,14 +43,20 @@ struct PendingCopy {
   std::string cursor;
 };
 
+// The maximums over the relative paths below a directory, each with a leading "/".
+struct PathBounds {
+  bool operator==(const PathBounds&) const = default;
+
+  uint16_t max_depth = 0;
+  uint16_t max_path_bytes = 0;
+};
+
 struct DirectoryContent {
   // Of everything below, including entries that are yet to be copied. Zero for the root.
   Usage usage;
   // Nonzero only for the top-level directory of a team.
   TeamId team_id = kAdministratorTeamId;
-  // Upper bounds for the relative paths below, which restart when the directory becomes empty.
-  uint16_t max_depth = 0;
-  uint16_t max_path_bytes = 0;
+  PathBounds path_bounds;
   std::shared_ptr<const PendingCopy> pending_copy;
 };
 

@@ -62,6 +62,7 @@ void InodeTable::AttachInode(InodeSlot slot, InodeState state) {
     IndexInode(slot);
   } else if (slot != kRootSlot) {
     entries_.AddEntry(slot);
+    path_bounds_.AddEntry(inode);
   }
 }
 
@@ -69,6 +70,7 @@ void InodeTable::DetachInode(InodeSlot slot) {
   Inode& inode = inodes_.GetMutable(slot);
   if (inode.state == InodeState::kLinked) {
     entries_.RemoveEntry(slot);
+    path_bounds_.RemoveEntry(inode);
   } else if (inode.state == InodeState::kReleased) {
     indexes_.released_slots.erase(slot);
   } else if (inode.state == InodeState::kTrashed) {
@@ -87,9 +89,24 @@ void InodeTable::DetachInode(InodeSlot slot) {
   inode.detachment = nullptr;
 }
 
+void InodeTable::UpdatePathBounds(InodeSlot directory) {
+  for (; directory != kRootSlot; directory = inodes_[directory].parent) {
+    const PathBounds bounds = path_bounds_.GetBounds(directory);
+    if (bounds == inodes_[directory].GetDirectory().path_bounds) return;
+    Inode& inode = inodes_.GetMutable(directory);
+    path_bounds_.RemoveEntry(inode);
+    inode.GetDirectory().path_bounds = bounds;
+    path_bounds_.AddEntry(inode);
+  }
+}
+
 bool InodeTable::RebuildIndexes() {
   for (InodeSlot slot = 0; slot < inodes_.GetSize(); ++slot) {
-    if (inodes_[slot].state != InodeState::kLinked && !IndexInode(slot)) return false;
+    if (inodes_[slot].state == InodeState::kLinked) {
+      path_bounds_.AddEntry(inodes_[slot]);
+    } else if (!IndexInode(slot)) {
+      return false;
+    }
   }
   return entries_.Rebuild();
 }

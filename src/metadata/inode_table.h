@@ -11,6 +11,7 @@
 
 #include "metadata/directory_index.h"
 #include "metadata/inode.h"
+#include "metadata/path_bound_index.h"
 
 namespace rackfs::metadata {
 
@@ -73,6 +74,7 @@ class InodeTable {
   InodeLocation LocateInode(InodeSlot slot) const;
 
   const DirectoryIndex& GetEntries() const { return entries_; }
+  const PathBoundIndex& GetPathBounds() const { return path_bounds_; }
   const InodeIndexes& GetIndexes() const { return indexes_; }
 
   // Stores `inode` as detached. Its id differs from all that were issued up to `epoch`, even from
@@ -82,6 +84,9 @@ class InodeTable {
   // Move an inode from kDetached to `state` and back. kFree also erases its fields.
   void AttachInode(InodeSlot slot, InodeState state);
   void DetachInode(InodeSlot slot);
+
+  // Recomputes the path bounds of a complete `directory` and its ancestors from their entries.
+  void UpdatePathBounds(InodeSlot directory);
 
   Inodes::Capture CaptureInodes() { return inodes_.CaptureElements(); }
 
@@ -97,6 +102,7 @@ class InodeTable {
 
   Inodes inodes_;
   DirectoryIndex entries_{inodes_};
+  PathBoundIndex path_bounds_;
   InodeIndexes indexes_;
 };
 

@@ -268,6 +268,7 @@ TEST_P(RandomOperationsTest, AgreeWithModelAndLeaveNoChunkAfterPurge) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperationsTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomOperationsTest, testing::Values(32));
 
 }  // namespace
 }  // namespace rackfs::metadata

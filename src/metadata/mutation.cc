@@ -8,15 +8,15 @@
 namespace rackfs::metadata {
 namespace {
 
-// Checks the paths that the entries below `directory` would have at `path`.
-absl::Status CheckPathLimits(const DirectoryContent& directory, const ResolvedPath& path) {
+// Checks the paths that the entries of a directory would have at `path`.
+absl::Status CheckPathLimits(const PathBounds& bounds, const ResolvedPath& path) {
   const std::string text = path.GetCanonicalPath();
-  if (path.components.size() + directory.max_depth <= kMaxPathDepth &&
-      text.size() + directory.max_path_bytes <= kMaxPathBytes) {
+  if (path.components.size() + bounds.max_depth <= kMaxPathDepth &&
+      text.size() + bounds.max_path_bytes <= kMaxPathBytes) {
     return absl::OkStatus();
   }
   return WithReason(absl::InvalidArgumentError(absl::StrFormat(
-                        "paths below %s could exceed the limit of %d components or %d bytes", text,
+                        "paths below %s would exceed the limit of %d components or %d bytes", text,
                         kMaxPathDepth, kMaxPathBytes)),
                     ErrorReason::kNameTooLong);
 }
@@ -161,7 +161,8 @@ absl::StatusOr<Mutation::Destination> Mutation::PlanDestination(ResolvedPath pat
     }
     destination.created_usage.directory_count = static_cast<int64_t>(missing_count);
   }
-  if (is_directory) RETURN_IF_ERROR(CheckPathLimits(tables_.inodes[*source].GetDirectory(), path));
+  if (is_directory)
+    RETURN_IF_ERROR(CheckPathLimits(tables_.inodes[*source].GetDirectory().path_bounds, path));
   destination.path = std::move(path);
   return destination;
 }

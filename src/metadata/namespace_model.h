@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/constants.h"
 #include "common/identifiers.h"
 
 // For tests only.
@@ -143,6 +144,10 @@ class NamespaceModel {
     const std::string parent = path.substr(0, path.rfind('/'));
     if (tree_.contains(path) || (!parent.empty() && !tree_.contains(parent)) || FindBytes(parent)) {
       return false;
+    }
+    for (const auto& [relative_path, node] : tree) {
+      if (std::cmp_greater(std::ranges::count(path + relative_path, '/'), kMaxPathDepth))
+        return false;
     }
     for (const auto& [relative_path, node] : tree) tree_[path + relative_path] = node;
     return true;

@@ -59,6 +59,14 @@ TEST_F(NamespaceTest, MovingATreeCannotExceedPathLimits) {
               HasReason(ErrorReason::kNameTooLong));
 }
 
+TEST_F(NamespaceTest, RemovedPathsDoNotCountTowardsPathLimits) {
+  ASSERT_OK(PutFile("/d/f", 1));
+  for (size_t day = 0; day < 2 * kMaxPathDepth; ++day) {
+    ASSERT_OK(Mutate("create_snapshot {source: '/d' destination: '/d/daily'}"));
+    ASSERT_OK(Mutate("remove {path: '/d/daily' recursive: true}"));
+  }
+}
+
 TEST_F(NamespaceTest, UndeleteRestoresNewestOrChosenEntry) {
   for (const uint64_t size : {1, 2, 3}) ASSERT_OK(PutFile("/d/f", size));
   EXPECT_THAT(Mutate("undelete {path: '/d/f'}"), HasCode(StatusCode::kAlreadyExists));

@@ -186,8 +186,8 @@ class Loader : public SnapshotLoader {
     DirectoryContent directory{
         .usage = {stored.byte_count(), stored.file_count(), stored.directory_count()},
         .team_id = stored.team_id(),
-        .max_depth = static_cast<uint16_t>(stored.max_depth()),
-        .max_path_bytes = static_cast<uint16_t>(stored.max_path_bytes())};
+        .path_bounds = {static_cast<uint16_t>(stored.max_depth()),
+                        static_cast<uint16_t>(stored.max_path_bytes())}};
     if (stored.has_pending_copy()) {
       directory.pending_copy =
           std::make_shared<PendingCopy>(copy.source(), copy.sequence(), copy.cursor());

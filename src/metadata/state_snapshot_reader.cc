@@ -49,8 +49,8 @@ void EncodeDirectory(const DirectoryContent& directory, proto::StoredInode::Dire
   stored.set_file_count(directory.usage.file_count);
   stored.set_directory_count(directory.usage.directory_count);
   stored.set_team_id(directory.team_id);
-  stored.set_max_depth(directory.max_depth);
-  stored.set_max_path_bytes(directory.max_path_bytes);
+  stored.set_max_depth(directory.path_bounds.max_depth);
+  stored.set_max_path_bytes(directory.path_bounds.max_path_bytes);
   if (directory.pending_copy) {
     proto::StoredInode::PendingCopy& copy = *stored.mutable_pending_copy();
     copy.set_source(directory.pending_copy->source);

@@ -68,7 +68,8 @@ absl::Status ValidateTotals(const InodeTable& inodes) {
       total += inodes[entry].GetUsage();
       return IsWithinLimits(total);
     });
-    if (total != inode.GetDirectory().usage) {
+    if (total != inode.GetDirectory().usage ||
+        inodes.GetPathBounds().GetBounds(slot) != inode.GetDirectory().path_bounds) {
       return MakeSnapshotError("the totals of a directory must be those of its entries");
     }
   }
