@@ -45,6 +45,8 @@ class RandomScenario {
   std::deque<SimulatedMaster>& masters_ = group_.GetMasters();
 
   Duration max_fault_interval_{};
+  // A large command fills an Accept, so that followers receive the leader's log in steps.
+  double large_command_probability_ = 0;
   std::map<std::string, SimulatedDisk::Image> old_images_;
   // One master may lose state, and then no other until the group has converged.
   const SimulatedMaster* master_with_lost_state_ = nullptr;
@@ -77,6 +79,7 @@ void RandomScenario::RandomizeSettings() {
   settings.snapshot_log_bytes = random_.ChooseValue({16 * kKiB, 128 * kKiB, 64 * kMiB});
   settings.snapshot_transfer_rate = random_.ChooseValue({4 * kMiB, 100 * kMiB});
   group_.SetSnapshotPaddingBytes(random_.ChooseValue<size_t>({0, 0, 0, 10 * kKiB, 1200 * kKiB}));
+  large_command_probability_ = random_.ChooseValue({0.0, 0.0, 0.0, 0.01});
   max_fault_interval_ = settings.election_timeout * random_.ChooseValue({1, 2, 4});
 }
 
@@ -86,7 +89,10 @@ void RandomScenario::RunWithLoad(Duration duration) {
       if (!master.IsRunning()) continue;
       Runtime& runtime = master.process->GetRuntime();
       for (uint64_t count = random_.GetBelow(3); count > 0; --count) {
-        runtime.Spawn(ProposeCommand(master, random_.GetBytes(random_.GetLogUniform(10'000))));
+        const bool is_large =
+            &master == group_.FindLeader() && random_.DrawBernoulli(large_command_probability_);
+        runtime.Spawn(ProposeCommand(
+            master, random_.GetBytes(is_large ? kMiB : random_.GetLogUniform(10'000))));
       }
       if (random_.DrawBernoulli(0.3)) runtime.Spawn(CheckRead(master));
     }
