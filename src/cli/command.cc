@@ -23,6 +23,11 @@ absl::StatusOr<uint64_t> ParseCount(const std::string& text) {
 
 absl::StatusOr<std::string> ParseText(const std::string& text) { return text; }
 
+// An empty value is usually an unset shell variable, which must not select a default.
+std::string RejectEmptyValue(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
 absl::StatusOr<Duration> ParseTimeout(const std::string& text) {
   absl::StatusOr<Duration> timeout = ParseDuration(text);
   if (timeout.ok() && *timeout == Duration::zero()) {
@@ -47,7 +52,8 @@ absl::Status RunAction(const Command::Action& action) {
     status.Update(FlushOutput());
     return status;
   } catch (const std::filesystem::filesystem_error& error) {
-    return absl::ErrnoToStatus(error.code().value(), error.path1().string());
+    return absl::InternalError(
+        absl::StrCat("local path ", error.path1().string(), ": ", error.code().message()));
   }
 }
 
@@ -83,6 +89,7 @@ void Command::AddParsedOption(const std::string& names, const std::string& value
   };
   app_->add_option_function<std::string>(names, store_value, description)
       ->type_name(value_name)
+      ->check(RejectEmptyValue)
       ->take_last();
 }
 
@@ -96,7 +103,10 @@ const std::string& Command::AddArgument(const std::string& name, const std::stri
                                         const std::optional<std::string>& default_value) {
   auto& value = AllocateValue<std::string>();
   value = default_value.value_or("");
-  app_->add_option(name, value, description)->type_name("")->required(!default_value);
+  app_->add_option(name, value, description)
+      ->type_name("")
+      ->check(RejectEmptyValue)
+      ->required(!default_value);
   return value;
 }
 

@@ -197,10 +197,8 @@ absl::StatusOr<T> AddInputToError(absl::StatusOr<T> result, std::string_view kin
 }
 
 std::string FormatDecimal(double value, std::string_view unit) {
-  const std::string number = absl::StrFormat("%.1f", value);
-  std::string_view shortest_number = number;
-  ConsumeSuffix(shortest_number, ".0");
-  return absl::StrFormat("%s%s", shortest_number, unit);
+  return value < 100 ? absl::StrFormat("%.3g%s", value, unit)
+                     : absl::StrFormat("%.0f%s", value, unit);
 }
 
 std::string FormatScaled(double value, double base, std::span<const std::string_view> units) {

@@ -26,7 +26,7 @@ absl::StatusOr<Duration> ParseDuration(std::string_view text);
 // Accepts a value from 0 to 1, such as "0.25" or "25%".
 absl::StatusOr<double> ParseFraction(std::string_view text);
 
-// These round to at most one decimal place: "1.5GiB", "125MB/s", "2h 5m". The results are parsable.
+// These round to about three digits: "1.5GiB", "125MB/s", "2h 5m". The results are parsable.
 std::string FormatSize(uint64_t bytes);
 std::string FormatRate(uint64_t bytes_per_second);
 std::string FormatDuration(Duration duration);

@@ -58,6 +58,8 @@ TEST(UnitsTest, FormatsValues) {
   EXPECT_EQ(FormatSize(0), "0B");
   EXPECT_EQ(FormatSize(1536 * kMiB), "1.5GiB");
   EXPECT_EQ(FormatRate(125'000'000), "125MB/s");
+  EXPECT_EQ(FormatRate(1'250'000'000), "1.25GB/s");
+  EXPECT_EQ(FormatSize(1023), "1023B");
   EXPECT_EQ(FormatDuration(800ms), "800ms");
   EXPECT_EQ(FormatDuration(125min), "2h 5m");
   EXPECT_EQ(FormatDuration(168h), "7d");

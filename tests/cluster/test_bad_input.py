@@ -16,6 +16,8 @@ from local_cluster import MIB, RETRYABLE_EXIT_STATUS, CommandLine, generate_byte
     (["cat", "/file", "--offset", "8M"], "ambiguous"),
     (["cat", "/file", "--length=-1"], "non-negative"),
     (["ls", "/", "--timeout", "5"], "unit"),
+    (["checksum", "/file", ""], "empty"),
+    (["ls", "--config", ""], "empty"),
     (["team"], "rackfs team --help"),
 ])
 def test_usage_error_has_exit_status_2(arguments, expected_text):

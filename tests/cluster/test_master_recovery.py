@@ -17,8 +17,7 @@ def empty_data_directories(nodes):
 
 
 def start_restored_cluster(cluster):
-    """A frozen cluster makes the first `cluster up` fail, and accept-restore unfreezes it."""
-    cluster.try_command("cluster", "up", cluster.directory)
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
     cluster.run_command("accept-restore")
     cluster.start_nodes()
 
