@@ -1,1 +1,2 @@
-rackfs_add_module(control DEPENDS rackfs_cluster_state rackfs_protocol)
+rackfs_add_module(control DEPENDS rackfs_cluster_state rackfs_protocol TEST_DEPENDS rackfs_control_model)
+add_subdirectory(model)

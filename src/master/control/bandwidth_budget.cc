@@ -53,16 +53,15 @@ void BandwidthBudget::ReleaseRate(const ResourceList& resources, uint64_t bytes_
 }
 
 Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
-  const auto make_resource = [kind](uint32_t index, uint64_t bandwidth) {
-    return Resource{
-        index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
-        static_cast<uint64_t>(static_cast<double>(bandwidth) * kReservableFraction) + 1};
+  const bool is_uplink = kind == Kind::kRackOut || kind == Kind::kRackIn;
+  const auto make_resource = [&](uint32_t index, uint64_t bandwidth) {
+    const double fraction = is_uplink ? kUplinkFraction : kServerFraction;
+    return Resource{index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
+                    static_cast<uint64_t>(static_cast<double>(bandwidth) * fraction) + 1};
   };
   const DiskView& view = catalog_.GetDisk(disk);
   if (kind == Kind::kDisk) return make_resource(disk, bandwidths_.disk_bandwidth);
-  if (kind == Kind::kRackOut || kind == Kind::kRackIn) {
-    return make_resource(view.rack, bandwidths_.rack_bandwidth);
-  }
+  if (is_uplink) return make_resource(view.rack, bandwidths_.rack_bandwidth);
   // The servers of one host enforce equal shares of its cap, so each share is a resource.
   return make_resource(view.server, bandwidths_.host_bandwidth / view.host_server_count);
 }

@@ -28,8 +28,13 @@ using ResourceList = absl::InlinedVector<Resource, 6>;
 // Lifetime: `catalog` must outlive the budget.
 class BandwidthBudget {
  public:
-  // The remainder of kBackgroundBandwidthFraction is left for protocol overhead and bursts.
-  static constexpr double kReservableFraction = 0.225;
+  // A reserved rate includes protocol overhead, for which chunkservers count this factor.
+  static constexpr double kWireBytesPerPayloadByte = 1.05;
+
+  // Only the leader protects an uplink, so the rest of kBackgroundBandwidthFraction must absorb the
+  // bursts of all tasks at once. Chunkservers bound the bursts on their own links and disks.
+  static constexpr double kUplinkFraction = 0.225;
+  static constexpr double kServerFraction = kUplinkFraction * kWireBytesPerPayloadByte;
 
   BandwidthBudget(const DiskCatalog& catalog, const BandwidthSettings& bandwidths)
       : catalog_(catalog), bandwidths_(bandwidths) {}

@@ -27,7 +27,7 @@ class PlacementPolicy {
   struct Options {
     uint64_t scatter_width = 200;
     // The copysets that are compared for each chunk.
-    size_t choice_count = 4;
+    size_t choice_count = 2;
     // The destinations among which the replacements of one copyset's replica are spread.
     size_t substitute_count = 3;
   };

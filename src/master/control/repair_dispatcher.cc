@@ -14,9 +14,6 @@ constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
 
-// A pass costs time in proportion to the racks with work, so completions are coalesced as much.
-constexpr Duration kPassIntervalPerRack = 100us;
-
 Duration GetTaskTimeout(const RepairTask& task) {
   return GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second);
 }
@@ -59,7 +56,7 @@ Duration RepairDispatcher::GetRemainingTime() const {
 Task<> RepairDispatcher::RunPass() {
   RepairScheduler& scheduler = dependencies_.scheduler;
   const std::vector<RackIndex> racks = scheduler.StartPass(context_.GetTime(), GetRateFractions());
-  const TimePoint end_time = context_.GetTime() + std::ssize(racks) * kPassIntervalPerRack;
+  const TimePoint end_time = context_.GetTime() + RepairScheduler::GetPassInterval(racks.size());
   size_t search_count = 0;
   for (auto rack = racks.begin();
        rack != racks.end() && running_task_count_ < kMaxRunningTaskCount;) {

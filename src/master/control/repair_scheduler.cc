@@ -16,11 +16,11 @@ constexpr double kMinTaskSeconds = 0.1;
 constexpr double kMaxTaskSeconds = 2;
 
 // Fractions of the capacity of a task's narrowest resource.
-double kMinRateFraction = 0.125;
-double kUsualRateFraction = 0.5;
-double kTail = 0.5;
-double kNeed = 2;
-double kDest = 1;
+double kMinRateFraction = getenv("kMinRateFraction") ? atof(getenv("kMinRateFraction")) : 0.125;
+double kUsualRateFraction = getenv("kUsualRateFraction") ? atof(getenv("kUsualRateFraction")) : 0.5;
+double kTail = getenv("kTail") ? atof(getenv("kTail")) : 0.5;
+double kNeed = getenv("kNeed") ? atof(getenv("kNeed")) : 2;
+double kDest = getenv("kDest") ? atof(getenv("kDest")) : 1;
 
 DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return request.needs_all_sources ? request.sources : DiskList{source};
@@ -163,12 +163,8 @@ uint64_t RepairScheduler::ChooseRate(const RepairGroup& group,
 
   // Slow tasks fill the gaps of the budget, but one that outlasts the backlog delays the end.
   const double required_rate = group.chunks.begin()->second / std::max(remaining_seconds_, 1e-3);
-  const double min_rate = std::clamp(required_rate, capacity * kMinRateFraction, capacity * kTail);
-  const double target_rate =
-      std::clamp(kNeed * required_rate, capacity * kUsualRateFraction, capacity);
-  if (available_rate < min_rate) return 0;
-  const bool leaves_usable_gap = available_rate - target_rate >= min_rate;
-  return static_cast<uint64_t>(leaves_usable_gap ? target_rate : available_rate);
+  const double min_rate = std::clamp(kNeed * required_rate, capacity * kMinRateFraction, capacity * kTail);
+  return available_rate < min_rate ? 0 : static_cast<uint64_t>(available_rate);
 }
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {
@@ -190,7 +186,7 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
   budget_.ReserveRate(task.resources, task.bytes_per_second);
 
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
-                           std::clamp(remaining_seconds_ / 4, kMinTaskSeconds, kMaxTaskSeconds);
+                           std::clamp(remaining_seconds_ * kUsualRateFraction, kMinTaskSeconds, kMaxTaskSeconds);
   for (const auto& [chunk_id, byte_count] : group.chunks) {
     const bool is_full = task.chunk_ids.size() == kMaxTaskChunkCount ||
                          static_cast<double>(task.byte_count + byte_count) > max_bytes;

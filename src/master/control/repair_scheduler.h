@@ -25,7 +25,7 @@ struct RepairTask {
   ResourceList resources;
 
   Duration GetNominalDuration() const {
-    return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+    return FromSeconds(BandwidthBudget::kWireBytesPerPayloadByte * static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
   }
 };
 
@@ -45,6 +45,9 @@ class RepairScheduler {
   RepairScheduler(const DiskCatalog& catalog, const PlacementPolicy& placement, RepairQueue& queue,
                   BandwidthBudget& budget)
       : catalog_(catalog), placement_(placement), queue_(queue), budget_(budget) {}
+
+  // The least time between two passes, whose cost grows with the number of racks that have work.
+  static Duration GetPassInterval(size_t rack_count) { return static_cast<int64_t>(rack_count) * 100us; }
 
   // Returns the racks that have waiting sources, the most urgent first.
   std::vector<RackIndex> StartPass(TimePoint now, const RateFractions& rate_fractions);

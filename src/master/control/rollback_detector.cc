@@ -8,6 +8,8 @@ namespace {
 // A foreign chunkserver that has been silent for this long counts as stopped.
 constexpr Duration kForeignServerTimeout = 2s;
 
+constexpr Duration kRetryInterval = 100ms;
+
 }  // namespace
 
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
@@ -34,6 +36,16 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                          known_log_index);
 }
 
+RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
+  const ClusterState& state = context_.GetState();
+  // The stamps need not reveal a restore: the lost history may have sent none.
+  if (state.GetHistoryId() != 0 && !context_.IsFrozen() &&
+      state.GetRestoreEpoch() != context_.GetLeadership().restore_epoch) {
+    context_.SetFreezing(true);
+    context_.Spawn(FreezeRestoredCluster());
+  }
+}
+
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
@@ -57,10 +69,14 @@ Task<absl::Status> RollbackDetector::AcceptRestore() {
         "the chunkserver: server=%s",
         foreign_server_name_));
   }
-  if (context_.GetState().GetFreezeReason().empty()) co_return absl::OkStatus();
+  if (!context_.IsFrozen()) co_return absl::OkStatus();
+  if (context_.GetState().GetFreezeReason().empty()) {
+    co_return absl::UnavailableError("the leader is still examining a possible rollback");
+  }
   proto::ClusterCommand command;
   command.mutable_start_epoch()->set_epoch(
       std::max(highest_epoch_, context_.GetState().GetEpoch()) + 1);
+  command.mutable_start_epoch()->set_restore_epoch(context_.GetLeadership().restore_epoch);
   spdlog::warn("accepting the restored master state: epoch={}", command.start_epoch().epoch());
   co_return (co_await context_.Propose(std::move(command))).status();
 }
@@ -78,17 +94,27 @@ Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderS
     if (!status.ok() || !context_.IsActive()) continue;
     const std::string conflict = FindConflict(stamp);
     if (conflict.empty()) break;
-
-    proto::ClusterCommand command;
-    command.mutable_freeze_cluster()->set_reason(absl::StrFormat(
+    const std::string reason = absl::StrFormat(
         "a chunkserver has seen a master state that these masters do not have: server=%s %s",
-        server_name, conflict));
-    if ((co_await context_.Propose(std::move(command))).ok()) {
-      spdlog::error("the cluster is frozen: {}", context_.GetState().GetFreezeReason());
-      break;
-    }
-  } while (co_await context_.Sleep(100ms));
+        server_name, conflict);
+    if ((co_await Freeze(reason)).ok()) break;
+  } while (co_await context_.Sleep(kRetryInterval));
   context_.SetFreezing(false);
+}
+
+Task<> RollbackDetector::FreezeRestoredCluster() {
+  while (!(co_await Freeze("the masters were restored and may have lost recent changes")).ok()) {
+    if (!co_await context_.Sleep(kRetryInterval)) co_return;
+  }
+  context_.SetFreezing(false);
+}
+
+Task<absl::Status> RollbackDetector::Freeze(std::string reason) {
+  proto::ClusterCommand command;
+  command.mutable_freeze_cluster()->set_reason(reason);
+  CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
+  spdlog::error("the cluster is frozen: {}", reason);
+  co_return absl::OkStatus();
 }
 
 }  // namespace rackfs

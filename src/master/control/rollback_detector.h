@@ -11,10 +11,11 @@ namespace rackfs {
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
                               const Leadership& leadership, LogIndex applied_log_index);
 
-// Freezes the cluster when a chunkserver has seen a master state that this group does not have.
+// Freezes the cluster when an operator has restored the masters, or when a chunkserver has seen a
+// master state that they do not have.
 class RollbackDetector {
  public:
-  explicit RollbackDetector(LeaderContext& context) : context_(context) {}
+  explicit RollbackDetector(LeaderContext& context);
 
   // Returns false if the leader must not command the server or trust its listings. Unless a newer
   // leader explains the stamp, the cluster is then frozen.
@@ -26,6 +27,8 @@ class RollbackDetector {
  private:
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
   Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);
+  Task<> FreezeRestoredCluster();
+  Task<absl::Status> Freeze(std::string reason);
 
   LeaderContext& context_;
   uint32_t highest_epoch_ = 0;

@@ -14,6 +14,9 @@ constexpr Duration kTrafficInterval = 1s;
 constexpr size_t kServersPerSlice = 256;
 constexpr size_t kMaxConcurrentCommands = 64;
 
+// The silences that the other masters report are up to this old.
+constexpr Duration kPeerViewLag = 300ms;
+
 // A server is suspect after this many consecutive failed requests over at least this time.
 constexpr uint32_t kMinFailureCount = 3;
 constexpr Duration kMinFailureDuration = 5s;
@@ -65,6 +68,7 @@ Task<> ServerMonitor::RefreshContinuously() {
   while (context_.IsActive() && context_.GetState().GetHistoryId() == 0) {
     proto::ClusterCommand command;
     command.mutable_initialize_cluster()->set_history_id(context_.runtime.GetRandom() | 1);
+    command.mutable_initialize_cluster()->set_restore_epoch(context_.GetLeadership().restore_epoch);
     if (!(co_await context_.Propose(std::move(command))).ok()) {
       co_await context_.Sleep(kRefreshInterval);
     }
@@ -207,8 +211,9 @@ bool ServerMonitor::IsFailingRequests(ServerIndex server_index) {
 }
 
 Duration ServerMonitor::GetConfirmedSilence(ServerIndex server_index) const {
-  return std::min(context_.liveness.GetLocalSilence(server_index),
-                  context_.liveness.GetMajoritySilence(server_index));
+  const Duration majority_silence = context_.liveness.GetMajoritySilence(server_index);
+  if (majority_silence == Duration()) return {};
+  return std::min(context_.liveness.GetLocalSilence(server_index), majority_silence + kPeerViewLag);
 }
 
 bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {

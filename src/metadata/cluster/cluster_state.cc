@@ -35,7 +35,9 @@ void ClusterState::EndCommand() {
 absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
   switch (command.operation_case()) {
     case proto::ClusterCommand::kInitializeCluster:
-      if (history_id_ == 0) history_id_ = command.initialize_cluster().history_id();
+      if (history_id_ != 0) return absl::OkStatus();
+      history_id_ = command.initialize_cluster().history_id();
+      restore_epoch_ = command.initialize_cluster().restore_epoch();
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
       freeze_reason_ = command.freeze_cluster().reason();
@@ -180,6 +182,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
                         command.epoch(), epoch_, kMaxEpoch));
   }
   epoch_ = command.epoch();
+  restore_epoch_ = command.restore_epoch();
   freeze_reason_.clear();
   while (!open_chunks_.empty()) SealChunk(open_chunks_.begin()->first);
   // The lost history may have committed more of these chunks and may have repaired replicas onto

@@ -84,6 +84,7 @@ class ClusterState {
   // Zero until InitializeCluster has been applied.
   uint64_t GetHistoryId() const { return history_id_; }
   uint32_t GetEpoch() const { return epoch_; }
+  uint64_t GetRestoreEpoch() const { return restore_epoch_; }
 
   // Empty unless the cluster is frozen.
   const std::string& GetFreezeReason() const { return freeze_reason_; }
@@ -153,6 +154,7 @@ class ClusterState {
 
   uint64_t history_id_ = 0;
   uint32_t epoch_ = 0;
+  uint64_t restore_epoch_ = 0;
   std::string freeze_reason_;
   proto::BackgroundPolicy background_policy_;
   ServerTable servers_;

@@ -100,6 +100,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   if (record.has_header()) {
     history_id_ = record.header().history_id();
     epoch_ = record.header().epoch();
+    restore_epoch_ = record.header().restore_epoch();
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
     if (epoch_ > kMaxEpoch) return MakeMalformedError("epoch");

@@ -118,6 +118,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   Record::Header header;
   header.set_history_id(history_id_);
   header.set_epoch(epoch_);
+  header.set_restore_epoch(restore_epoch_);
   header.set_freeze_reason(freeze_reason_);
   *header.mutable_background_policy() = background_policy_;
 

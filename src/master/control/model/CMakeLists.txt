@@ -1,0 +1,4 @@
+rackfs_add_module(control_model DEPENDS rackfs_control)
+
+add_executable(policy_benchmark policy_benchmark_main.cc)
+target_link_libraries(policy_benchmark PRIVATE rackfs_control_model)

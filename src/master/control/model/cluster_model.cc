@@ -1,0 +1,166 @@
+#include "master/control/model/cluster_model.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/check.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kDefaultCapacityBytes = 16'000'000'000'000;
+
+// One log command, one round trip and one sync.
+constexpr Duration kTaskLatency = 10ms;
+
+// Returns a lower bound on the samples that the busiest source must supply. Two surviving replicas
+// form an edge, and removing the vertex of least degree repeatedly finds a dense subgraph.
+double FindMaxSourceDensity(const std::vector<PlacementPolicy::Placement>& placements) {
+  std::map<DiskIndex, std::multiset<DiskIndex>> neighbors;
+  for (PlacementPolicy::Placement placement : placements) {
+    std::ranges::sort(placement);
+    neighbors[placement[1]].insert(placement[2]);
+    neighbors[placement[2]].insert(placement[1]);
+  }
+  std::set<std::pair<size_t, DiskIndex>> vertices;
+  for (const auto& [disk, others] : neighbors) vertices.emplace(others.size(), disk);
+  double max_density = 0;
+  for (size_t edge_count = placements.size(); !vertices.empty();) {
+    max_density = std::max(max_density, static_cast<double>(edge_count) / static_cast<double>(vertices.size()));
+    const auto [degree, disk] = vertices.extract(vertices.begin()).value();
+    edge_count -= degree;
+    for (const DiskIndex other : neighbors[disk]) {
+      vertices.erase({neighbors[other].size(), other});
+      neighbors[other].erase(disk);
+      vertices.emplace(neighbors[other].size(), other);
+    }
+  }
+  return max_density;
+}
+
+}  // namespace
+
+ClusterModel::ClusterModel(const Options& options)
+    : options_(options),
+      placement_(catalog_, options.placement, options.seed),
+      budget_(catalog_, options.bandwidths),
+      queue_(catalog_, budget_),
+      scheduler_(catalog_, placement_, queue_, budget_) {
+  for (RackIndex rack = 0; rack < options.rack_sizes.size(); ++rack) {
+    for (size_t count = 0; count < options.rack_sizes[rack]; ++count) {
+      const auto disk = static_cast<DiskIndex>(catalog_.GetDiskCount());
+      catalog_.PutDisk(disk, {.rack = rack, .server = disk});
+      SetCapacity(disk, kDefaultCapacityBytes);
+    }
+  }
+}
+
+void ClusterModel::SetCapacity(DiskIndex disk, uint64_t capacity_bytes) {
+  DiskView view = catalog_.GetDisk(disk);
+  view.capacity_bytes = view.available_bytes = capacity_bytes;
+  catalog_.PutDisk(disk, view);
+}
+
+PlacementPolicy::Placement ClusterModel::PlaceChunk(uint64_t length) {
+  const absl::StatusOr<PlacementPolicy::Placement> placement = placement_.ChoosePlacement({});
+  RACKFS_CHECK(placement.ok());
+  for (const DiskIndex disk : *placement) {
+    DiskView view = catalog_.GetDisk(disk);
+    view.available_bytes -= length;
+    view.is_full = view.available_bytes < length;
+    catalog_.PutDisk(disk, view);
+  }
+  return *placement;
+}
+
+ClusterModel::RepairResult ClusterModel::RepairLostRack(size_t sample_count,
+                                                        size_t chunks_per_sample,
+                                                        uint32_t chunk_bytes) {
+  std::vector<PlacementPolicy::Placement> placements;
+  for (size_t count = 0; count < sample_count; ++count) {
+    const PlacementPolicy::Placement placement = PlaceChunk(chunks_per_sample * chunk_bytes);
+    if (std::ranges::min(placement) < options_.rack_sizes[0]) placements.push_back(placement);
+  }
+  QueueLostReplicas(placements, chunks_per_sample, chunk_bytes);
+
+  const BandwidthSettings& bandwidths = options_.bandwidths;
+  const uint64_t server_count = catalog_.GetDiskCount() - options_.rack_sizes[0];
+  // A disk both reads and writes its share.
+  const uint64_t total_bandwidth = std::min(
+      {server_count * bandwidths.host_bandwidth, server_count * bandwidths.disk_bandwidth / 2,
+       (options_.rack_sizes.size() - 1) * bandwidths.rack_bandwidth});
+  const uint64_t copy_bandwidth =
+      std::min({bandwidths.host_bandwidth, bandwidths.disk_bandwidth, bandwidths.rack_bandwidth});
+  const double chunk_cost = chunk_bytes / kBackgroundBandwidthFraction;
+  RepairResult result = {.replica_count = queue_.GetChunkCount()};
+  result.ideal_seconds = chunk_cost * static_cast<double>(result.replica_count) / static_cast<double>(total_bandwidth);
+  result.chunk_copy_seconds = chunk_cost / static_cast<double>(copy_bandwidth);
+  result.min_seconds =
+      std::max(result.ideal_seconds, result.chunk_copy_seconds * static_cast<double>(chunks_per_sample) *
+                                         FindMaxSourceDensity(placements));
+  RunTasks(result);
+  result.unrepaired_count = queue_.GetChunkCount();
+  return result;
+}
+
+void ClusterModel::QueueLostReplicas(const std::vector<PlacementPolicy::Placement>& placements,
+                                     size_t chunks_per_sample, uint32_t chunk_bytes) {
+  std::vector<DiskView> views;
+  for (DiskIndex disk = 0; disk < catalog_.GetDiskCount(); ++disk) {
+    DiskView& view = views.emplace_back(catalog_.GetDisk(disk));
+    if (view.rack != 0) continue;
+    view.condition = DiskCondition::kDead;
+    view.is_reachable = false;
+    catalog_.PutDisk(disk, view);
+  }
+  ChunkId chunk_id = 0;
+  for (const auto& [first, second, third] : placements) {
+    const RepairRequest request = *AssessChunk({{first}, {second}, {third}}, views).request;
+    for (size_t count = 0; count < chunks_per_sample; ++count) {
+      queue_.PutChunk(++chunk_id, chunk_bytes, request);
+    }
+  }
+}
+
+void ClusterModel::RunTasks(RepairResult& result) {
+  std::multimap<TimePoint, RepairTask> running_tasks;
+  for (TimePoint now;;) {
+    const std::vector<RackIndex> racks = scheduler_.StartPass(now, {1, 1, 1, 1, 1});
+    for (const RackIndex rack : racks) {
+      while (std::optional<RepairTask> task = scheduler_.CreateTask(rack)) {
+        result.peak_utilization = std::max(result.peak_utilization, ChangeRates(*task, 1));
+        running_tasks.emplace(now + kTaskLatency + task->GetNominalDuration(), *task);
+      }
+    }
+    if (running_tasks.empty()) return;
+    result.peak_task_count = std::max(result.peak_task_count, running_tasks.size());
+
+    now = std::max(running_tasks.begin()->first, now + RepairScheduler::GetPassInterval(racks.size()));
+    while (!running_tasks.empty() && running_tasks.begin()->first <= now) {
+      const auto& [end_time, task] = *running_tasks.begin();
+      result.seconds = ToSeconds(end_time.time_since_epoch());
+      ChangeRates(task, -1);
+      budget_.ReleaseRate(task.resources, task.bytes_per_second);
+      running_tasks.erase(running_tasks.begin());
+    }
+  }
+}
+
+double ClusterModel::ChangeRates(const RepairTask& task, double sign) {
+  const auto change_rate = [&](char kind, uint32_t index, uint64_t bandwidth) {
+    double& rate = rates_[{kind, index}];
+    rate += sign * static_cast<double>(task.bytes_per_second);
+    return rate / static_cast<double>(bandwidth);
+  };
+  const BandwidthSettings& bandwidths = options_.bandwidths;
+  const DiskIndex source = task.sources.front();
+  const DiskIndex destination = *task.destination;
+  return std::max({change_rate('d', source, bandwidths.disk_bandwidth),
+                   change_rate('d', destination, bandwidths.disk_bandwidth),
+                   change_rate('o', source, bandwidths.host_bandwidth),
+                   change_rate('i', destination, bandwidths.host_bandwidth),
+                   change_rate('O', catalog_.GetDisk(source).rack, bandwidths.rack_bandwidth),
+                   change_rate('I', catalog_.GetDisk(destination).rack, bandwidths.rack_bandwidth)});
+}
+
+}  // namespace rackfs
