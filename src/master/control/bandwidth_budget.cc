@@ -42,6 +42,7 @@ uint64_t BandwidthBudget::GetAvailableRate(const ResourceList& resources, double
 }
 
 void BandwidthBudget::ReserveRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  ++reservation_count_;
   for (const Resource& resource : resources) {
     if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
     reserved_rates_[resource.id] += bytes_per_second;
@@ -49,19 +50,20 @@ void BandwidthBudget::ReserveRate(const ResourceList& resources, uint64_t bytes_
 }
 
 void BandwidthBudget::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  --reservation_count_;
   for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
 }
 
 Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
-  const bool is_uplink = kind == Kind::kRackOut || kind == Kind::kRackIn;
   const auto make_resource = [&](uint32_t index, uint64_t bandwidth) {
-    const double fraction = is_uplink ? kUplinkFraction : kServerFraction;
+    const double fraction = kind == Kind::kDisk ? kDiskFraction : kLinkFraction;
     return Resource{index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
                     static_cast<uint64_t>(static_cast<double>(bandwidth) * fraction) + 1};
   };
   const DiskView& view = catalog_.GetDisk(disk);
   if (kind == Kind::kDisk) return make_resource(disk, bandwidths_.disk_bandwidth);
-  if (is_uplink) return make_resource(view.rack, bandwidths_.rack_bandwidth);
+  if (kind == Kind::kRackOut || kind == Kind::kRackIn)
+    return make_resource(view.rack, bandwidths_.rack_bandwidth);
   // The servers of one host enforce equal shares of its cap, so each share is a resource.
   return make_resource(view.server, bandwidths_.host_bandwidth / view.host_server_count);
 }

@@ -28,13 +28,10 @@ using ResourceList = absl::InlinedVector<Resource, 6>;
 // Lifetime: `catalog` must outlive the budget.
 class BandwidthBudget {
  public:
-  // A reserved rate includes protocol overhead, for which chunkservers count this factor.
-  static constexpr double kWireBytesPerPayloadByte = 1.05;
-
-  // Only the leader protects an uplink, so the rest of kBackgroundBandwidthFraction must absorb the
-  // bursts of all tasks at once. Chunkservers bound the bursts on their own links and disks.
-  static constexpr double kUplinkFraction = 0.225;
-  static constexpr double kServerFraction = kUplinkFraction * kWireBytesPerPayloadByte;
+  // Rates are payload. The rest of kBackgroundBandwidthFraction is left for bursts and, on a link,
+  // for protocol overhead.
+  static constexpr double kLinkFraction = 0.225;
+  static constexpr double kDiskFraction = 0.235;
 
   BandwidthBudget(const DiskCatalog& catalog, const BandwidthSettings& bandwidths)
       : catalog_(catalog), bandwidths_(bandwidths) {}
@@ -53,6 +50,8 @@ class BandwidthBudget {
   void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
   void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
 
+  size_t GetReservationCount() const { return reservation_count_; }
+
  private:
   enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
 
@@ -61,6 +60,7 @@ class BandwidthBudget {
   const DiskCatalog& catalog_;
   const BandwidthSettings bandwidths_;
   std::vector<uint64_t> reserved_rates_;
+  size_t reservation_count_ = 0;
 };
 
 }  // namespace rackfs

@@ -8,7 +8,6 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxRunningTaskCount = 8192;
 constexpr size_t kSearchesPerSlice = 32;
 constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
@@ -58,8 +57,7 @@ Task<> RepairDispatcher::RunPass() {
   const std::vector<RackIndex> racks = scheduler.StartPass(context_.GetTime(), GetRateFractions());
   const TimePoint end_time = context_.GetTime() + RepairScheduler::GetPassInterval(racks.size());
   size_t search_count = 0;
-  for (auto rack = racks.begin();
-       rack != racks.end() && running_task_count_ < kMaxRunningTaskCount;) {
+  for (auto rack = racks.begin(); rack != racks.end();) {
     if (std::optional<RepairTask> task = scheduler.CreateTask(*rack)) {
       BeginTask(*task);
       const bool is_copy = task->destination.has_value();

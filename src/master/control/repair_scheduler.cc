@@ -15,12 +15,12 @@ constexpr Duration kPostponement = 1s;
 constexpr double kMinTaskSeconds = 0.1;
 constexpr double kMaxTaskSeconds = 2;
 
-// Fractions of the capacity of a task's narrowest resource.
-double kMinRateFraction = getenv("kMinRateFraction") ? atof(getenv("kMinRateFraction")) : 0.125;
-double kUsualRateFraction = getenv("kUsualRateFraction") ? atof(getenv("kUsualRateFraction")) : 0.5;
-double kTail = getenv("kTail") ? atof(getenv("kTail")) : 0.5;
-double kNeed = getenv("kNeed") ? atof(getenv("kNeed")) : 2;
-double kDest = getenv("kDest") ? atof(getenv("kDest")) : 1;
+// The range of the least rate of a task, as fractions of the capacity of its narrowest resource.
+constexpr double kLowMinRateFraction = 0.125;
+constexpr double kHighMinRateFraction = 0.75;
+
+// Among otherwise equal destinations, the emptier one is chosen.
+constexpr double kUsedSpaceWeight = 0.1;
 
 DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return request.needs_all_sources ? request.sources : DiskList{source};
@@ -64,6 +64,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
 }
 
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
+  if (budget_.GetReservationCount() >= kMaxTaskCount) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
   Candidate best;
   const auto sources = queue_.GetSourcesByRack().find(rack);
@@ -87,7 +88,8 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   const RepairPriority priority = first_group->first.first;
 
   ResourceList resources = queue_.GetSource(source).resources;
-  const double min_rate = GetMinCapacity(resources) * GetRateFraction(priority) * kMinRateFraction;
+  const double min_rate =
+      GetMinCapacity(resources) * GetRateFraction(priority) * GetMinRateFraction();
   if (priority == RepairPriority::kTrim) resources.resize(1);
   const uint64_t available_rate = budget_.GetAvailableRate(resources, GetRateFraction(priority));
   if (static_cast<double>(available_rate) < min_rate) return;
@@ -126,9 +128,9 @@ void RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   for (const DiskIndex source : request.sources) candidate.score += GetBacklogScore(source);
   candidate.score /= static_cast<double>(request.sources.size());
   if (candidate.destination) {
-    candidate.score -= kDest * queue_.GetDiskBacklogSeconds(*candidate.destination);
-    candidate.score -=
-        0.1 * remaining_seconds_ * catalog_.GetDisk(*candidate.destination).GetUsedFraction();
+    candidate.score -= queue_.GetDiskBacklogSeconds(*candidate.destination);
+    candidate.score -= kUsedSpaceWeight * remaining_seconds_ *
+                       catalog_.GetDisk(*candidate.destination).GetUsedFraction();
   }
   if (best.group == nullptr || request.priority < best.group->request->priority ||
       candidate.score > best.score) {
@@ -163,8 +165,15 @@ uint64_t RepairScheduler::ChooseRate(const RepairGroup& group,
 
   // Slow tasks fill the gaps of the budget, but one that outlasts the backlog delays the end.
   const double required_rate = group.chunks.begin()->second / std::max(remaining_seconds_, 1e-3);
-  const double min_rate = std::clamp(kNeed * required_rate, capacity * kMinRateFraction, capacity * kTail);
+  const double min_rate =
+      std::clamp(required_rate, capacity * GetMinRateFraction(), capacity * kHighMinRateFraction);
   return available_rate < min_rate ? 0 : static_cast<uint64_t>(available_rate);
+}
+
+double RepairScheduler::GetMinRateFraction() const {
+  // Reusing gaps splits the budget into ever more tasks, so the gaps must grow with their number.
+  return std::clamp(static_cast<double>(budget_.GetReservationCount()) / kMaxTaskCount,
+                    kLowMinRateFraction, kHighMinRateFraction);
 }
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {
@@ -186,7 +195,7 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
   budget_.ReserveRate(task.resources, task.bytes_per_second);
 
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
-                           std::clamp(remaining_seconds_ * kUsualRateFraction, kMinTaskSeconds, kMaxTaskSeconds);
+                           std::clamp(remaining_seconds_ / 4, kMinTaskSeconds, kMaxTaskSeconds);
   for (const auto& [chunk_id, byte_count] : group.chunks) {
     const bool is_full = task.chunk_ids.size() == kMaxTaskChunkCount ||
                          static_cast<double>(task.byte_count + byte_count) > max_bytes;

@@ -25,7 +25,7 @@ struct RepairTask {
   ResourceList resources;
 
   Duration GetNominalDuration() const {
-    return FromSeconds(BandwidthBudget::kWireBytesPerPayloadByte * static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+    return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
   }
 };
 
@@ -46,8 +46,12 @@ class RepairScheduler {
                   BandwidthBudget& budget)
       : catalog_(catalog), placement_(placement), queue_(queue), budget_(budget) {}
 
+  static constexpr size_t kMaxTaskCount = 8192;
+
   // The least time between two passes, whose cost grows with the number of racks that have work.
-  static Duration GetPassInterval(size_t rack_count) { return static_cast<int64_t>(rack_count) * 100us; }
+  static Duration GetPassInterval(size_t rack_count) {
+    return static_cast<int64_t>(rack_count) * 100us;
+  }
 
   // Returns the racks that have waiting sources, the most urgent first.
   std::vector<RackIndex> StartPass(TimePoint now, const RateFractions& rate_fractions);
@@ -76,6 +80,7 @@ class RepairScheduler {
 
   // Returns zero if too little bandwidth is free.
   uint64_t ChooseRate(const RepairGroup& group, const ResourceList& resources) const;
+  double GetMinRateFraction() const;
   double GetBacklogScore(DiskIndex source) const;
   double GetRateFraction(RepairPriority priority) const;
   RepairTask BuildTask(const Candidate& candidate);

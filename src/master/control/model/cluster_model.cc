@@ -26,7 +26,8 @@ double FindMaxSourceDensity(const std::vector<PlacementPolicy::Placement>& place
   for (const auto& [disk, others] : neighbors) vertices.emplace(others.size(), disk);
   double max_density = 0;
   for (size_t edge_count = placements.size(); !vertices.empty();) {
-    max_density = std::max(max_density, static_cast<double>(edge_count) / static_cast<double>(vertices.size()));
+    max_density = std::max(max_density,
+                           static_cast<double>(edge_count) / static_cast<double>(vertices.size()));
     const auto [degree, disk] = vertices.extract(vertices.begin()).value();
     edge_count -= degree;
     for (const DiskIndex other : neighbors[disk]) {
@@ -93,11 +94,12 @@ ClusterModel::RepairResult ClusterModel::RepairLostRack(size_t sample_count,
       std::min({bandwidths.host_bandwidth, bandwidths.disk_bandwidth, bandwidths.rack_bandwidth});
   const double chunk_cost = chunk_bytes / kBackgroundBandwidthFraction;
   RepairResult result = {.replica_count = queue_.GetChunkCount()};
-  result.ideal_seconds = chunk_cost * static_cast<double>(result.replica_count) / static_cast<double>(total_bandwidth);
+  result.ideal_seconds =
+      chunk_cost * static_cast<double>(result.replica_count) / static_cast<double>(total_bandwidth);
   result.chunk_copy_seconds = chunk_cost / static_cast<double>(copy_bandwidth);
-  result.min_seconds =
-      std::max(result.ideal_seconds, result.chunk_copy_seconds * static_cast<double>(chunks_per_sample) *
-                                         FindMaxSourceDensity(placements));
+  result.min_seconds = std::max(result.ideal_seconds, result.chunk_copy_seconds *
+                                                          static_cast<double>(chunks_per_sample) *
+                                                          FindMaxSourceDensity(placements));
   RunTasks(result);
   result.unrepaired_count = queue_.GetChunkCount();
   return result;
@@ -135,7 +137,8 @@ void ClusterModel::RunTasks(RepairResult& result) {
     if (running_tasks.empty()) return;
     result.peak_task_count = std::max(result.peak_task_count, running_tasks.size());
 
-    now = std::max(running_tasks.begin()->first, now + RepairScheduler::GetPassInterval(racks.size()));
+    now = std::max(running_tasks.begin()->first,
+                   now + RepairScheduler::GetPassInterval(racks.size()));
     while (!running_tasks.empty() && running_tasks.begin()->first <= now) {
       const auto& [end_time, task] = *running_tasks.begin();
       result.seconds = ToSeconds(end_time.time_since_epoch());
@@ -155,12 +158,13 @@ double ClusterModel::ChangeRates(const RepairTask& task, double sign) {
   const BandwidthSettings& bandwidths = options_.bandwidths;
   const DiskIndex source = task.sources.front();
   const DiskIndex destination = *task.destination;
-  return std::max({change_rate('d', source, bandwidths.disk_bandwidth),
-                   change_rate('d', destination, bandwidths.disk_bandwidth),
-                   change_rate('o', source, bandwidths.host_bandwidth),
-                   change_rate('i', destination, bandwidths.host_bandwidth),
-                   change_rate('O', catalog_.GetDisk(source).rack, bandwidths.rack_bandwidth),
-                   change_rate('I', catalog_.GetDisk(destination).rack, bandwidths.rack_bandwidth)});
+  return std::max(
+      {change_rate('d', source, bandwidths.disk_bandwidth),
+       change_rate('d', destination, bandwidths.disk_bandwidth),
+       change_rate('o', source, bandwidths.host_bandwidth),
+       change_rate('i', destination, bandwidths.host_bandwidth),
+       change_rate('O', catalog_.GetDisk(source).rack, bandwidths.rack_bandwidth),
+       change_rate('I', catalog_.GetDisk(destination).rack, bandwidths.rack_bandwidth)});
 }
 
 }  // namespace rackfs

@@ -9,7 +9,8 @@
 namespace rackfs {
 
 // Drives the placement and repair policies without servers, for tests and benchmarks. Each server
-// has its own host and one disk, and a task takes exactly its nominal duration plus a fixed latency.
+// has its own host and one disk, and a task takes exactly its nominal duration plus a fixed
+// latency.
 class ClusterModel {
  public:
   struct Options {

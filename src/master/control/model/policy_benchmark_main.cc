@@ -30,20 +30,24 @@ void MeasureRepair(RepairScenario scenario) {
   for (uint64_t seed = 1; seed <= scenario.seed_count; ++seed) {
     scenario.options.seed = seed;
     result = ClusterModel(scenario.options)
-                 .RepairLostRack(scenario.sample_count, scenario.chunks_per_sample, scenario.chunk_bytes);
+                 .RepairLostRack(scenario.sample_count, scenario.chunks_per_sample,
+                                 scenario.chunk_bytes);
     ratios.push_back((result.seconds - result.chunk_copy_seconds) / result.min_seconds);
   }
   std::ranges::sort(ratios);
-  absl::PrintF("%-28s replicas=%-7d seconds=%-7.1f ideal_seconds=%-7.1f min_seconds=%-7.1f peak_tasks=%-5d median_ratio=%.3f max_ratio=%.3f\n",
-               scenario.name, result.replica_count, result.seconds, result.ideal_seconds, result.min_seconds,
-               result.peak_task_count, ratios[ratios.size() / 2], ratios.back());
+  absl::PrintF(
+      "%-28s replicas=%-7d seconds=%-7.1f ideal_seconds=%-7.1f min_seconds=%-7.1f peak_tasks=%-5d "
+      "median_ratio=%.3f max_ratio=%.3f\n",
+      scenario.name, result.replica_count, result.seconds, result.ideal_seconds, result.min_seconds,
+      result.peak_task_count, ratios[ratios.size() / 2], ratios.back());
 }
 
 void MeasureSmallClusters() {
   const std::vector<size_t> five_racks(5, 2);
   const std::vector<size_t> twelve_racks(12, 6);
   const BandwidthSettings slow_hosts = {.host_bandwidth = 20'000'000};
-  const BandwidthSettings slow_uplinks = {.host_bandwidth = 12'500'000, .rack_bandwidth = 25'000'000};
+  const BandwidthSettings slow_uplinks = {.host_bandwidth = 12'500'000,
+                                          .rack_bandwidth = 25'000'000};
   MeasureRepair({"5x2 disk 300x1MiB", {five_racks}, 300, kMiB});
   MeasureRepair({"5x2 disk 4000x1MiB", {five_racks}, 4000, kMiB});
   MeasureRepair({"5x2 disk 40x256MiB", {five_racks}, 40, 256 * kMiB});
@@ -106,10 +110,15 @@ int Run(const std::vector<std::string>& arguments) {
   } else if (mode == "placement") {
     MeasurePlacement();
   } else if (mode == "large" && has_valid_numbers && placement.scatter_width >= 6) {
-    MeasureRepair({"400x30 150Mx256MiB", {std::vector<size_t>(400, 30), {}, placement}, 6'000'000,
-                   256 * kMiB, 25, 1});
+    MeasureRepair({"400x30 150Mx256MiB",
+                   {std::vector<size_t>(400, 30), {}, placement},
+                   6'000'000,
+                   256 * kMiB,
+                   25,
+                   1});
   } else {
-    absl::FPrintF(stderr, "usage: policy_benchmark small | placement | large [WIDTH [SUBSTITUTES]]\n");
+    absl::FPrintF(stderr,
+                  "usage: policy_benchmark small | placement | large [WIDTH [SUBSTITUTES]]\n");
     return 2;
   }
   return 0;
