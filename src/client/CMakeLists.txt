@@ -4,3 +4,6 @@ rackfs_add_module(client
 
 add_executable(store_file ${PROJECT_SOURCE_DIR}/examples/store_file.cc)
 target_link_libraries(store_file PRIVATE rackfs_client)
+
+add_executable(client_benchmark client_benchmark_main.cc)
+target_link_libraries(client_benchmark PRIVATE rackfs_client)

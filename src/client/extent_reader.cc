@@ -17,7 +17,12 @@ constexpr Duration kMinReadCallTimeout = 10s;
 constexpr Duration kMinFailoverDelay = 500ms;
 constexpr Duration kChecksumFailoverDelay = 1s;
 
-constexpr size_t kMaxPreferredDiskCount = 8;
+constexpr size_t kMaxPreferenceCount = 8;
+
+// A sequential read moves to another replica only after this many bytes, which keeps seeks below
+// a tenth of the time of a spinning disk, and only if this many reads are waiting for its disk.
+constexpr uint64_t kMinRunBytes = 16 * kMiB;
+constexpr uint32_t kMinBacklogCount = 8;
 
 Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit permit,
                     ExtentPointer extent, size_t replica_index, FileRange chunk_range) {
@@ -191,7 +196,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
   }
   Runtime& runtime = context_.runtime;
-  const std::vector<size_t> order = RankReplicas(*extent);
+  const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
   const TimePoint deadline = context_.GetDeadline();
   AttemptSet<absl::StatusOr<VerifiedRange>> attempts(runtime);
   absl::Status error = absl::DataLossError("the chunk has no replica");
@@ -221,8 +226,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       is_attempt_due = !std::exchange(may_hedge, false) || context_.hedge_budget.TryConsumeToken();
     } else if (completion->result.ok()) {
       const DiskId disk_id = extent->replicas(completion->target_index).disk_id();
-      for (auto& [preferred_chunk_id, preferred_disk_id] : preferred_disks_) {
-        if (preferred_chunk_id == chunk_id && started_count > 1) preferred_disk_id = disk_id;
+      for (Preference& preference : preferences_) {
+        if (preference.chunk_id == chunk_id && started_count > 1) preference.disk_id = disk_id;
       }
       const VerifiedRange& range = *completion->result;
       co_return Part{range.data, range.data.size(), range.crc32c};
@@ -243,7 +248,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
   }
   AttemptSet<absl::StatusOr<proto::CheckRangeResponse>> attempts(context_.runtime);
   absl::Status error = absl::DataLossError("no replica has intact checksums");
-  const std::vector<size_t> order = RankReplicas(*extent);
+  const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
   for (size_t step = 0; step < order.size() || attempts.GetPendingCount() > 0; ++step) {
     if (step < order.size()) {
       attempts.StartAttempt(order[step],
@@ -266,17 +271,20 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
   co_return Part{{}, part.length, part.crc32c};
 }
 
-std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent) {
+std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent,
+                                               uint64_t chunk_offset) {
   const ChunkId chunk_id = extent.extent().chunk_id();
-  auto preference =
-      std::ranges::find(preferred_disks_, chunk_id, &std::pair<ChunkId, DiskId>::first);
-  if (preference == preferred_disks_.end()) {
-    if (preferred_disks_.size() == kMaxPreferredDiskCount) preferred_disks_.pop_front();
-    preference = preferred_disks_.emplace(preferred_disks_.end(), chunk_id, 0);
+  auto preference = std::ranges::find(preferences_, chunk_id, &Preference::chunk_id);
+  if (preference == preferences_.end()) {
+    if (preferences_.size() == kMaxPreferenceCount) preferences_.pop_front();
+    preference = preferences_.insert(preferences_.end(), {chunk_id, 0, chunk_offset});
+  } else if (chunk_offset >= preference->run_start + kMinRunBytes &&
+             context_.read_health.GetPendingCount(preference->disk_id) >= kMinBacklogCount) {
+    *preference = {chunk_id, 0, chunk_offset};
   }
   std::vector<size_t> order =
-      context_.read_health.RankReplicas(extent.replicas(), preference->second);
-  if (!order.empty()) preference->second = extent.replicas(order.front()).disk_id();
+      context_.read_health.RankReplicas(extent.replicas(), preference->disk_id);
+  if (!order.empty()) preference->disk_id = extent.replicas(order.front()).disk_id();
   return order;
 }
 

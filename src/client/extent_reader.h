@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
+#include <vector>
 
 #include "client/extent_cache.h"
 #include "protocol/block_checksums.h"
@@ -42,6 +44,12 @@ class ExtentReader {
     uint64_t length = 0;
     uint32_t crc32c = 0;
   };
+  struct Preference {
+    ChunkId chunk_id = 0;
+    DiskId disk_id = 0;
+    // The chunk offset at which the reads of this disk began.
+    uint64_t run_start = 0;
+  };
   using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
                                                                    uint64_t chunk_offset,
                                                                    uint64_t length);
@@ -57,14 +65,15 @@ class ExtentReader {
   Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset,
                                        uint64_t length);
 
-  // Returns the replicas in the order in which to try them, keeping to one disk for each chunk.
-  std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent);
+  // Returns the replicas in the order in which to try them. The reads of a chunk keep to one disk,
+  // or to one disk for each long run if that disk cannot keep up.
+  std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
 
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
   const uint64_t end_offset_;
   // The disks of the chunks that were read last.
-  std::deque<std::pair<ChunkId, DiskId>> preferred_disks_;
+  std::deque<Preference> preferences_;
   bool has_made_progress_ = false;
   bool is_cancelled_ = false;
 };

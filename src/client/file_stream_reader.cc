@@ -11,7 +11,7 @@ namespace {
 
 // The read-ahead window grows by each piece for which the application had to wait.
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
-constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+constexpr uint64_t kMaxWindowBytes = 48 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 
 // Divides a range into pieces of one request each, and fetches several ahead of the application.

@@ -93,6 +93,8 @@ class ReadHealth {
   void RecordSuccess(DiskId disk_id, uint64_t length, Duration latency, uint32_t queue_length);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
+  uint32_t GetPendingCount(DiskId disk_id) { return disks_[disk_id].pending_count; }
+
   // The time after which a read of `length` bytes is unusually slow.
   Duration GetHedgeDelay(uint64_t length);
 
