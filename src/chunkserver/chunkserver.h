@@ -22,8 +22,9 @@ class Chunkserver {
   ~Chunkserver();
 
   // Opens the disks, starts listening and starts the heartbeats. A disk that cannot be opened is
-  // logged and omitted. Returns an error if no disk is usable, if a disk belongs to another cluster
-  // or is in use by another server, or if the address cannot be bound.
+  // logged and omitted, until it recovers if it is stalled or failing. Returns an error if no disk
+  // is usable, if a disk belongs to another cluster or is in use by another server, or if the
+  // address cannot be bound.
   Task<absl::Status> Start();
 
  private:

@@ -154,6 +154,19 @@ TEST_F(DiskFaultTest, StalledDiskDoesNotPreventStartUp) {
   ExpectNeighborUnaffected();
 }
 
+TEST_F(DiskFaultTest, DiskThatWasStalledOrFailingAtStartUpIsAddedAfterRecovery) {
+  for (const DiskConditions& fault :
+       {DiskConditions{.is_stalled = true}, DiskConditions{.error_probability = 1}}) {
+    conditions_ = fault;
+    RestartNode(first_);
+    world_.RunFor(1min);
+    EXPECT_EQ(GetRegistration(first_).disks_size(), 1);
+    conditions_ = {};
+    world_.RunFor(10s);
+    EXPECT_EQ(GetRegistration(first_).disks_size(), 2);
+  }
+}
+
 TEST_F(DiskFaultTest, ReserveRefusesWritesBeforeTheDiskIsFull) {
   conditions_.capacity_bytes = 16 * kMiB;
   const TestChunk chunk = MakeChunk(16 * kMiB);

@@ -46,11 +46,15 @@ Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
   co_return served_disk;
 }
 
+bool IsTransient(const absl::Status& status) {
+  return absl::IsInternal(status) || absl::IsUnavailable(status) ||
+         absl::IsResourceExhausted(status);
+}
+
 Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
   for (int attempt = 1;; ++attempt) {
     LoadResult disk = co_await LoadDisk(server, path);
-    const bool is_transient = absl::IsInternal(disk.status()) || absl::IsUnavailable(disk.status());
-    if (!is_transient || attempt == kLoadAttemptCount) co_return disk;
+    if (!IsTransient(disk.status()) || attempt == kLoadAttemptCount) co_return disk;
     co_await server.runtime.Sleep(kRetryDelay);
   }
 }
@@ -63,6 +67,25 @@ absl::Status AddDisk(ServerContext& server, std::unique_ptr<ServedDisk> disk) {
   RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
   server.disks.push_back(std::move(disk));
   return absl::OkStatus();
+}
+
+// Adds a disk that was stalled or failing at start-up once it has loaded. `pending_load` is the
+// attempt of the start-up, if that has not completed.
+Task<> AddDiskAfterRecovery(ServerContext& server, std::string path,
+                            std::optional<Promise<LoadResult>> pending_load) {
+  LoadResult disk = absl::UnavailableError("the disk is failing");
+  if (pending_load) disk = *co_await pending_load->TakeValue();
+  while (IsTransient(disk.status())) {
+    co_await server.runtime.Sleep(server.options.settings.stall_timeout);
+    disk = co_await LoadDisk(server, path);
+  }
+  const absl::Status status = disk.ok() ? AddDisk(server, *std::move(disk)) : disk.status();
+  if (!status.ok()) {
+    spdlog::error("cannot use disk {}: {}", path, status.ToString());
+    co_return;
+  }
+  spdlog::info("disk {} has recovered", path);
+  co_await server.disks.back()->monitor.RunChecks();
 }
 
 }  // namespace
@@ -79,6 +102,7 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
           ? kNoDeadline
           : server.runtime.GetTime() + kLoadTimeoutFactor * server.options.settings.stall_timeout;
   absl::Status last_error = absl::InvalidArgumentError("disk_directories is empty");
+  std::vector<Task<>> recoveries;
   for (size_t index = 0; index < paths.size(); ++index) {
     LoadResult disk = (co_await loads[index].TakeValue(deadline))
                           .value_or(absl::DeadlineExceededError("the disk is stalled"));
@@ -87,8 +111,15 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
     last_error = AddContext(status, absl::StrFormat("cannot use disk %s", paths[index]));
     if (absl::IsFailedPrecondition(status)) co_return last_error;
     spdlog::error("{}", last_error.ToString());
+    if (!loads[index].IsSet()) {
+      recoveries.push_back(AddDiskAfterRecovery(server, paths[index], loads[index]));
+    } else if (IsTransient(status)) {
+      recoveries.push_back(AddDiskAfterRecovery(server, paths[index], std::nullopt));
+    }
   }
-  co_return server.disks.empty() ? last_error : absl::OkStatus();
+  if (server.disks.empty()) co_return last_error;
+  for (Task<>& recovery : recoveries) server.runtime.Spawn(std::move(recovery));
+  co_return absl::OkStatus();
 }
 
 }  // namespace rackfs
