@@ -82,9 +82,7 @@ Task<absl::Status> Chunkserver::Start() {
   ServerContext& server = components_->server;
   CO_RETURN_IF_ERROR(co_await LoadDisks(server));
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
-  for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
-    server.runtime.Spawn(disk->monitor.RunChecks());
-  }
+  for (const std::unique_ptr<ServedDisk>& disk : server.disks) disk->StartBackgroundTasks();
   PublishStatus(server);
   server.runtime.Spawn(RunPeriodicWork(server, components_->fetch_service));
   components_->heartbeat_runtime.Post([components = components_.get()] {

@@ -85,7 +85,7 @@ Task<> AddDiskAfterRecovery(ServerContext& server, std::string path,
     co_return;
   }
   spdlog::info("disk {} has recovered", path);
-  co_await server.disks.back()->monitor.RunChecks();
+  server.disks.back()->StartBackgroundTasks();
 }
 
 }  // namespace

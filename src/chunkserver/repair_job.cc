@@ -73,8 +73,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     status = co_await disk_.store.InstallReplica(path, name, [this] { return CheckActive(); });
   }
   if (status.ok()) co_return status;
-  // If this fails, the next start-up removes the file.
-  (co_await disk_.device.RemoveFile(path)).IgnoreError();
+  co_await disk_.store.RemoveObsoleteFile(path);
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());
 }

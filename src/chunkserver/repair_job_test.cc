@@ -195,6 +195,22 @@ TEST_F(RepairTest, FailedSyncIsNotReportedAsACopy) {
   EXPECT_EQ(first_.FindReplicaPath(chunk), "");
 }
 
+TEST_F(RepairTest, TemporaryFileOfAFailedRepairIsRemovedAfterTheDiskRecovers) {
+  const TestChunk chunk = WriteSealedChunk({&second_}, kMiB);
+  const auto has_temporary_file = [&] {
+    return std::ranges::any_of(first_.disk->ListFiles(),
+                               [](const std::string& path) { return path.ends_with(".partial"); });
+  };
+  StartTask(runtime_, Repair(first_, chunk, {&second_}));
+  ASSERT_TRUE(world_.RunUntil(has_temporary_file, 1s));
+  first_.disk->GetConditions().error_probability = 1;
+  world_.RunFor(20s);
+  EXPECT_TRUE(has_temporary_file());
+  first_.disk->GetConditions().error_probability = 0;
+  world_.RunFor(10s);
+  EXPECT_FALSE(has_temporary_file());
+}
+
 TEST_F(RepairTest, StopsAtTheDeadlineAndAtANewerBallot) {
   const TestChunk chunk = WriteSealedChunk({&second_}, 8 * kMiB);
   const auto request = MakeRepairRequest(first_, {chunk}, {&second_}, kMiB);

@@ -11,11 +11,10 @@
 namespace rackfs {
 namespace {
 
-Task<> RemoveObsoleteFile(Device& device, std::string path) {
-  if (const absl::Status status = co_await device.RemoveFile(path); !status.ok()) {
-    spdlog::warn("cannot remove the obsolete file {}: {}", path, status.ToString());
-  }
-}
+constexpr Duration kRemovalRetryInterval = 5s;
+
+// Further obsolete files stay until the next start-up.
+constexpr size_t kMaxDeferredRemovalCount = 1024;
 
 }  // namespace
 
@@ -37,8 +36,13 @@ Task<absl::Status> ReplicaStore::LoadInventory() {
                       co_await device_.Run(device_.GetDisk().ListDirectory(kReplicaDirectory)));
   const ReplicaListing listing = ParseReplicaDirectory(entries);
   for (const ReplicaName& name : listing.replicas) inventory_[name.chunk_id] = {name};
-  if (!sync_status.ok()) co_return absl::OkStatus();
-  for (const std::string& path : listing.obsolete_paths) co_await RemoveObsoleteFile(device_, path);
+  for (const std::string& path : listing.obsolete_paths) {
+    if (sync_status.ok()) {
+      co_await RemoveObsoleteFile(path);
+    } else {
+      DeferRemoval(path);
+    }
+  }
   co_return absl::OkStatus();
 }
 
@@ -167,10 +171,40 @@ Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, Repl
       device_.GetDisk().RenameFile(std::move(temporary_path), name.FormatPath())));
   ForgetReplica(chunk_id);
   inventory_[chunk_id] = {.name = name, .generation = ++last_generation_};
-  // If this fails, the old file stays until the next start-up.
-  CO_RETURN_IF_ERROR(co_await device_.SyncReplicaDirectory());
-  if (old_name && old_name != name) co_await RemoveObsoleteFile(device_, old_name->FormatPath());
-  co_return absl::OkStatus();
+  const absl::Status status = co_await device_.SyncReplicaDirectory();
+  if (!old_name || old_name == name) co_return status;
+  if (status.ok()) {
+    co_await RemoveObsoleteFile(old_name->FormatPath());
+  } else {
+    DeferRemoval(old_name->FormatPath());
+  }
+  co_return status;
+}
+
+Task<> ReplicaStore::RemoveObsoleteFile(std::string path) {
+  if (const absl::Status status = co_await device_.RemoveFile(path); !status.ok()) {
+    spdlog::warn("cannot remove the obsolete file {}: {}", path, status.ToString());
+    DeferRemoval(std::move(path));
+  }
+}
+
+Task<> ReplicaStore::RetryRemovals() {
+  while (true) {
+    co_await runtime_.Sleep(kRemovalRetryInterval);
+    // The sync makes durable the renames that superseded the files, so it must follow them.
+    const size_t path_count = deferred_removals_.size();
+    if (path_count == 0 || !(co_await device_.SyncReplicaDirectory()).ok()) continue;
+    for (size_t index = 0; index < path_count; ++index) {
+      std::string path = std::move(deferred_removals_.front());
+      deferred_removals_.pop_front();
+      co_await RemoveObsoleteFile(std::move(path));
+    }
+  }
+}
+
+void ReplicaStore::DeferRemoval(std::string path) {
+  if (deferred_removals_.size() < kMaxDeferredRemovalCount)
+    deferred_removals_.push_back(std::move(path));
 }
 
 Task<> ReplicaStore::WaitForPendingChanges() {

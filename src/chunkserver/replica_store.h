@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -70,6 +71,12 @@ class ReplicaStore {
   void FillRegistration(proto::DiskRegistration& registration) const;
   proto::ListReplicasResponse ListReplicas(ChunkId start_after_chunk_id, size_t limit) const;
 
+  // Removes a temporary or superseded file. If that fails, RetryRemovals() does it later.
+  Task<> RemoveObsoleteFile(std::string path);
+
+  // Runs until the runtime shuts down.
+  Task<> RetryRemovals();
+
  private:
   struct InventoryEntry {
     ReplicaName name;
@@ -87,6 +94,7 @@ class ReplicaStore {
   Task<ChunkLock> LockChunk(ChunkId chunk_id);
   std::shared_ptr<Replica> FindCachedReplica(ChunkId chunk_id);
   void ForgetReplica(ChunkId chunk_id);
+  void DeferRemoval(std::string path);
 
   // These require the lock of the chunk.
   Task<absl::StatusOr<std::shared_ptr<Replica>>> GetLockedReplica(ChunkId chunk_id);
@@ -99,6 +107,7 @@ class ReplicaStore {
   FindingQueue& findings_;
   absl::btree_map<ChunkId, InventoryEntry> inventory_;
   uint64_t last_generation_ = 0;
+  std::deque<std::string> deferred_removals_;
   // Separate caches, so that reads of many replicas cannot end a write stream.
   ReplicaCache writable_replicas_;
   ReplicaCache readable_replicas_;

@@ -34,6 +34,11 @@ Task<absl::Status> ServedDisk::LoadState() {
   co_return absl::OkStatus();
 }
 
+void ServedDisk::StartBackgroundTasks() {
+  device.GetRuntime().Spawn(monitor.RunChecks());
+  device.GetRuntime().Spawn(store.RetryRemovals());
+}
+
 absl::StatusOr<Semaphore::Permit> ServedDisk::AdmitClientRequest(uint64_t bytes) {
   RETURN_IF_ERROR(monitor.CheckResponsive());
   if (Semaphore::Permit permit = client_buffers.TryAcquire(bytes)) return permit;

@@ -23,6 +23,9 @@ struct ServedDisk {
   // Reads the fence and the inventory. The fence of the server is not changed.
   Task<absl::Status> LoadState();
 
+  // Spawns the health checks and the retries of failed removals, which need the disk to stay alive.
+  void StartBackgroundTasks();
+
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
   absl::StatusOr<Semaphore::Permit> AdmitClientRequest(uint64_t bytes);
 
