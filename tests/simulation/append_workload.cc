@@ -60,7 +60,12 @@ class AppendWorkload final : public Workload {
     uint64_t flush_count = context_.GetRandom().GetInRange(1, kMaxFlushCount);
     while (outcome == Outcome::kApplied && flush_count-- > 0) {
       const uint64_t flushed_size = file.max_size;
-      const absl::Status status = co_await WriteAndFlush(**writer, file, flush_count == 0);
+      absl::Status status = co_await WriteAndFlush(**writer, file, flush_count == 0);
+      // After these errors, any prefix of the bytes may be in the file.
+      if ((absl::IsAborted(status) && GetReason(status) == ErrorReason::kNone) ||
+          GetReason(status) == ErrorReason::kNoSpace) {
+        status = WithReason(status, ErrorReason::kOutcomeUnknown);
+      }
       outcome =
           context_.RecordMutation(status, absl::StrFormat("append path=%s offset=%d end=%d",
                                                           file.path, flushed_size, file.max_size));

@@ -43,10 +43,6 @@ void FaultInjector::StopFaults() {
   spdlog::info("fault: all faults end");
   next_fault_time_ = kNoDeadline;
   for (const auto& [id, recover] : std::exchange(pending_recoveries_, {})) recover();
-  duration_ = 0s;
-  for (const std::string& name : std::exchange(servers_with_disk_errors_, {})) {
-    StopServer(cluster_.GetNode(name), /*cut_power=*/false);
-  }
 }
 
 void FaultInjector::RestoreLostRack() {
@@ -94,6 +90,8 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     InjectClientFault(kind);
   } else if (kind <= kWipeDisk) {
     DestroyData(kind);
+  } else if (kind == kRollBackAcceptor) {
+    RollBackAcceptor();
   } else {
     LoseRack();
   }
@@ -101,7 +99,11 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
 
 void FaultInjector::InjectServerFault(FaultKind kind, ServerNode& node) {
   if (kind == kCutClusterPower) {
-    for (ServerNode& other : cluster_.GetNodes()) StopServer(other, /*cut_power=*/true);
+    const Duration max_duration = duration_;
+    for (ServerNode& other : cluster_.GetNodes()) {
+      duration_ = random_.GetDuration(0s, max_duration);
+      StopServer(other, /*cut_power=*/true);
+    }
   } else if (kind == kCutRackPower) {
     for (ServerNode* other : cluster_.GetNodesInRack(node.host->GetRack()))
       StopServer(*other, /*cut_power=*/true);
@@ -195,8 +197,6 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
       conditions.is_full, conditions.failing_sync_count, conditions.error_probability,
       conditions.error_number, ToSeconds(duration_));
 
-  if (!node.is_master && (kind == kFailSync || kind == kDiskErrors))
-    servers_with_disk_errors_.insert(node.GetName());
   ScheduleRecovery([&disk] {
     DiskConditions& current = disk.GetConditions();
     current = {.bytes_per_second = current.bytes_per_second, .sync_latency = current.sync_latency};
@@ -236,6 +236,26 @@ void FaultInjector::DestroyData(FaultKind kind) {
   }
   record_.damaged_servers.insert(node.GetName());
   spdlog::info("fault: stored data: name={} disk={} {}", node.GetName(), disk_index, description);
+}
+
+void FaultInjector::RollBackAcceptor() {
+  ServerNode& acceptor = *damageable_nodes_.back();
+  std::vector<ServerNode*> others;
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (node.is_master && &node != &acceptor) others.push_back(&node);
+  }
+  std::rotate(others.begin(), others.begin() + random_.GetBelow(others.size()), others.end());
+  StopServer(*others[0], /*cut_power=*/true);
+  StopServer(*others[1], /*cut_power=*/true);
+  ScheduleRecovery([this, &acceptor, others, image = acceptor.disks.front()->SaveImage()] {
+    if (next_fault_time_ == kNoDeadline) return;
+    spdlog::info("fault: stored data: name={} old image restored", acceptor.GetName());
+    duration_ = random_.GetDuration(0s, options_.max_duration);
+    for (ServerNode* node : {others[2], others[3], &acceptor})
+      StopServer(*node, /*cut_power=*/true);
+    acceptor.disks.front()->RestoreImage(image);
+    StartServer(acceptor);
+  });
 }
 
 Task<> FaultInjector::DrainServer(std::string name, Duration duration) {

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +35,8 @@ enum class FaultKind {
   kDamageFile,
   kRestoreOldDisk,
   kWipeDisk,
+  // Two masters miss some commits, and then restart with the third acceptor on an old disk.
+  kRollBackAcceptor,
   // Cuts the power of one rack until RestoreLostRack().
   kLoseRack,
 };
@@ -59,8 +60,7 @@ class FaultInjector {
   void StartFaults();
   TimePoint GetNextFaultTime() const { return next_fault_time_; }
 
-  // Ends all faults except a lost rack. As an operator would, restarts the chunkservers that had
-  // disk errors, since they may have stopped using those disks.
+  // Ends all faults except a lost rack.
   void StopFaults();
   void RestoreLostRack();
 
@@ -73,10 +73,11 @@ class FaultInjector {
   void InjectDiskFault(FaultKind kind, ServerNode& node);
   void InjectClientFault(FaultKind kind);
   void DestroyData(FaultKind kind);
+  void RollBackAcceptor();
   void LoseRack();
   Task<> DrainServer(std::string name, Duration duration);
 
-  // Stops `node` until the end of the current fault.
+  // Stops `node` until the end of the current fault, or until another fault restarts it.
   void StopServer(ServerNode& node, bool cut_power);
   void StartServer(ServerNode& node);
   void RecordSilence(const ServerNode& node);
@@ -95,10 +96,10 @@ class FaultInjector {
   std::function<void(size_t)> start_client_;
   ClientNode operator_;
 
+  // The chunkservers of one rack, followed by one master.
   std::vector<ServerNode*> damageable_nodes_;
   // By server name and disk index.
   std::map<std::pair<std::string, size_t>, SimulatedDisk::Image> old_images_;
-  std::set<std::string> servers_with_disk_errors_;
   std::map<uint64_t, std::function<void()>> pending_recoveries_;
   uint64_t recovery_count_ = 0;
   // The duration of the fault that is being injected.
