@@ -8,6 +8,7 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 set(RACKFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty")
+option(RACKFS_BUILD_FUZZERS "Build the libFuzzer programs" OFF)
 
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)

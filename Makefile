@@ -7,7 +7,7 @@ BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure test demo clean
+.PHONY: all configure test lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -22,6 +22,11 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
 	RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest tests \
 		--numprocesses $(PYTEST_WORKERS) $(PYTEST_FLAGS)
+
+lint: configure
+	@scripts/install_dependencies.sh lint
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs_proto
+	scripts/lint.sh $(BUILD_DIRECTORY)
 
 demo: all
 	scripts/demo.sh $(BUILD_DIRECTORY)/rackfs

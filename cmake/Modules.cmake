@@ -19,3 +19,19 @@ function(rackfs_add_module name)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 endfunction()
+
+# rackfs_add_fuzzer(NAME SOURCES file... DEPENDS target...)
+#
+# With RACKFS_BUILD_FUZZERS, builds NAME_fuzzer.cc as a libFuzzer program that CTest runs for a short
+# time. SOURCES are compiled again, with coverage instrumentation.
+function(rackfs_add_fuzzer name)
+  if(NOT RACKFS_BUILD_FUZZERS)
+    return()
+  endif()
+  cmake_parse_arguments(PARSE_ARGV 1 fuzzer "" "" "SOURCES;DEPENDS")
+  add_executable(${name}_fuzzer ${name}_fuzzer.cc ${fuzzer_SOURCES})
+  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(${name}_fuzzer PRIVATE ${fuzzer_DEPENDS})
+  add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer -seed=1 -max_total_time=20)
+endfunction()

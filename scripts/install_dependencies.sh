@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages for the binary, or with "test" also those for the tests.
+# Installs the missing Debian 12 packages for the binary, and with the argument "test" or "lint"
+# also those for the tests, or for the linters, sanitizers and model checker.
 set -euo pipefail
 
 packages=(
@@ -8,6 +9,10 @@ packages=(
   libprotobuf-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
 )
+if [[ ${1:-} == lint ]]; then
+  packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
+    shellcheck spin)
+fi
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist ffmpeg fio rsync)
 fi

@@ -8,10 +8,10 @@
 
 namespace rackfs {
 
-inline const absl::Status& GetStatus(const absl::Status& status) { return status; }
+inline absl::Status GetStatus(const absl::Status& status) { return status; }
 
 template <typename T>
-const absl::Status& GetStatus(const absl::StatusOr<T>& result) {
+absl::Status GetStatus(const absl::StatusOr<T>& result) {
   return result.status();
 }
 

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs the formatter, linters and type checker. $1 is a build directory with the generated headers.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+build_directory=${1:?usage: lint.sh BUILD_DIRECTORY}
+
+list_files() { git ls-files --cached --others --exclude-standard -z -- "$@"; }
+
+list_files '*.h' '*.cc' | xargs -0 clang-format-19 --dry-run --Werror
+list_files '*.sh' .ci/run | xargs -0 shellcheck
+list_files '*.py' | xargs -0 /usr/bin/python3 -m flake8 --max-line-length=100
+list_files '*.py' ':!tests' |
+  MYPYPATH=$(find tests -mindepth 1 -maxdepth 1 -type d -printf '%p:') \
+    xargs -0 /usr/bin/python3 -m mypy --strict --follow-imports=silent
+# The filter drops clang-tidy's count of suppressed warnings in system headers.
+list_files '*.cc' | xargs -0 --max-args=1 --max-procs="$(nproc)" \
+  clang-tidy-19 -p "$build_directory" --quiet 2>&1 | sed '/ warnings\? generated\.$/d'
