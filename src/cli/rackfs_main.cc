@@ -50,6 +50,7 @@ void AddCommands(Command& root) {
   AddServerCommands(root);
   AddMasterStateCommands(root);
   AddMountCommand(root);
+  AddS3Command(root);
 
   root.BeginSection("Benchmarks");
   AddBenchCommands(root);

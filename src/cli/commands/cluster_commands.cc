@@ -3,6 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/local_cluster/cluster_launcher.h"
+#include "cli/local_cluster/local_gateway.h"
 #include "cli/local_cluster/node_process.h"
 #include "cli/output.h"
 #include "common/status.h"
@@ -21,6 +22,7 @@ void AddUpCommand(Command& cluster) {
   const auto& settings = command.AddAssignmentOption("--set", "Setting; see `rackfs settings`");
   const auto& excluded_racks =
       command.AddRepeatedOption("--except-rack", "RACK", "Do not start the nodes of RACK");
+  const auto& has_gateway = command.AddFlag("--s3", "Also start an S3 gateway");
   const auto& timeout = command.AddTimeoutOption();
   command.SetAction([&]() -> absl::Status {
     const ClusterDirectory directory(path);
@@ -30,6 +32,12 @@ void AddUpCommand(Command& cluster) {
     PrintLine("The cluster is running. To use it:");
     PrintLine("  export RACKFS_CONFIG=" + QuoteShellWord(directory.GetClientConfigPath()));
     PrintLine("  rackfs status");
+    if (has_gateway) {
+      ASSIGN_OR_RETURN(const LocalGateway gateway, StartLocalGateway(directory, timeout));
+      PrintLine(
+          absl::StrCat("  AWS_SHARED_CREDENTIALS_FILE=", QuoteShellWord(gateway.credentials_path),
+                       " aws --region us-east-1 --endpoint-url ", gateway.url, " s3 ls"));
+    }
     PrintLine("To stop it:");
     PrintLine("  rackfs cluster down " + QuoteShellWord(directory.GetPath()));
     return absl::OkStatus();

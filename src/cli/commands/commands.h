@@ -25,6 +25,7 @@ void AddStatusCommand(Command& root);
 void AddAdministrationCommands(Command& root);
 void AddTeamCommands(Command& root);
 void AddMountCommand(Command& root);
+void AddS3Command(Command& root);
 // cluster up, ps, down
 void AddClusterCommands(Command& root);
 // master, chunkserver, settings

@@ -12,6 +12,7 @@
 
 #include "cli/exit_status.h"
 #include "cli/local_cluster/cluster_readiness.h"
+#include "cli/local_cluster/local_gateway.h"
 #include "cli/local_cluster/node_process.h"
 #include "cli/local_file.h"
 #include "cli/output.h"
@@ -171,6 +172,7 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
 absl::Status StopLocalCluster(const ClusterDirectory& directory) {
   ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, directory.LoadNodes());
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
+  RETURN_IF_ERROR(StopLocalGateway(directory));
   return StopNodes(nodes);
 }
 

@@ -46,13 +46,6 @@ absl::Status OpenAuditLog(const std::string& data_directory) {
   }
 }
 
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 void AnnounceReadiness(const NodeConfig& config) {
   spdlog::info("{} {} (rack {}, pid {}) serves {} on {}, {}", GetRoleName(config.role), config.name,
                config.rack, getpid(), absl::StrJoin(config.directories, ", "),
@@ -61,12 +54,7 @@ void AnnounceReadiness(const NodeConfig& config) {
   spdlog::info("check the cluster with: rackfs status --config {}",
                access(client_config.c_str(), F_OK) == 0 ? QuoteShellWord(client_config)
                                                         : "ADMINISTRATOR_CLIENT_CONFIG");
-
-  const char* descriptor_text = std::getenv(kReadinessVariable);
-  int descriptor = -1;
-  if (descriptor_text == nullptr || !absl::SimpleAtoi(descriptor_text, &descriptor)) return;
-  WriteAllBytes(descriptor, "\n", kReadinessVariable).IgnoreError();
-  close(descriptor);
+  NotifyLauncher();
 }
 
 template <typename Server>
@@ -142,6 +130,21 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
 }
 
 }  // namespace
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void NotifyLauncher() {
+  const char* descriptor_text = std::getenv(kReadinessVariable);
+  int descriptor = -1;
+  if (descriptor_text == nullptr || !absl::SimpleAtoi(descriptor_text, &descriptor)) return;
+  WriteAllBytes(descriptor, "\n", kReadinessVariable).IgnoreError();
+  close(descriptor);
+}
 
 absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_empty_disks) {
   ASSIGN_OR_RETURN(const NodeSetup node, LoadNodeSetup(role, config_path));

@@ -1,0 +1,63 @@
+#include <condition_variable>
+#include <mutex>
+
+#include "cli/client_command.h"
+#include "cli/commands/commands.h"
+#include "cli/interruption.h"
+#include "cli/node/node_runner.h"
+#include "cli/output.h"
+#include "common/status.h"
+#include "s3/gateway.h"
+
+namespace rackfs {
+namespace {
+
+absl::Status RunGateway(s3::GatewayOptions options) {
+  if (options.server.max_connection_count == 0 || options.server.timeout <= 0s) {
+    return absl::InvalidArgumentError("--max-connections and --idle-timeout must be positive");
+  }
+  RaiseDescriptorLimit();
+  const std::stop_token stop_token = InterceptTerminationSignals();
+  ASSIGN_OR_RETURN(const auto server, s3::StartGateway(std::move(options)));
+  PrintError("serving S3 on " + server->GetUrl());
+  PrintError("with a team's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, run: aws --endpoint-url " +
+             server->GetUrl() + " s3 ls");
+  NotifyLauncher();
+
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait(lock, stop_token, [] { return false; });
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddS3Command(Command& root) {
+  Command& command = root.AddCommand("s3", "Run an S3 gateway, in the foreground");
+  const auto& address = command.AddOption("--listen", "HOST:PORT", "Port 0 selects a free port");
+  command.RequireOption("--listen");
+  const auto& certificate_path =
+      command.AddOption("--tls-certificate", "FILE", "PEM certificate chain; enables HTTPS");
+  const auto& private_key_path = command.AddOption("--tls-key", "FILE", "PEM private key");
+  const auto& domains =
+      command.AddRepeatedOption("--domain", "DOMAIN", "Accept BUCKET.DOMAIN (default localhost)");
+  const auto& connection_count = command.AddCountOption("--max-connections", "Default 1024");
+  const auto& idle_timeout =
+      command.AddDurationOption("--idle-timeout", "For idle and slow connections (default 60s)");
+  const auto& memory_limit =
+      command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 2GiB)");
+  SetClientConfigAction(command, [&](ClientConfig config) {
+    s3::GatewayOptions options{.client = std::move(config)};
+    http::ServerOptions& server = options.server;
+    server.address = *address;
+    server.certificate_path = certificate_path.value_or("");
+    server.private_key_path = private_key_path.value_or("");
+    server.max_connection_count = connection_count.value_or(server.max_connection_count);
+    server.timeout = idle_timeout.value_or(server.timeout);
+    if (!domains.empty()) options.domains = domains;
+    options.memory_limit_bytes = memory_limit.value_or(options.memory_limit_bytes);
+    return RunGateway(std::move(options));
+  });
+}
+
+}  // namespace rackfs

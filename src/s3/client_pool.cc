@@ -1,0 +1,76 @@
+#include "s3/client_pool.h"
+
+#include <algorithm>
+
+#include "common/path.h"
+#include "common/status.h"
+#include "s3/errors.h"
+
+namespace rackfs::s3 {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr Duration kSecretLifetime = 5s;
+constexpr size_t kMaxSecretCount = 10'000;
+constexpr size_t kMaxClientCount = 128;
+
+absl::Status MakeUnknownKeyError() {
+  return MakeError("InvalidAccessKeyId",
+                   "the access key does not exist, is revoked, or is not served by this gateway");
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> ClientPool::GetSecretKey(const std::string& access_key) {
+  if (access_key == config_.access_key) return config_.secret_key;
+  if (!IsValidUtf8(access_key)) return MakeUnknownKeyError();
+  const TimePoint current_time = steady_clock::now();
+  {
+    const MutexLock lock(mutex_);
+    const auto entry = secrets_.find(access_key);
+    if (entry != secrets_.end() && current_time < entry->second.expiry_time) {
+      return entry->second.secret_key;
+    }
+  }
+  const absl::StatusOr<AccessKey> key = own_client_->GetAccessKey(access_key).Get();
+  if (absl::IsNotFound(key.status()) || absl::IsPermissionDenied(key.status())) {
+    return MakeUnknownKeyError();
+  }
+  RETURN_IF_ERROR(key.status());
+  const MutexLock lock(mutex_);
+  if (secrets_.size() >= kMaxSecretCount) secrets_.clear();
+  secrets_[access_key] = {key->secret_key, current_time + kSecretLifetime};
+  return key->secret_key;
+}
+
+absl::StatusOr<std::shared_ptr<Client>> ClientPool::GetClient(const std::string& access_key,
+                                                              const std::string& secret_key) {
+  if (access_key == config_.access_key) return own_client_;
+  // Destroying a client can take a second, so that happens after the mutex has been released.
+  std::shared_ptr<Client> evicted_client;
+  const MutexLock lock(mutex_);
+  if (!clients_.contains(access_key)) {
+    if (clients_.size() >= kMaxClientCount) {
+      evicted_client = EvictIdleClient();
+      if (!evicted_client) return MakeError("SlowDown", "too many access keys have requests");
+    }
+    ClientConfig config = config_;
+    config.access_key = access_key;
+    config.secret_key = secret_key;
+    ASSIGN_OR_RETURN(clients_[access_key].client, Client::Create(std::move(config)));
+  }
+  CachedClient& entry = clients_[access_key];
+  entry.last_use_time = steady_clock::now();
+  return entry.client;
+}
+
+std::shared_ptr<Client> ClientPool::EvictIdleClient() {
+  const auto entry = std::ranges::min_element(clients_, {}, [](const auto& candidate) {
+    return std::pair(candidate.second.client.use_count(), candidate.second.last_use_time);
+  });
+  if (entry->second.client.use_count() > 1) return nullptr;
+  return std::move(clients_.extract(entry).mapped().client);
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "common/status.h"
+#include "http/exchange.h"
+#include "rackfs/client.h"
+#include "s3/memory_limiter.h"
+#include "s3/request.h"
+#include "s3/signature.h"
+
+namespace rackfs::s3 {
+
+// One authenticated request. It belongs to the thread of its connection.
+struct Context {
+  // The memory stays reserved until the request ends.
+  absl::Status ReserveMemory(MemoryDemand demand) {
+    ASSIGN_OR_RETURN(reservations.emplace_back(), memory_limiter.ReserveMemory(&client, demand));
+    return absl::OkStatus();
+  }
+
+  http::Exchange& exchange;
+  Request request;
+  SignatureVerifier verifier;
+  // Has the caller's access key.
+  Client& client;
+  MemoryLimiter& memory_limiter;
+  std::vector<MemoryLimiter::Reservation> reservations;
+};
+
+}  // namespace rackfs::s3

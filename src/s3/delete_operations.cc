@@ -1,0 +1,119 @@
+#include <set>
+
+#include "s3/errors.h"
+#include "s3/object_store.h"
+#include "s3/operations.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+namespace {
+
+constexpr size_t kMaxDeletedKeys = 1000;
+
+// Returns the key of the directory that holds `key`, which is empty for the bucket.
+std::string GetParentKey(const std::string& key) {
+  return key.substr(0, key.substr(0, key.size() - 1).rfind('/') + 1);
+}
+
+// A file goes to the trash. A directory has no data that the trash could preserve.
+Future<absl::Status> StartRemoval(Client& client, const ObjectName& name) {
+  return client.Remove(name.GetPath(), {.purge = name.IsDirectory(),
+                                        .expected_kind = name.IsDirectory() ? EntryKind::kDirectory
+                                                                            : EntryKind::kFile});
+}
+
+// Deleting a missing key succeeds. A directory that has entries only loses its marker.
+absl::Status FinishRemoval(Client& client, const ObjectName& name, absl::Status status) {
+  if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
+    const FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute}};
+    status = client.UpdateFile(name.GetPath(), update).Get().status();
+  }
+  return IsMissingEntry(status) ? CheckBucket(client, name.bucket) : status;
+}
+
+// Removes the directories `keys` and their ancestors if they are empty and have no marker, because
+// a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
+// After a failure the directory remains as an object, which can be deleted.
+void PruneDirectories(Client& client, const std::string& bucket, std::set<std::string> keys) {
+  while (!keys.empty()) {
+    // The greatest key has no descendant in `keys`.
+    const ObjectName name{bucket, keys.extract(std::prev(keys.end())).value()};
+    if (name.key.empty()) return;
+    const absl::StatusOr<FileInfo> directory = client.GetFileInfo(name.GetPath()).Get();
+    if (IsRetryable(directory.status())) return;
+    if (directory.ok() && directory->file_count == 0 &&
+        !directory->attributes.contains(kDirectoryMarkerAttribute) &&
+        StartRemoval(client, name).Get().ok()) {
+      keys.insert(GetParentKey(name.key));
+    }
+  }
+}
+
+// Deletes concurrently, and returns the result for each of `keys`.
+std::vector<absl::Status> DeleteKeys(Client& client, const std::string& bucket,
+                                     const std::vector<std::string>& keys) {
+  std::vector<absl::Status> results;
+  std::map<size_t, Future<absl::Status>> removals;
+  for (const std::string& key : keys) {
+    const ObjectName name{bucket, key};
+    results.push_back(key.empty() ? absl::InvalidArgumentError("the key is empty")
+                                  : name.ValidateName());
+    if (results.back().ok()) removals.emplace(results.size() - 1, StartRemoval(client, name));
+  }
+  std::set<std::string> directory_keys;
+  for (auto& [index, removal] : removals) {
+    const ObjectName name{bucket, keys[index]};
+    results[index] = FinishRemoval(client, name, removal.Get());
+    if (!results[index].ok()) continue;
+    directory_keys.insert(GetParentKey(name.key));
+    if (name.IsDirectory()) directory_keys.insert(name.key);
+  }
+  PruneDirectories(client, bucket, std::move(directory_keys));
+  return results;
+}
+
+absl::StatusOr<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
+  std::vector<std::string> keys;
+  for (const pugi::xml_node object : root.children("Object")) {
+    for (const pugi::xml_node field : object.children()) {
+      if (std::string_view(field.name()) == "Key") continue;
+      return MakeNotImplementedError(absl::StrFormat("deleting by %s", field.name()));
+    }
+    keys.emplace_back(object.child_value("Key"));
+  }
+  if (!keys.empty() && keys.size() <= kMaxDeletedKeys) return keys;
+  return MakeError("MalformedXML", absl::StrFormat("expected 1 to %d objects, got %d",
+                                                   kMaxDeletedKeys, keys.size()));
+}
+
+}  // namespace
+
+absl::Status DeleteObject(Context& context) {
+  const Request& request = context.request;
+  if (request.headers.contains("if-match") || request.headers.contains("if-unmodified-since")) {
+    return MakeNotImplementedError("a conditional delete");
+  }
+  RETURN_IF_ERROR(DeleteKeys(context.client, request.object.bucket, {request.object.key}).front());
+  return context.exchange.SendResponse(204);
+}
+
+absl::Status DeleteObjects(Context& context) {
+  const std::string& bucket = context.request.object.bucket;
+  RETURN_IF_ERROR(CheckBucket(context.client, bucket));
+  ASSIGN_OR_RETURN(const pugi::xml_document document, ReadXmlPayload(context, "Delete"));
+  ASSIGN_OR_RETURN(const auto keys, ParseDeletedKeys(document.document_element()));
+  const bool is_quiet = document.document_element().child("Quiet").text().as_bool();
+
+  const std::vector<absl::Status> results = DeleteKeys(context.client, bucket, keys);
+  XmlResponse response("DeleteResult");
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (!results[index].ok()) {
+      response.AddElement("Error").AddText("Key", keys[index]).AddError(results[index]);
+    } else if (!is_quiet) {
+      response.AddElement("Deleted").AddText("Key", keys[index]);
+    }
+  }
+  return response.SendTo(context.exchange);
+}
+
+}  // namespace rackfs::s3

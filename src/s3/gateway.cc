@@ -1,0 +1,91 @@
+#include "s3/gateway.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+#include "http/encoding.h"
+#include "s3/client_pool.h"
+#include "s3/errors.h"
+#include "s3/router.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+namespace {
+
+// Longer than a master failover, and shorter than the 60 seconds after which SDKs stop waiting.
+constexpr Duration kMaxClientTimeout = 25s;
+
+void ReportError(http::Exchange& exchange, const absl::Status& status) {
+  const ErrorCode code = GetErrorCode(status);
+  const http::Request& request = exchange.GetRequest();
+  // The query is omitted because a presigned URL is a credential.
+  const bool is_failure = code.name == "InternalError" && !absl::IsAborted(status);
+  spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}",
+              request.method,
+              http::EncodePercent(request.target.substr(0, request.target.find('?')), "/%"),
+              code.name, absl::CHexEscape(status.message()));
+  // The server closes the connection of an incomplete response.
+  if (exchange.HasStartedResponse()) return;
+  XmlResponse response("Error");
+  response.AddError(status);
+  http::Fields headers;
+  if (code.name == "SlowDown") headers["Retry-After"] = "1";
+  response.SendTo(exchange, code.http_status, std::move(headers)).IgnoreError();
+}
+
+// Thread ownership: thread-safe.
+class Gateway {
+ public:
+  Gateway(const GatewayOptions& options, std::shared_ptr<Client> client)
+      : domains_(options.domains),
+        clients_(options.client, std::move(client)),
+        memory_limiter_(options.memory_limit_bytes) {}
+
+  absl::Status ServeRequest(http::Exchange& exchange) {
+    const http::Request& http_request = exchange.GetRequest();
+    // The health check of a load balancer.
+    if (http_request.method == "OPTIONS" && http_request.target == "/") {
+      return exchange.SendResponse(200);
+    }
+    ASSIGN_OR_RETURN(Request request, ParseRequest(http_request, domains_));
+    ASSIGN_OR_RETURN(const Authorization authorization, ParseAuthorization(request, absl::Now()));
+    ASSIGN_OR_RETURN(const std::string secret_key, clients_.GetSecretKey(authorization.access_key));
+    SignatureVerifier verifier(authorization, secret_key);
+    RETURN_IF_ERROR(verifier.VerifyHeader(http_request));
+    RETURN_IF_ERROR(request.object.ValidateName());
+    ASSIGN_OR_RETURN(const Operation operation, FindOperation(request));
+    ASSIGN_OR_RETURN(const std::shared_ptr<Client> client,
+                     clients_.GetClient(authorization.access_key, secret_key));
+    Context context{exchange, std::move(request), std::move(verifier), *client, memory_limiter_};
+    return operation(context);
+  }
+
+ private:
+  const std::vector<std::string> domains_;
+  ClientPool clients_;
+  MemoryLimiter memory_limiter_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<http::Server>> StartGateway(GatewayOptions options) {
+  if (options.memory_limit_bytes < MemoryLimiter::kMinLimitBytes) {
+    return absl::InvalidArgumentError("the memory limit must be at least " +
+                                      FormatSize(MemoryLimiter::kMinLimitBytes));
+  }
+  options.client.timeout = std::min(options.client.timeout, kMaxClientTimeout);
+  ASSIGN_OR_RETURN(std::shared_ptr<Client> client, Client::Create(options.client));
+  const auto gateway = std::make_shared<Gateway>(options, std::move(client));
+  options.server.handler = [gateway](http::Exchange& exchange) {
+    const absl::Status status = gateway->ServeRequest(exchange);
+    if (!status.ok()) ReportError(exchange, status);
+  };
+  options.server.overload_handler = [](http::Exchange& exchange) {
+    ReportError(exchange, MakeError("SlowDown", "all connections of the gateway are busy"));
+  };
+  return http::Server::Start(std::move(options.server));
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "rackfs/client.h"
+#include "s3/request.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+
+// The parameters that listings of objects and of multipart uploads share.
+struct ListingQuery {
+  // Returns the start of `key` up to the first delimiter after the prefix, if there is one.
+  std::optional<std::string> FindCommonPrefix(const std::string& key) const;
+
+  // Applies the requested encoding-type.
+  std::string EncodeKey(const std::string& key) const;
+
+  // Appends Prefix, Delimiter and EncodingType.
+  void AddToResponse(XmlElement& response) const;
+
+  std::string prefix;
+  std::string delimiter;
+  // Only keys and common prefixes above this are listed.
+  std::string start_after;
+  uint64_t max_count = 0;
+  bool is_url_encoded = false;
+};
+
+absl::StatusOr<ListingQuery> ParseListingQuery(const Request& request, std::string start_after,
+                                               const char* max_count_parameter);
+
+struct ListedKey {
+  std::string key;
+  bool is_common_prefix = false;
+  uint64_t size = 0;
+  int64_t modification_time_unix_ns = 0;
+  std::string quoted_etag;
+};
+
+// Returns keys in byte order, one more than `query.max_count` if the listing continues.
+absl::StatusOr<std::vector<ListedKey>> ListKeys(Client& client, const std::string& bucket,
+                                                const ListingQuery& query);
+
+}  // namespace rackfs::s3

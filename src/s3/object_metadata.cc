@@ -1,0 +1,137 @@
+#include "s3/object_metadata.h"
+
+#include <algorithm>
+#include <array>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+#include "s3/errors.h"
+
+namespace rackfs::s3 {
+namespace {
+
+// "1 SIZE MODIFICATION_TIME ETAG [ALGORITHM CHECKSUM]", where 1 is the format version.
+constexpr const char* kDigestAttribute = "s3.digest";
+constexpr std::string_view kHeaderAttributePrefix = "s3.header.";
+// The rest is left for the digest and for other interfaces.
+constexpr size_t kMaxHeaderAttributeBytes = kMaxAttributeBytes - kKiB;
+
+constexpr std::array kContentHeaders = {"cache-control",    "content-disposition",
+                                        "content-encoding", "content-language",
+                                        "content-type",     "expires"};
+
+std::string FormatDigestPrefix(uint64_t size, int64_t modification_time_unix_ns) {
+  return absl::StrFormat("1 %d %d ", size, modification_time_unix_ns);
+}
+
+// aws-chunked describes the request, not the object.
+std::string RemoveAwsChunked(const std::string& encodings) {
+  const auto is_stored = [](absl::string_view encoding) {
+    return absl::StripAsciiWhitespace(encoding) != "aws-chunked";
+  };
+  return std::string(
+      absl::StripAsciiWhitespace(absl::StrJoin(absl::StrSplit(encodings, ',', is_stored), ",")));
+}
+
+}  // namespace
+
+ContentDigest MakeContentDigest(const std::map<Algorithm, std::string>& digests,
+                                std::optional<Algorithm> checksum_algorithm) {
+  ContentDigest digest{.etag = absl::BytesToHexString(digests.at(Algorithm::kMd5))};
+  if (checksum_algorithm) {
+    digest.checksum = {*checksum_algorithm, absl::Base64Escape(digests.at(*checksum_algorithm))};
+  }
+  return digest;
+}
+
+std::string MakeOpaqueEtag(const std::string& identity) {
+  return ComputeHexDigest(Algorithm::kMd5, identity) + "-1";
+}
+
+Attributes EncodeDigest(const ContentDigest& digest, uint64_t size,
+                        int64_t modification_time_unix_ns) {
+  std::string value = FormatDigestPrefix(size, modification_time_unix_ns) + digest.etag;
+  if (digest.checksum) {
+    value += " " + GetAlgorithmName(digest.checksum->algorithm) + " " + digest.checksum->value;
+  }
+  return {{kDigestAttribute, value}};
+}
+
+std::optional<ContentDigest> FindStoredDigest(const FileInfo& file) {
+  const auto attribute = file.attributes.find(kDigestAttribute);
+  const std::string prefix = FormatDigestPrefix(file.size, file.modification_time_unix_ns);
+  if (attribute == file.attributes.end() || !attribute->second.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  const std::vector<std::string> words =
+      absl::StrSplit(attribute->second.substr(prefix.size()), ' ');
+  ContentDigest digest{.etag = words[0]};
+  if (words.size() == 3) {
+    const absl::StatusOr<Algorithm> algorithm = ParseAlgorithm(words[1]);
+    if (algorithm.ok()) digest.checksum = {*algorithm, words[2]};
+  }
+  return digest;
+}
+
+ContentDigest GetDigest(const FileInfo& file) {
+  if (file.is_directory) return {.etag = ComputeHexDigest(Algorithm::kMd5, "")};
+  std::optional<ContentDigest> digest = FindStoredDigest(file);
+  // A writer can restore the size and the modification time, but not `rewrite_version`.
+  if (digest && file.rewrite_version == 0) return *std::move(digest);
+  return {.etag = MakeOpaqueEtag(absl::StrFormat("%d %d", file.file_id, file.version))};
+}
+
+absl::StatusOr<Attributes> EncodeHeaders(const Request& request) {
+  Attributes attributes;
+  size_t total_bytes = 0;
+  for (auto [name, value] : request.headers) {
+    if (!name.starts_with("x-amz-meta-") && std::ranges::count(kContentHeaders, name) == 0)
+      continue;
+    if (name == "content-encoding") {
+      value = RemoveAwsChunked(value);
+      if (value.empty()) continue;
+    }
+    total_bytes += kHeaderAttributePrefix.size() + name.size() + value.size();
+    attributes[std::string(kHeaderAttributePrefix) + name] = value;
+  }
+  if (total_bytes <= kMaxHeaderAttributeBytes) return attributes;
+  return MakeError("MetadataTooLarge", absl::StrFormat("the metadata has %d bytes, the limit is %d",
+                                                       total_bytes, kMaxHeaderAttributeBytes));
+}
+
+Attributes SelectHeaderAttributes(const Attributes& attributes) {
+  Attributes selected_attributes = attributes;
+  std::erase_if(selected_attributes, [](const auto& attribute) {
+    return !attribute.first.starts_with(kHeaderAttributePrefix);
+  });
+  return selected_attributes;
+}
+
+http::Fields DecodeHeaders(const Attributes& attributes) {
+  http::Fields headers = {{"content-type", "binary/octet-stream"}};
+  for (const auto& [key, value] : SelectHeaderAttributes(attributes)) {
+    const std::string name = key.substr(kHeaderAttributePrefix.size());
+    if (name.starts_with("x-amz-meta-") || std::ranges::count(kContentHeaders, name) > 0) {
+      headers[name] = value;
+    }
+  }
+  return headers;
+}
+
+http::Fields FormatDigestHeaders(const ContentDigest& digest) {
+  http::Fields headers = {{"ETag", digest.GetQuotedEtag()}};
+  if (digest.checksum) {
+    headers[GetChecksumHeaderName(digest.checksum->algorithm)] = digest.checksum->value;
+    headers["x-amz-checksum-type"] =
+        absl::StrContains(digest.checksum->value, '-') ? "COMPOSITE" : "FULL_OBJECT";
+  }
+  return headers;
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "http/exchange.h"
+#include "rackfs/types.h"
+#include "s3/checksums.h"
+#include "s3/request.h"
+
+// What S3 knows about an object, stored in the attributes of its file.
+
+namespace rackfs::s3 {
+
+struct ContentDigest {
+  std::string GetQuotedEtag() const { return '"' + etag + '"'; }
+  // Returns true if `etag` is the MD5 of the content.
+  bool HasMd5() const { return etag.find('-') == std::string::npos; }
+
+  std::string etag;
+  std::optional<Checksum> checksum;
+};
+
+// `digests` has the MD5, and the digest of `checksum_algorithm` if that is set.
+ContentDigest MakeContentDigest(const std::map<Algorithm, std::string>& digests,
+                                std::optional<Algorithm> checksum_algorithm);
+
+// Returns an ETag for content that `identity` determines and whose MD5 is unknown. It has the form
+// of a multipart ETag, which tools do not compare with an MD5.
+std::string MakeOpaqueEtag(const std::string& identity);
+
+// Returns the attribute that binds `digest` to a new file of the given size and modification time.
+Attributes EncodeDigest(const ContentDigest& digest, uint64_t size,
+                        int64_t modification_time_unix_ns);
+
+// Returns the stored digest, unless the size or modification time of `file` has changed.
+std::optional<ContentDigest> FindStoredDigest(const FileInfo& file);
+
+// Returns the stored digest of a published file that has not been written since. Otherwise
+// returns an opaque ETag, which is stable until `file` changes.
+ContentDigest GetDigest(const FileInfo& file);
+
+// Returns the attributes for the user metadata and the content headers of `request`.
+absl::StatusOr<Attributes> EncodeHeaders(const Request& request);
+// Returns those of `attributes` that came from EncodeHeaders().
+Attributes SelectHeaderAttributes(const Attributes& attributes);
+http::Fields DecodeHeaders(const Attributes& attributes);
+
+// Returns the ETag header and the checksum headers.
+http::Fields FormatDigestHeaders(const ContentDigest& digest);
+
+// A directory is an object, whose key ends in "/", if it is empty or has this attribute.
+inline constexpr const char* kDirectoryMarkerAttribute = "s3.marker";
+
+}  // namespace rackfs::s3

@@ -1,0 +1,134 @@
+#include "s3/object_store.h"
+
+#include <absl/strings/match.h>
+#include <absl/time/clock.h>
+
+#include "http/encoding.h"
+#include "s3/conditions.h"
+#include "s3/content_hasher.h"
+#include "s3/errors.h"
+#include "s3/payload.h"
+
+namespace rackfs::s3 {
+namespace {
+
+absl::StatusOr<ContentDigest> ComputeRangeDigest(Context& context, const FileInfo& file,
+                                                 FileRange range, Algorithm algorithm) {
+  RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(range.length)));
+  ASSIGN_OR_RETURN(const ReadStream stream,
+                   context.client.OpenReadStream(FileReference::FromId(file.file_id), range).Get());
+  ContentHasher hasher({algorithm});
+  for (;;) {
+    ASSIGN_OR_RETURN(const Buffer block, stream.ReadNext().Get());
+    if (block.empty()) return MakeContentDigest(hasher.FinishDigests(), algorithm);
+    hasher.AddBlock(block);
+  }
+}
+
+}  // namespace
+
+absl::Status CheckBucket(Client& client, const std::string& bucket) {
+  const absl::StatusOr<FileInfo> directory = client.GetFileInfo("/" + bucket).Get();
+  if (directory.ok() ? directory->is_directory : !IsMissingEntry(directory.status())) {
+    return directory.status();
+  }
+  return MakeError("NoSuchBucket", "the bucket " + bucket + " does not exist");
+}
+
+absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl::Status status) {
+  if (!IsMissingEntry(status)) return status;
+  RETURN_IF_ERROR(CheckBucket(client, object.bucket));
+  return MakeError("NoSuchKey", "the key " + object.key + " does not exist");
+}
+
+absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object) {
+  absl::StatusOr<FileInfo> file = client.GetFileInfo(object.GetPath()).Get();
+  if (!file.ok()) return TranslateLookupError(client, object, file.status());
+  bool is_object = file->is_directory == object.IsDirectory();
+  if (is_object && file->is_directory) {
+    ASSIGN_OR_RETURN(const ListPage page,
+                     client.ListDirectory(object.GetPath(), {.limit = 1}).Get());
+    is_object = page.entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
+    file->size = 0;
+  }
+  if (!is_object) return TranslateLookupError(client, object, absl::NotFoundError(""));
+  return file;
+}
+
+absl::StatusOr<FileInfo> FindCopySource(Context& context) {
+  const std::string text = context.request.GetHeader("x-amz-copy-source");
+  ASSIGN_OR_RETURN(const http::Target target,
+                   http::ParseTarget(text.starts_with('/') ? text : "/" + text));
+  if (!target.parameters.empty()) return MakeNotImplementedError("copying a version");
+  const ObjectName name = SplitObjectName(target.path);
+  RETURN_IF_ERROR(name.ValidateName());
+  if (name.key.empty()) return absl::InvalidArgumentError("x-amz-copy-source must be BUCKET/KEY");
+  ASSIGN_OR_RETURN(FileInfo source, FindObject(context.client, name));
+  if (EvaluateConditions(context.request, "x-amz-copy-source-", source) !=
+      ConditionResult::kPassed) {
+    return MakePreconditionError();
+  }
+  return source;
+}
+
+absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
+  const Request& request = context.request;
+  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
+  PublishOptions target{.path = request.object.GetPath(),
+                        .overwrite = !request.headers.contains("if-none-match"),
+                        .create_parents = absl::StrContains(request.object.key, '/'),
+                        .attributes = std::move(attributes),
+                        .modification_time_unix_ns = absl::GetCurrentTimeNanos()};
+  if (!target.overwrite && request.GetHeader("if-none-match") != "*") {
+    return MakeNotImplementedError("a write with an If-None-Match other than *");
+  }
+  if (request.headers.contains("if-match") || request.headers.contains("if-unmodified-since")) {
+    ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, request.object));
+    if (EvaluateConditions(request, "", file) != ConditionResult::kPassed) {
+      return MakePreconditionError();
+    }
+    target.expected_file_id = file.file_id;
+  }
+  return target;
+}
+
+absl::Status TranslatePublicationError(const PublishOptions& target, absl::Status status) {
+  const bool is_replaced =
+      target.expected_file_id && GetReason(status) == ErrorReason::kFileChanged;
+  return is_replaced || absl::IsAlreadyExists(status) ? MakePreconditionError() : std::move(status);
+}
+
+absl::StatusOr<WrittenContent> WritePayload(Context& context, const FileWriter& writer,
+                                            std::optional<Algorithm> default_algorithm) {
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> expected_size, GetPayloadSize(context));
+  RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(expected_size.value_or(UINT64_MAX))));
+  WrittenContent content;
+  const auto write_block = [&](Buffer block) {
+    content.size += block.size();
+    return writer.Write(std::move(block)).Get();
+  };
+  ASSIGN_OR_RETURN(content.digest, ReadPayload(context, write_block, default_algorithm));
+  return content;
+}
+
+absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& source,
+                                            FileRange range, std::optional<Algorithm> algorithm) {
+  ContentDigest digest = GetDigest(source);
+  if (range.length != source.size) {
+    digest = {MakeOpaqueEtag(absl::StrFormat("%s %d %d", digest.etag, range.offset, range.length))};
+  }
+  if (!algorithm ||
+      (digest.HasMd5() && digest.checksum && digest.checksum->algorithm == algorithm)) {
+    return digest;
+  }
+  return ComputeRangeDigest(context, source, range, *algorithm);
+}
+
+absl::StatusOr<std::optional<Algorithm>> FindRequestedAlgorithm(const Request& request) {
+  const std::optional<std::string> name = request.FindHeader("x-amz-checksum-algorithm");
+  if (!name) return std::nullopt;
+  ASSIGN_OR_RETURN(const Algorithm algorithm, ParseAlgorithm(*name));
+  return algorithm;
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,150 @@
+#include "common/path.h"
+#include "s3/conditions.h"
+#include "s3/errors.h"
+#include "s3/key_listing.h"
+#include "s3/object_store.h"
+#include "s3/operations.h"
+#include "s3/payload.h"
+#include "s3/upload_store.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+namespace {
+
+constexpr uint64_t kMaxListedParts = 1000;
+
+absl::StatusOr<uint64_t> GetPartNumber(const Request& request) {
+  ASSIGN_OR_RETURN(const uint64_t number, request.GetCountParameter("partNumber", 0));
+  if (number >= 1 && number <= kMaxPartNumber) return number;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("partNumber: expected 1 to %d, got %d", kMaxPartNumber, number));
+}
+
+absl::StatusOr<FileRange> GetCopyRange(const Request& request, const FileInfo& source) {
+  const std::optional<std::string> text = request.FindHeader("x-amz-copy-source-range");
+  if (!text) return FileRange{0, source.size};
+  const std::optional<ByteRange> range = ParseByteRange(*text);
+  if (range && range->first && range->last && *range->last < source.size) {
+    return range->ResolveRange(source.size);
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("x-amz-copy-source-range: expected bytes=FIRST-LAST within %d bytes, got %s",
+                      source.size, *text));
+}
+
+}  // namespace
+
+absl::Status UploadPart(Context& context) {
+  ASSIGN_OR_RETURN(const uint64_t number, GetPartNumber(context.request));
+  ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
+  const auto write_content = [&](Part& part) -> absl::Status {
+    const FileWriter writer = context.client.OpenWriterAt(FileReference::FromId(part.file_id), 0);
+    ASSIGN_OR_RETURN(const WrittenContent content,
+                     WritePayload(context, writer, upload.checksum_algorithm));
+    part.digest = content.digest;
+    part.size = content.size;
+    return writer.Close().Get().status();
+  };
+  ASSIGN_OR_RETURN(const Part part, StorePart(context.client, upload, number, write_content));
+  return context.exchange.SendResponse(200, FormatDigestHeaders(part.digest));
+}
+
+absl::Status UploadPartCopy(Context& context) {
+  RETURN_IF_ERROR(ReadSmallPayload(context, 0).status());
+  ASSIGN_OR_RETURN(const uint64_t number, GetPartNumber(context.request));
+  ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
+  ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
+  ASSIGN_OR_RETURN(const FileRange range, GetCopyRange(context.request, source));
+  const auto write_content = [&](Part& part) -> absl::Status {
+    ASSIGN_OR_RETURN(part.digest, GetCopyDigest(context, source, range, upload.checksum_algorithm));
+    part.size = range.length;
+    const ConcatenationSource content{FileReference::FromId(source.file_id), range, source.version};
+    return context.client.ConcatenateIntoStagingFile({content}, part.file_id).Get().status();
+  };
+  ASSIGN_OR_RETURN(const Part part, StorePart(context.client, upload, number, write_content));
+
+  XmlResponse response("CopyPartResult");
+  response.AddText("ETag", part.digest.GetQuotedEtag())
+      .AddTime("LastModified", part.modification_time_unix_ns)
+      .AddChecksum(part.digest.checksum);
+  return response.SendTo(context.exchange);
+}
+
+absl::Status ListParts(Context& context) {
+  const Request& request = context.request;
+  ASSIGN_OR_RETURN(const uint64_t start_number, request.GetCountParameter("part-number-marker", 0));
+  ASSIGN_OR_RETURN(uint64_t max_count, request.GetCountParameter("max-parts", kMaxListedParts));
+  max_count = std::min(max_count, kMaxListedParts);
+  ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
+  ASSIGN_OR_RETURN(PartListing listing, ListStoredParts(context, upload, start_number, max_count));
+  const bool is_truncated = listing.parts.size() > max_count;
+  if (is_truncated) listing.parts.erase(std::prev(listing.parts.end()));
+
+  XmlResponse response("ListPartsResult");
+  response.AddText("Bucket", upload.object.bucket)
+      .AddText("Key", upload.object.key)
+      .AddText("UploadId", upload.upload_id)
+      .AddText("StorageClass", "STANDARD")
+      .AddNumber("PartNumberMarker", start_number)
+      .AddNumber("NextPartNumberMarker",
+                 listing.parts.empty() ? start_number : listing.parts.rbegin()->first)
+      .AddNumber("MaxParts", max_count)
+      .AddBoolean("IsTruncated", is_truncated);
+  for (const auto& [number, part] : listing.parts) {
+    response.AddElement("Part")
+        .AddNumber("PartNumber", number)
+        .AddTime("LastModified", part.modification_time_unix_ns)
+        .AddText("ETag", part.digest.GetQuotedEtag())
+        .AddNumber("Size", part.size)
+        .AddChecksum(part.digest.checksum);
+  }
+  return response.SendTo(context.exchange);
+}
+
+absl::Status ListMultipartUploads(Context& context) {
+  const Request& request = context.request;
+  ASSIGN_OR_RETURN(const ListingQuery query,
+                   ParseListingQuery(request, request.GetParameter("key-marker"), "max-uploads"));
+  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
+  RETURN_IF_ERROR(context.ReserveMemory({.gateway_bytes = 4 * kMiB}));
+  const std::string start_id = request.GetParameter("upload-id-marker");
+  if (!IsValidUtf8(start_id)) return absl::InvalidArgumentError("upload-id-marker is malformed");
+
+  XmlResponse response("ListMultipartUploadsResult");
+  std::string last_key = query.start_after;
+  std::string last_id = start_id;
+  uint64_t listed_count = 0;
+  bool is_truncated = false;
+  const auto add_upload = [&](const Upload& upload) {
+    const std::optional<std::string> common_prefix = query.FindCommonPrefix(upload.object.key);
+    if (common_prefix && common_prefix <= last_key) return true;
+    is_truncated = listed_count++ == query.max_count;
+    if (is_truncated) return false;
+    last_key = common_prefix.value_or(upload.object.key);
+    last_id = common_prefix ? "" : upload.upload_id;
+    if (common_prefix) {
+      response.AddElement("CommonPrefixes").AddText("Prefix", query.EncodeKey(last_key));
+    } else {
+      response.AddElement("Upload")
+          .AddText("Key", query.EncodeKey(last_key))
+          .AddText("UploadId", last_id)
+          .AddText("StorageClass", "STANDARD")
+          .AddTime("Initiated", upload.record.modification_time_unix_ns);
+    }
+    return true;
+  };
+  RETURN_IF_ERROR(VisitUploads(context.client, {request.object.bucket, query.start_after}, start_id,
+                               query.prefix, add_upload));
+
+  response.AddText("Bucket", request.object.bucket)
+      .AddText("KeyMarker", query.EncodeKey(query.start_after))
+      .AddText("UploadIdMarker", start_id)
+      .AddText("NextKeyMarker", query.EncodeKey(last_key))
+      .AddText("NextUploadIdMarker", last_id)
+      .AddNumber("MaxUploads", query.max_count)
+      .AddBoolean("IsTruncated", is_truncated);
+  query.AddToResponse(response);
+  return response.SendTo(context.exchange);
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,212 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include "http/encoding.h"
+#include "s3/errors.h"
+#include "s3/object_store.h"
+#include "s3/operations.h"
+#include "s3/payload.h"
+#include "s3/upload_store.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+namespace {
+
+constexpr uint64_t kMinPartBytes = 5 * kMiB;
+// Lets a client repeat a completion whose response it did not receive.
+constexpr const char* kUploadIdAttribute = "s3.upload_id";
+
+bool MatchesPart(pugi::xml_node element, const Part& part) {
+  for (const Algorithm algorithm : kChecksumAlgorithms) {
+    const std::string value =
+        element.child_value(("Checksum" + GetAlgorithmName(algorithm)).c_str());
+    if (!value.empty() && part.digest.checksum != Checksum{algorithm, value}) return false;
+  }
+  return absl::StrReplaceAll(element.child_value("ETag"), {{"\"", ""}}) == part.digest.etag;
+}
+
+// Returns the stored parts that the Part elements of `root` name.
+absl::StatusOr<std::vector<Part>> SelectParts(pugi::xml_node root, const PartListing& listing) {
+  std::vector<Part> parts;
+  uint64_t previous_number = 0;
+  for (const pugi::xml_node element : root.children("Part")) {
+    const uint64_t number = element.child("PartNumber").text().as_ullong();
+    const auto entry = listing.parts.find(number);
+    if (entry == listing.parts.end() || !MatchesPart(element, entry->second)) {
+      return MakeError("InvalidPart", absl::StrCat("part ", number,
+                                                   " is missing or has another ETag or checksum"));
+    }
+    if (number <= std::exchange(previous_number, number)) {
+      return MakeError("InvalidPartOrder", "the part numbers must be ascending");
+    }
+    parts.push_back(entry->second);
+  }
+  if (parts.empty()) return MakeError("MalformedXML", "expected at least one part");
+  if (std::ranges::any_of(parts.begin(), parts.end() - 1,
+                          [](const Part& part) { return part.size < kMinPartBytes; })) {
+    return MakeError("EntityTooSmall", "every part except the last must have at least 5 MiB");
+  }
+  return parts;
+}
+
+absl::StatusOr<Checksum> CombineChecksums(const std::vector<Part>& parts, Algorithm algorithm,
+                                          bool is_full_object) {
+  std::string combined_digest;
+  for (const Part& part : parts) {
+    const std::optional<Checksum>& checksum = part.digest.checksum;
+    std::string digest;
+    if (!checksum || checksum->algorithm != algorithm ||
+        !absl::Base64Unescape(checksum->value, &digest)) {
+      return MakeError("InvalidRequest", "a part has no checksum " + GetAlgorithmName(algorithm));
+    }
+    if (is_full_object) {
+      combined_digest = CombineCrcDigests(algorithm, combined_digest, digest, part.size);
+    } else {
+      combined_digest += digest;
+    }
+  }
+  if (is_full_object) return Checksum{algorithm, absl::Base64Escape(combined_digest)};
+  return Checksum{algorithm,
+                  absl::StrCat(absl::Base64Escape(ComputeDigest(algorithm, combined_digest)), "-",
+                               parts.size())};
+}
+
+// `expected_checksum` is what the request declares for the whole object.
+absl::StatusOr<ContentDigest> CombineDigests(const Upload& upload, const std::vector<Part>& parts,
+                                             const std::optional<Checksum>& expected_checksum) {
+  Hasher hasher(Algorithm::kMd5);
+  for (const Part& part : parts) {
+    hasher.AddBytes(absl::HexStringToBytes(part.digest.etag.substr(0, part.digest.etag.find('-'))));
+  }
+  ContentDigest digest{
+      absl::StrCat(absl::BytesToHexString(hasher.FinishDigest()), "-", parts.size())};
+  if (upload.checksum_algorithm) {
+    ASSIGN_OR_RETURN(digest.checksum, CombineChecksums(parts, *upload.checksum_algorithm,
+                                                       upload.has_full_object_checksum));
+  } else if (expected_checksum) {
+    const Algorithm algorithm = expected_checksum->algorithm;
+    ASSIGN_OR_RETURN(digest.checksum, CombineChecksums(parts, algorithm, IsCrc(algorithm)));
+  }
+  // The declared form of a composite checksum may lack the part count.
+  const auto remove_part_count = [](const Checksum& checksum) {
+    return Checksum{checksum.algorithm, checksum.value.substr(0, checksum.value.find('-'))};
+  };
+  if (expected_checksum &&
+      remove_part_count(*expected_checksum) != remove_part_count(*digest.checksum)) {
+    return MakeError("BadDigest", "the parts do not match the checksum of the object");
+  }
+  return digest;
+}
+
+absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, pugi::xml_node root,
+                                       const std::optional<Checksum>& expected_checksum) {
+  ASSIGN_OR_RETURN(PartListing listing, ListStoredParts(context, upload));
+  ASSIGN_OR_RETURN(const std::vector<Part> parts, SelectParts(root, listing));
+  ASSIGN_OR_RETURN(const ContentDigest digest, CombineDigests(upload, parts, expected_checksum));
+  std::vector<ConcatenationSource> sources;
+  uint64_t size = 0;
+  for (const Part& part : parts) {
+    sources.push_back({FileReference::FromId(part.file_id), {}, part.version});
+    size += part.size;
+  }
+  if (const auto expected_size = context.request.FindHeader("x-amz-mp-object-size");
+      expected_size && expected_size != std::to_string(size)) {
+    return MakeError("InvalidRequest",
+                     absl::StrCat("x-amz-mp-object-size differs from the actual size ", size));
+  }
+
+  ASSIGN_OR_RETURN(PublishOptions target,
+                   PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
+  target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
+  target.attributes[kUploadIdAttribute] = upload.upload_id;
+  // One command discards at most kMaxPartNumber files, and the rest follow it.
+  std::vector<uint64_t>& file_ids = listing.file_ids;
+  file_ids.insert(file_ids.begin(), upload.record.file_id);
+  const auto rest = file_ids.begin() + std::min(file_ids.size(), kMaxPartNumber);
+  absl::StatusOr<FileInfo> file =
+      context.client.Concatenate(std::move(sources), target, {file_ids.begin(), rest}).Get();
+  if (absl::IsNotFound(file.status())) return MakeError("NoSuchUpload", "the upload has ended");
+  RETURN_IF_ERROR(TranslatePublicationError(target, file.status()));
+  // Files that remain after an error expire.
+  DiscardFiles(context.client, {rest, file_ids.end()}).IgnoreError();
+  return file;
+}
+
+// Returns the object if the request's upload has already produced it, and otherwise `error`.
+absl::StatusOr<FileInfo> FindCompletedObject(Context& context, const absl::Status& error) {
+  if (GetErrorCode(error).name != "NoSuchUpload") return error;
+  absl::StatusOr<FileInfo> file = FindObject(context.client, context.request.object);
+  if (file.ok() && file->attributes.contains(kUploadIdAttribute) &&
+      file->attributes[kUploadIdAttribute] == context.request.GetParameter("uploadId")) {
+    return file;
+  }
+  return error;
+}
+
+}  // namespace
+
+absl::Status CreateMultipartUpload(Context& context) {
+  const Request& request = context.request;
+  if (request.object.IsDirectory()) {
+    return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and has no parts)");
+  }
+  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
+  Upload upload{.object = request.object};
+  ASSIGN_OR_RETURN(upload.checksum_algorithm, FindRequestedAlgorithm(request));
+  http::Fields headers;
+  if (upload.checksum_algorithm) {
+    upload.has_full_object_checksum = upload.checksum_algorithm == Algorithm::kCrc64Nvme ||
+                                      request.GetHeader("x-amz-checksum-type") == "FULL_OBJECT";
+    if (upload.has_full_object_checksum && !IsCrc(*upload.checksum_algorithm)) {
+      return MakeError("InvalidRequest", "a FULL_OBJECT checksum must be a CRC");
+    }
+    headers["x-amz-checksum-algorithm"] = GetAlgorithmName(*upload.checksum_algorithm);
+    headers["x-amz-checksum-type"] = upload.has_full_object_checksum ? "FULL_OBJECT" : "COMPOSITE";
+  }
+  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(request));
+  ASSIGN_OR_RETURN(const std::string upload_id,
+                   CreateUpload(context.client, upload, std::move(attributes)));
+
+  XmlResponse response("InitiateMultipartUploadResult");
+  response.AddText("Bucket", request.object.bucket)
+      .AddText("Key", request.object.key)
+      .AddText("UploadId", upload_id);
+  return response.SendTo(context.exchange, 200, std::move(headers));
+}
+
+absl::Status CompleteMultipartUpload(Context& context) {
+  // Here the checksum header describes the object, not the request body.
+  ASSIGN_OR_RETURN(const auto expected_checksum, FindChecksumHeader(context.request));
+  if (expected_checksum) {
+    context.request.headers.erase(GetChecksumHeaderName(expected_checksum->algorithm));
+  }
+  ASSIGN_OR_RETURN(const pugi::xml_document document,
+                   ReadXmlPayload(context, "CompleteMultipartUpload"));
+  const absl::StatusOr<Upload> upload = FindUpload(context);
+  ASSIGN_OR_RETURN(
+      const FileInfo file,
+      upload.ok() ? PublishUpload(context, *upload, document.document_element(), expected_checksum)
+                  : FindCompletedObject(context, upload.status()));
+
+  const ObjectName& name = context.request.object;
+  const ContentDigest digest = GetDigest(file);
+  XmlResponse response("CompleteMultipartUploadResult");
+  response.AddText("Location", http::EncodePercent(name.GetPath(), "/"))
+      .AddText("Bucket", name.bucket)
+      .AddText("Key", name.key)
+      .AddText("ETag", digest.GetQuotedEtag())
+      .AddChecksum(digest.checksum);
+  return response.SendTo(context.exchange);
+}
+
+absl::Status AbortMultipartUpload(Context& context) {
+  ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
+  ASSIGN_OR_RETURN(PartListing listing, ListStoredParts(context, upload));
+  // The record goes last, so that an interrupted request can be repeated.
+  listing.file_ids.push_back(upload.record.file_id);
+  RETURN_IF_ERROR(DiscardFiles(context.client, listing.file_ids));
+  return context.exchange.SendResponse(204);
+}
+
+}  // namespace rackfs::s3

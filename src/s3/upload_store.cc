@@ -1,0 +1,173 @@
+#include "s3/upload_store.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
+#include <openssl/rand.h>
+
+#include "common/check.h"
+#include "s3/errors.h"
+#include "s3/object_store.h"
+
+namespace rackfs::s3 {
+namespace {
+
+constexpr const char* kAlgorithmAttribute = "s3.checksum_algorithm";
+constexpr const char* kFullObjectAttribute = "s3.full_object_checksum";
+constexpr char kUploadIdSeparator = '\x01';
+constexpr size_t kIdentifierLength = 32;
+constexpr size_t kPartNumberLength = 5;
+constexpr size_t kMaxDiscardedFiles = 10'000;
+constexpr MemoryDemand kPartListingDemand = {.gateway_bytes = 8 * kMiB};
+
+// Identifiers sort by their time of creation.
+std::string GenerateIdentifier() {
+  uint64_t random_bits = 0;
+  RACKFS_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&random_bits), sizeof(random_bits)) == 1);
+  return absl::StrFormat("%016x%016x", absl::GetCurrentTimeNanos(), random_bits);
+}
+
+std::string GetUploadPrefix(const ObjectName& name) {
+  return absl::StrFormat("s3/1/upload/%s/%s", name.bucket, name.key);
+}
+
+std::string GetUploadKey(const ObjectName& name, const std::string& upload_id) {
+  return GetUploadPrefix(name) + kUploadIdSeparator + upload_id;
+}
+
+std::string GetPartPrefix(const Upload& upload) { return "s3/1/part/" + upload.upload_id + "/"; }
+
+std::string GetAttemptPrefix(const Upload& upload, uint64_t part_number) {
+  return absl::StrFormat("%s%0*d/", GetPartPrefix(upload), kPartNumberLength, part_number);
+}
+
+absl::StatusOr<FileInfo> CreateKeyedFile(Client& client, const Upload& upload, std::string key,
+                                         Attributes attributes) {
+  const PublishOptions target{
+      .path = upload.object.GetPath(), .overwrite = true, .create_parents = true};
+  return client.CreateStagingFile({target, std::move(key), std::move(attributes)}).Get();
+}
+
+absl::StatusOr<Upload> DecodeUpload(const std::string& bucket, const FileInfo& record) {
+  const std::string name = record.name.substr(GetUploadPrefix({bucket}).size());
+  const size_t separator_index = name.rfind(kUploadIdSeparator);
+  Upload upload{.object = {bucket, name.substr(0, separator_index)},
+                .upload_id = name.substr(separator_index + 1),
+                .record = record,
+                .has_full_object_checksum = record.attributes.contains(kFullObjectAttribute)};
+  if (record.attributes.contains(kAlgorithmAttribute)) {
+    ASSIGN_OR_RETURN(upload.checksum_algorithm,
+                     ParseAlgorithm(record.attributes.at(kAlgorithmAttribute)));
+  }
+  return upload;
+}
+
+// Calls `visit_file` until it returns false.
+absl::Status VisitStagingFiles(Client& client, ListOptions options,
+                               const std::function<bool(const FileInfo&)>& visit_file) {
+  for (;;) {
+    ASSIGN_OR_RETURN(const ListPage page, client.ListStagingFiles(options).Get());
+    if (!std::ranges::all_of(page.entries, visit_file) || !page.next_start_after) return {};
+    options.start_after = *page.next_start_after;
+  }
+}
+
+absl::Status FinishPart(Client& client, Part& part) {
+  part.modification_time_unix_ns = absl::GetCurrentTimeNanos();
+  const FileUpdate update{
+      .set_attributes = EncodeDigest(part.digest, part.size, part.modification_time_unix_ns),
+      .modification_time_unix_ns = part.modification_time_unix_ns};
+  return client.UpdateFile(FileReference::FromId(part.file_id), update).Get().status();
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
+                                         Attributes attributes) {
+  if (upload.checksum_algorithm) {
+    attributes[kAlgorithmAttribute] = GetAlgorithmName(*upload.checksum_algorithm);
+  }
+  if (upload.has_full_object_checksum) attributes[kFullObjectAttribute] = "1";
+  std::string upload_id = GenerateIdentifier();
+  RETURN_IF_ERROR(
+      CreateKeyedFile(client, upload, GetUploadKey(upload.object, upload_id), attributes).status());
+  return upload_id;
+}
+
+absl::StatusOr<Upload> FindUpload(Context& context) {
+  const ObjectName& name = context.request.object;
+  const std::string upload_id = context.request.GetParameter("uploadId");
+  if (upload_id.size() == kIdentifierLength &&
+      std::ranges::all_of(upload_id, absl::ascii_isxdigit)) {
+    const std::string key = GetUploadKey(name, upload_id);
+    ASSIGN_OR_RETURN(const ListPage page, context.client.ListStagingFiles({.prefix = key}).Get());
+    const auto record = std::ranges::find(page.entries, key, &FileInfo::name);
+    if (record != page.entries.end()) return DecodeUpload(name.bucket, *record);
+  }
+  RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
+  return MakeError("NoSuchUpload",
+                   "the upload does not exist, or was completed, aborted or expired");
+}
+
+absl::Status VisitUploads(Client& client, const ObjectName& start,
+                          const std::string& start_upload_id, const std::string& key_prefix,
+                          const std::function<bool(const Upload&)>& visit_upload) {
+  // "~" is above every hexadecimal digit.
+  const ListOptions options{
+      .start_after = GetUploadKey(start, start_upload_id.empty() ? "~" : start_upload_id),
+      .prefix = GetUploadPrefix({start.bucket, key_prefix})};
+  return VisitStagingFiles(client, options, [&](const FileInfo& record) {
+    const absl::StatusOr<Upload> upload = DecodeUpload(start.bucket, record);
+    return !upload.ok() || visit_upload(*upload);
+  });
+}
+
+absl::StatusOr<Part> StorePart(Client& client, const Upload& upload, uint64_t part_number,
+                               const std::function<absl::Status(Part& part)>& write_content) {
+  ASSIGN_OR_RETURN(
+      const FileInfo file,
+      CreateKeyedFile(client, upload, GetAttemptPrefix(upload, part_number) + GenerateIdentifier(),
+                      {}));
+  Part part{.file_id = file.file_id};
+  absl::Status status = write_content(part);
+  if (status.ok()) status = FinishPart(client, part);
+  if (status.ok()) return part;
+  // Not awaited, so that a refusal stays fast. If it fails, the end of the upload discards the
+  // file.
+  static_cast<void>(client.DiscardStagingFiles({file.file_id}));
+  if (!absl::IsNotFound(status)) return status;
+  return MakeError("NoSuchUpload", "the upload ended while the part was being written");
+}
+
+absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& upload,
+                                            uint64_t start_number, uint64_t max_count) {
+  RETURN_IF_ERROR(context.ReserveMemory(kPartListingDemand));
+  const ListOptions options{
+      .start_after = GetAttemptPrefix(upload, std::min(start_number, kMaxPartNumber) + 1),
+      .prefix = GetPartPrefix(upload)};
+  PartListing listing;
+  RETURN_IF_ERROR(VisitStagingFiles(context.client, options, [&](const FileInfo& file) {
+    listing.file_ids.push_back(file.file_id);
+    const std::optional<ContentDigest> digest = FindStoredDigest(file);
+    uint64_t number = 0;
+    if (digest &&
+        absl::SimpleAtoi(file.name.substr(options.prefix.size(), kPartNumberLength), &number) &&
+        file.version >= listing.parts[number].version) {
+      listing.parts[number] = {file.file_id, file.version, file.size,
+                               file.modification_time_unix_ns, *digest};
+    }
+    return listing.parts.size() <= max_count;
+  }));
+  return listing;
+}
+
+absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids) {
+  for (size_t start = 0; start < file_ids.size(); start += kMaxDiscardedFiles) {
+    const size_t end = std::min(start + kMaxDiscardedFiles, file_ids.size());
+    RETURN_IF_ERROR(
+        client.DiscardStagingFiles({file_ids.begin() + start, file_ids.begin() + end}).Get());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace rackfs::s3

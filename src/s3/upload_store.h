@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "rackfs/client.h"
+#include "s3/context.h"
+#include "s3/object_metadata.h"
+
+// The state of multipart uploads. It consists of staging files with these keys, so any gateway can
+// continue an upload, and the masters expire abandoned ones:
+//
+//   s3/1/upload/BUCKET/KEY\x01UPLOAD_ID    empty; its attributes are those of the future object
+//   s3/1/part/UPLOAD_ID/NUMBER/ATTEMPT     one attempt at a part; it counts once it has a digest
+
+namespace rackfs::s3 {
+
+inline constexpr uint64_t kMaxPartNumber = 10'000;
+
+struct Upload {
+  ObjectName object;
+  std::string upload_id;
+  FileInfo record;
+  std::optional<Algorithm> checksum_algorithm;
+  // The object's checksum is the CRC of its content, rather than a hash of the parts' checksums.
+  bool has_full_object_checksum = false;
+};
+
+struct Part {
+  uint64_t file_id = 0;
+  uint64_t version = 0;
+  uint64_t size = 0;
+  int64_t modification_time_unix_ns = 0;
+  ContentDigest digest;
+};
+
+struct PartListing {
+  // The latest completed attempt for each part number.
+  std::map<uint64_t, Part> parts;
+  // Of all attempts.
+  std::vector<uint64_t> file_ids;
+};
+
+// Stores `upload`, whose `upload_id` and `record` are ignored, and returns its new id.
+absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
+                                         Attributes attributes);
+
+// Returns the upload that the request names, or NoSuchUpload.
+absl::StatusOr<Upload> FindUpload(Context& context);
+
+// Calls `visit_upload` in the order of key and upload id until it returns false. Starts after
+// (`start.key`, `start_upload_id`), or after all uploads of that key if the id is empty.
+absl::Status VisitUploads(Client& client, const ObjectName& start,
+                          const std::string& start_upload_id, const std::string& key_prefix,
+                          const std::function<bool(const Upload&)>& visit_upload);
+
+// Stores a new attempt at the part `part_number`. `write_content` fills the staging file
+// `part.file_id`, and sets the size and digest. After an error, earlier attempts are unchanged.
+absl::StatusOr<Part> StorePart(Client& client, const Upload& upload, uint64_t part_number,
+                               const std::function<absl::Status(Part& part)>& write_content);
+
+// Lists the parts above `start_number`, and stops after `max_count` + 1 of them.
+absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& upload,
+                                            uint64_t start_number = 0,
+                                            uint64_t max_count = kMaxPartNumber);
+
+// Accepts any number of ids.
+absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids);
+
+}  // namespace rackfs::s3

@@ -1,0 +1,104 @@
+#include "s3/errors.h"
+#include "s3/object_store.h"
+#include "s3/operations.h"
+#include "s3/payload.h"
+#include "s3/xml.h"
+
+namespace rackfs::s3 {
+namespace {
+
+absl::Status MakeDirectoryContentError() {
+  return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and must be empty)");
+}
+
+absl::Status PublishDirectory(Client& client, const PublishOptions& target) {
+  if (!target.overwrite || target.expected_file_id) {
+    return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
+  }
+  const absl::StatusOr<FileInfo> directory =
+      client.CreateDirectory(target.path, {.create_parents = true}).Get();
+  if (absl::IsAlreadyExists(directory.status())) {
+    return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
+  }
+  RETURN_IF_ERROR(directory.status());
+  FileUpdate update{.set_attributes = target.attributes};
+  update.set_attributes[kDirectoryMarkerAttribute] = "1";
+  for (const auto& [key, value] : SelectHeaderAttributes(directory->attributes)) {
+    if (!target.attributes.contains(key)) update.removed_attribute_keys.push_back(key);
+  }
+  const absl::Status status =
+      client.UpdateFile(FileReference::FromId(directory->file_id), update).Get().status();
+  // A concurrent deletion of the last object below it removes a directory that has no marker yet.
+  return absl::IsNotFound(status) ? MakeError("SlowDown", "the directory was removed meanwhile")
+                                  : status;
+}
+
+absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
+  ASSIGN_OR_RETURN(ContentDigest digest,
+                   ReadPayload(context, [](const Buffer&) { return MakeDirectoryContentError(); }));
+  RETURN_IF_ERROR(PublishDirectory(context.client, target));
+  return digest;
+}
+
+absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& target) {
+  const FileWriter writer = context.client.CreateFile(target);
+  ASSIGN_OR_RETURN(const WrittenContent content, WritePayload(context, writer));
+  const Attributes digest_attribute =
+      EncodeDigest(content.digest, content.size, *target.modification_time_unix_ns);
+  RETURN_IF_ERROR(writer.Close(digest_attribute).Get().status());
+  return content.digest;
+}
+
+absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& source,
+                                          PublishOptions target) {
+  if (context.request.object.IsDirectory()) {
+    if (source.size > 0) return MakeDirectoryContentError();
+    RETURN_IF_ERROR(PublishDirectory(context.client, target));
+    return GetDigest({.is_directory = true});
+  }
+  ASSIGN_OR_RETURN(const auto algorithm, FindRequestedAlgorithm(context.request));
+  ASSIGN_OR_RETURN(ContentDigest digest,
+                   GetCopyDigest(context, source, {0, source.size}, algorithm));
+  target.attributes.merge(EncodeDigest(digest, source.size, *target.modification_time_unix_ns));
+  std::vector<ConcatenationSource> sources;
+  if (!source.is_directory) {
+    sources.push_back({FileReference::FromId(source.file_id), {}, source.version});
+  }
+  RETURN_IF_ERROR(context.client.Concatenate(sources, target).Get().status());
+  return digest;
+}
+
+}  // namespace
+
+absl::Status PutObject(Context& context) {
+  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
+  ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
+  const absl::StatusOr<ContentDigest> digest = context.request.object.IsDirectory()
+                                                   ? PutDirectory(context, target)
+                                                   : PutFile(context, target);
+  RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
+  return context.exchange.SendResponse(200, FormatDigestHeaders(*digest));
+}
+
+absl::Status CopyObject(Context& context) {
+  RETURN_IF_ERROR(ReadSmallPayload(context, 0).status());
+  const std::string directive =
+      context.request.FindHeader("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    return absl::InvalidArgumentError("x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
+  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
+  if (directive == "COPY") attributes = SelectHeaderAttributes(source.attributes);
+  ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
+  const absl::StatusOr<ContentDigest> digest = CopyContent(context, source, target);
+  RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
+
+  XmlResponse response("CopyObjectResult");
+  response.AddText("ETag", digest->GetQuotedEtag())
+      .AddTime("LastModified", *target.modification_time_unix_ns)
+      .AddChecksum(digest->checksum);
+  return response.SendTo(context.exchange);
+}
+
+}  // namespace rackfs::s3

@@ -1,0 +1,83 @@
+#include "s3/xml.h"
+
+#include <sstream>
+
+#include <absl/strings/escaping.h>
+#include <absl/time/time.h>
+
+#include "s3/errors.h"
+#include "s3/payload.h"
+
+namespace rackfs::s3 {
+namespace {
+
+// Enough for 10,000 parts with checksums, or 1,000 keys of the greatest length.
+constexpr uint64_t kMaxDocumentBytes = 4 * kMiB;
+// The parsed form of the smallest element, "<a/>", has 64 bytes.
+constexpr uint64_t kMemoryPerDocumentByte = 20;
+
+}  // namespace
+
+XmlElement& XmlElement::AddText(const std::string& name, const std::string& text) {
+  node_.append_child(name.c_str()).text() = text.c_str();
+  return *this;
+}
+
+XmlElement& XmlElement::AddNumber(const char* name, uint64_t value) {
+  return AddText(name, std::to_string(value));
+}
+
+XmlElement& XmlElement::AddBoolean(const char* name, bool value) {
+  return AddText(name, value ? "true" : "false");
+}
+
+XmlElement& XmlElement::AddTime(const char* name, int64_t unix_ns) {
+  // Whole seconds, so that it equals the Last-Modified header.
+  return AddText(name, absl::FormatTime("%E4Y-%m-%dT%H:%M:%S.000Z", absl::FromUnixNanos(unix_ns),
+                                        absl::UTCTimeZone()));
+}
+
+XmlElement& XmlElement::AddChecksum(const std::optional<Checksum>& checksum) {
+  if (!checksum) return *this;
+  return AddText("Checksum" + GetAlgorithmName(checksum->algorithm), checksum->value);
+}
+
+XmlElement& XmlElement::AddError(const absl::Status& status) {
+  // A message may quote any bytes of the request.
+  std::string message(status.message());
+  if (!std::ranges::all_of(message, absl::ascii_isprint)) message = absl::CHexEscape(message);
+  return AddText("Code", GetErrorCode(status).name).AddText("Message", message);
+}
+
+XmlResponse::XmlResponse(const char* root_name) : XmlElement({}) {
+  node_ = document_.append_child(root_name);
+  // botocore does not recognize an error that has a namespace.
+  if (std::string_view(root_name) != "Error") {
+    node_.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
+  }
+}
+
+absl::Status XmlResponse::SendTo(http::Exchange& exchange, int status_code,
+                                 http::Fields headers) const {
+  std::ostringstream stream;
+  document_.save(stream, "", pugi::format_raw);
+  headers["Content-Type"] = "application/xml";
+  return exchange.SendResponse(status_code, headers, stream.view());
+}
+
+absl::StatusOr<pugi::xml_document> ReadXmlPayload(Context& context, const char* root_name) {
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> size, GetPayloadSize(context));
+  RETURN_IF_ERROR(context.ReserveMemory(
+      {std::min(size.value_or(UINT64_MAX), kMaxDocumentBytes) * kMemoryPerDocumentByte}));
+  ASSIGN_OR_RETURN(const std::string text, ReadSmallPayload(context, kMaxDocumentBytes));
+  pugi::xml_document document;
+  const pugi::xml_parse_result result = document.load_buffer(
+      text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single);
+  if (!result) return MakeError("MalformedXML", result.description());
+  if (std::string_view(document.document_element().name()) != root_name) {
+    return MakeError("MalformedXML", absl::StrFormat("expected the root element %s", root_name));
+  }
+  return document;
+}
+
+}  // namespace rackfs::s3

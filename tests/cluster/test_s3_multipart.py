@@ -1,0 +1,125 @@
+"""Multipart uploads through the S3 gateway."""
+
+import base64
+import hashlib
+import zlib
+
+import pytest
+
+from local_cluster import MIB, generate_bytes
+from s3_gateway import Gateway
+
+CONTENTS = [generate_bytes(5 * MIB, 1), generate_bytes(5 * MIB + 1, 2), b"last"]
+
+
+def create_upload(s3, bucket, key="dir/key", **options):
+    """Returns the arguments that name the new upload."""
+    response = s3.create_multipart_upload(Bucket=bucket, Key=key, **options)
+    return {"Bucket": bucket, "Key": key, "UploadId": response["UploadId"]}
+
+
+def upload_parts(s3, upload, contents):
+    return [{"PartNumber": number,
+             "ETag": s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]}
+            for number, content in enumerate(contents, 1)]
+
+
+def encode_crc32(content):
+    return base64.b64encode(zlib.crc32(content).to_bytes(4, "big")).decode()
+
+
+def test_upload_continues_on_another_gateway(shared_cluster, s3, bucket, expect_error):
+    with Gateway(shared_cluster) as other_gateway:
+        other_s3 = other_gateway.create_client()
+        upload = create_upload(other_s3, bucket, Metadata={"name": "value"})
+        upload_parts(other_s3, upload, [b"replaced", b"replaced", b"replaced", b"unused"])
+    parts = upload_parts(s3, upload, CONTENTS)
+    with expect_error("BadDigest"):
+        s3.upload_part(**upload, PartNumber=1, Body=b"bad", ContentMD5="A" * 22 + "==")
+    pages = s3.get_paginator("list_parts").paginate(**upload, PaginationConfig={"PageSize": 3})
+    assert list(pages.search("Parts[].Size")) == [*map(len, CONTENTS), len("unused")]
+    assert shared_cluster.list_names(f"/{bucket}") == []
+
+    etags = [s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["ETag"]
+             for _ in range(2)]
+
+    digests = b"".join(hashlib.md5(content).digest() for content in CONTENTS)
+    response = s3.get_object(Bucket=bucket, Key=upload["Key"])
+    assert [*etags, response["ETag"]] == [f'"{hashlib.md5(digests).hexdigest()}-3"'] * 3
+    assert response["Body"].read() == b"".join(CONTENTS)
+    assert response["Metadata"] == {"name": "value"}
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+
+
+def test_invalid_completion_publishes_nothing(s3, bucket, expect_error):
+    upload = create_upload(s3, bucket)
+    first, second = upload_parts(s3, upload, [b"small", b"last"])
+    for parts, code in [([first, second], "EntityTooSmall"), ([second, first], "InvalidPartOrder"),
+                        ([{**first, "ETag": second["ETag"]}], "InvalidPart"),
+                        ([{**first, "PartNumber": 3}], "InvalidPart"), ([], "MalformedXML")]:
+        with expect_error(code):
+            s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    s3.abort_multipart_upload(**upload)
+
+    with expect_error("NoSuchUpload"):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [first]})
+    with expect_error("NoSuchUpload"):
+        upload_parts(s3, upload, [b"late"])
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+@pytest.mark.parametrize("options", [{}, {"ChecksumAlgorithm": "CRC32"}])
+def test_part_copy_shares_the_chunks_of_its_source(shared_cluster, s3, bucket, options):
+    content = b"".join(CONTENTS)
+    s3.put_object(Bucket=bucket, Key="source", Body=content)
+    upload = create_upload(s3, bucket, **options)
+    parts = [{"PartNumber": number,
+              "ETag": s3.upload_part_copy(**upload, PartNumber=number, CopySource=f"{bucket}/source",
+                                          **copy_range)["CopyPartResult"]["ETag"]}
+             for number, copy_range in [(1, {}), (7, {"CopySourceRange": "bytes=3-99"})]]
+
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    assert parts[0]["ETag"] == f'"{hashlib.md5(content).hexdigest()}"'
+    assert shared_cluster.read_file(f"/{bucket}/dir/key") == content + content[3:100]
+    assert ({extent["chunk_id"] for extent in shared_cluster.get_report("locate", f"/{bucket}/dir/key")}
+            == {extent["chunk_id"] for extent in shared_cluster.get_report("locate", f"/{bucket}/source")})
+
+
+def test_composite_checksum(s3, bucket):
+    upload = create_upload(s3, bucket, ChecksumAlgorithm="CRC32")
+    parts = upload_parts(s3, upload, CONTENTS)
+
+    response = s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    digests = b"".join(base64.b64decode(encode_crc32(content)) for content in CONTENTS)
+    assert response["ChecksumCRC32"] == encode_crc32(digests) + "-3"
+
+
+def test_full_object_checksum_is_verified(gateway, s3, bucket, expect_error):
+    _, body = gateway.send_request("POST", f"/{bucket}/key?uploads", headers={
+        "x-amz-checksum-algorithm": "CRC32", "x-amz-checksum-type": "FULL_OBJECT"})
+    [listed_upload] = s3.list_multipart_uploads(Bucket=bucket)["Uploads"]
+    assert listed_upload["UploadId"].encode() in body
+    upload = {"Bucket": bucket, "Key": "key", "UploadId": listed_upload["UploadId"]}
+    upload["MultipartUpload"] = {"Parts": upload_parts(s3, upload, CONTENTS)}
+
+    with expect_error("BadDigest"):
+        s3.complete_multipart_upload(**upload, ChecksumCRC32=encode_crc32(b"other"))
+    s3.complete_multipart_upload(**upload, ChecksumCRC32=encode_crc32(b"".join(CONTENTS)))
+
+
+def test_uploads_are_listed_in_order(s3, bucket):
+    upload_ids = [create_upload(s3, bucket, key)["UploadId"]
+                  for key in ["a", "a", "a b", "b/1", "b/2", "c"]]
+    paginator = s3.get_paginator("list_multipart_uploads")
+
+    def search_pages(expression, **options):
+        pages = paginator.paginate(Bucket=bucket, **options, PaginationConfig={"PageSize": 1})
+        return list(filter(None, pages.search(expression)))
+
+    assert search_pages("Uploads[].UploadId") == upload_ids
+    assert search_pages("Uploads[].Key", Prefix="b/") == ["b/1", "b/2"]
+    assert (search_pages("Uploads[].Key || CommonPrefixes[].Prefix", Delimiter="/")
+            == ["a", "a", "a b", "b/", "c"])

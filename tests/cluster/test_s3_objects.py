@@ -1,0 +1,199 @@
+"""Buckets, objects and listings of the S3 gateway."""
+
+import datetime
+import hashlib
+import itertools
+import ssl
+import subprocess
+import urllib.request
+import uuid
+
+import pytest
+
+from local_cluster import MIB, generate_bytes
+from s3_gateway import Gateway
+
+
+def compute_etag(content):
+    return f'"{hashlib.md5(content).hexdigest()}"'
+
+
+def list_keys(s3, bucket, operation="list_objects_v2", **options):
+    """Returns the keys and common prefixes of all pages."""
+    keys = []
+    for page in s3.get_paginator(operation).paginate(Bucket=bucket, **options):
+        page_keys = [entry["Key"] for entry in page.get("Contents", [])]
+        assert page_keys == sorted(page_keys)
+        keys += sorted(page_keys + [entry["Prefix"] for entry in page.get("CommonPrefixes", [])])
+    return keys
+
+
+def test_bucket_can_be_deleted_after_its_last_object(s3, expect_error):
+    name = uuid.uuid4().hex
+    with expect_error("NoSuchBucket"):
+        s3.put_object(Bucket=name, Key="a/b/c")
+    s3.create_bucket(Bucket=name)
+    s3.head_bucket(Bucket=name)
+    assert name in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]
+    s3.put_object(Bucket=name, Key="a/b/c")
+    with expect_error("BucketNotEmpty"):
+        s3.delete_bucket(Bucket=name)
+
+    s3.delete_object(Bucket=name, Key="a/b/c")
+
+    assert list_keys(s3, name, Delimiter="/") == []
+    s3.delete_bucket(Bucket=name)
+    for operation in [s3.list_objects_v2, s3.delete_bucket]:
+        with expect_error("NoSuchBucket"):
+            operation(Bucket=name)
+
+
+@pytest.mark.parametrize("size", [0, 1, MIB, 7 * MIB + 3])
+def test_object_is_the_file_and_keeps_its_metadata(shared_cluster, s3, bucket, size):
+    content, key = generate_bytes(size), "dir/é +%&<?#~.bin"
+
+    response = s3.put_object(Bucket=bucket, Key=key, Body=content, ContentType="video/mp4",
+                             Metadata={"title": "a  b"}, ChecksumAlgorithm="SHA256")
+
+    assert response["ETag"] == compute_etag(content)
+    assert shared_cluster.read_file(f"/{bucket}/{key}") == content
+    response = s3.get_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
+    assert response["Body"].read() == content and "ChecksumSHA256" in response
+    for headers in [response, s3.head_object(Bucket=bucket, Key=key)]:
+        assert ([headers[name] for name in ["ETag", "ContentLength", "ContentType", "Metadata"]]
+                == [compute_etag(content), size, "video/mp4", {"title": "a  b"}])
+
+
+@pytest.mark.parametrize("command", [("append",), ("write", "--offset=0")])
+def test_etag_changes_with_a_write_through_another_interface(shared_cluster, s3, bucket, command):
+    etags = [s3.put_object(Bucket=bucket, Key="key", Body=b"abc")["ETag"]]
+    for _ in range(2):
+        shared_cluster.run_command(*command, "-", f"/{bucket}/key", stdin=b"x")
+        etags.append(s3.head_object(Bucket=bucket, Key="key")["ETag"])
+        assert etags[-1].endswith('-1"')
+        assert s3.list_objects(Bucket=bucket)["Contents"][0]["ETag"] == etags[-1]
+    assert len(set(etags)) == 3
+
+
+def test_ranges(gateway, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="key", Body=b"0123456789")
+    for headers, expected_response in [
+            ({"Range": "bytes=2-4"}, (206, b"234")), ({"Range": "bytes=7-"}, (206, b"789")),
+            ({"Range": "bytes=8-99"}, (206, b"89")), ({"Range": "bytes=-2"}, (206, b"89")),
+            ({"Range": "bytes=-99"}, (206, b"0123456789")),
+            ({"Range": "bytes=4-2"}, (200, b"0123456789")),
+            ({"Range": "bytes=0-2", "If-Range": '"other"'}, (200, b"0123456789")),
+            ({"Range": "bytes=10-"}, (416, b"InvalidRange")),
+            ({"Range": "bytes=-0"}, (416, b"InvalidRange")),
+            ({"Range": "bytes=0-1,3-4"}, (501, b"NotImplemented"))]:
+        assert gateway.send_request("GET", f"/{bucket}/key", headers=headers) == expected_response
+
+
+def test_conditional_reads(s3, bucket, expect_error):
+    name = {"Bucket": bucket, "Key": "key"}
+    etag = s3.put_object(**name, Body=b"content")["ETag"]
+    time = s3.head_object(**name)["LastModified"]
+    earlier_time = time - datetime.timedelta(seconds=1)
+    for condition in [{"IfMatch": etag, "IfUnmodifiedSince": earlier_time},
+                      {"IfNoneMatch": '"other"'}, {"IfModifiedSince": earlier_time},
+                      {"IfUnmodifiedSince": time}]:
+        assert s3.get_object(**name, **condition)["Body"].read() == b"content"
+    for condition, code in [({"IfMatch": '"other"'}, "PreconditionFailed"),
+                            ({"IfUnmodifiedSince": earlier_time}, "PreconditionFailed"),
+                            ({"IfNoneMatch": etag}, "304"), ({"IfModifiedSince": time}, "304")]:
+        with expect_error(code):
+            s3.get_object(**name, **condition)
+
+
+def test_conditional_writes(gateway, bucket):
+    for body, headers, expected_status in [
+            (b"0", {"If-Match": "*"}, 404), (b"1", {"If-None-Match": "*"}, 200),
+            (b"2", {"If-None-Match": "*"}, 412), (b"3", {"If-Match": compute_etag(b"1")}, 200),
+            (b"4", {"If-Match": compute_etag(b"1")}, 412)]:
+        assert gateway.send_request("PUT", f"/{bucket}/key", body, headers)[0] == expected_status
+    assert gateway.send_request("GET", f"/{bucket}/key") == (200, b"3")
+
+
+def test_copy_shares_the_chunks_of_its_source(shared_cluster, s3, bucket, expect_error):
+    content, source = generate_bytes(3 * MIB), {"Bucket": bucket, "Key": "a b"}
+    s3.put_object(**source, Body=content, Metadata={"name": "old"})
+
+    s3.copy_object(Bucket=bucket, Key="copy", CopySource=source)
+    s3.copy_object(**source, CopySource=source, MetadataDirective="REPLACE", Metadata={"n": "new"})
+
+    assert s3.head_object(**source)["Metadata"] == {"n": "new"}
+    copy = s3.get_object(Bucket=bucket, Key="copy")
+    assert (copy["ETag"], copy["Metadata"]) == (compute_etag(content), {"name": "old"})
+    assert copy["Body"].read() == content
+    source_chunk_ids, copy_chunk_ids = (
+        [extent["chunk_id"] for extent in shared_cluster.get_report("locate", f"/{bucket}/{key}")]
+        for key in ["a b", "copy"])
+    assert source_chunk_ids == copy_chunk_ids
+    with expect_error("PreconditionFailed"):
+        s3.copy_object(Bucket=bucket, Key="copy", CopySource=source, CopySourceIfMatch='"other"')
+
+
+def test_key_that_ends_in_a_slash_is_a_directory(shared_cluster, s3, bucket, expect_error):
+    for key in ["marked/", "marked/file", "implicit/file"]:
+        s3.put_object(Bucket=bucket, Key=key)
+    shared_cluster.run_command("mkdir", f"/{bucket}/empty")
+    assert list_keys(s3, bucket) == ["empty/", "implicit/file", "marked/", "marked/file"]
+    assert s3.get_object(Bucket=bucket, Key="marked/")["Body"].read() == b""
+    for key in ["implicit/", "marked", "marked/file/", "marked/file/below"]:
+        with expect_error("NoSuchKey"):
+            s3.get_object(Bucket=bucket, Key=key)
+    for key in ["marked", "marked/file/", "marked/file/below"]:
+        with expect_error("KeyConflict"):
+            s3.put_object(Bucket=bucket, Key=key)
+
+    keys = ["empty/", "implicit/file", "marked/file", "missing", "../x"]
+    response = s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key} for key in keys]})
+
+    assert [entry["Key"] for entry in response["Deleted"]] == keys[:-1]
+    assert [entry["Code"] for entry in response["Errors"]] == ["InvalidArgument"]
+    assert list_keys(s3, bucket) == ["marked/"]
+
+
+@pytest.mark.parametrize("operation, marker_name",
+                         [("list_objects", "Marker"), ("list_objects_v2", "StartAfter")])
+def test_listing_matches_a_sorted_set_of_keys(s3, bucket, operation, marker_name):
+    keys = sorted(["a b", "a-b", "a.b/c", "a/", "a/b-c/d", "a/b/c", "a/b/d", "a/b0", "a0", "b/+%",
+                   "b/c/d/", "é/\x01", "\U0001f600"])
+    for key in keys:
+        s3.put_object(Bucket=bucket, Key=key)
+
+    for prefix, delimiter, marker, page_size in itertools.product(
+            ["", "a", "a/", "a/b", "a//", "a0/", "c/"], ["", "/", "-"], ["", "a/b", "a/b/c", "b"],
+            [1, 1000]):
+        groups = {prefix + "".join(key[len(prefix):].partition(delimiter or "\0")[:2])
+                  for key in keys if key.startswith(prefix)}
+        options = {"Prefix": prefix, "Delimiter": delimiter, marker_name: marker}
+        assert (list_keys(s3, bucket, operation, **options, PaginationConfig={"PageSize": page_size})
+                == sorted(group for group in groups if group > marker)), options
+
+
+def test_virtual_host_addressing(gateway, bucket):
+    headers = {"Host": f"{bucket}.localhost:{gateway.port}"}
+    assert gateway.send_request("PUT", "/dir/key", b"content", headers)[0] == 200
+    assert gateway.send_request("GET", f"/{bucket}/dir/key") == (200, b"content")
+
+
+def test_https_with_checksum_trailer_and_presigned_url(shared_cluster, bucket, tmp_path):
+    certificate, private_key = str(tmp_path / "certificate.pem"), tmp_path / "key.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey=rsa:2048", "-nodes", "-subj=/CN=test",
+                    "-addext=subjectAltName=IP:127.0.0.1", "-keyout", private_key, "-out",
+                    certificate], check=True)
+    content, name = generate_bytes(9 * MIB), {"Bucket": bucket, "Key": "a b"}
+    with Gateway(shared_cluster, "--tls-certificate", certificate, "--tls-key",
+                 private_key) as gateway:
+        s3 = gateway.create_client(verify=certificate)
+        s3.put_object(**name, Body=content, ChecksumAlgorithm="CRC32C")
+        url = s3.generate_presigned_url("get_object", {**name, "ResponseContentType": "a/b"})
+
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=certificate)))
+        with opener.open(url) as response:
+            assert response.read() == content
+            assert response.headers["Content-Type"] == "a/b"
+            assert "Content-Encoding" not in response.headers
