@@ -15,6 +15,8 @@ if [[ ${1:-} == lint ]]; then
 fi
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist ffmpeg fio rsync)
+  packages+=(awscli openssl python3-boto3 rclone restic samtools)
+  command -v npm >/dev/null || packages+=(npm)
 fi
 
 installed_packages=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n')
@@ -23,10 +25,15 @@ for package in "${packages[@]}"; do
   grep --quiet --line-regexp --fixed-strings "installed $package" <<<"$installed_packages" ||
     missing_packages+=("$package")
 done
-((${#missing_packages[@]} > 0)) || exit 0
+if ((${#missing_packages[@]} > 0)); then
+  echo "Installing ${missing_packages[*]}"
+  apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet)
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+fi
 
-echo "Installing ${missing_packages[*]}"
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet)
-((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
-"${apt_get[@]}" update
-"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+sdk_directory=$(dirname "$0")/../tests/cluster/s3_sdk
+if [[ -n ${1:-} && ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
+  npm ci --prefix "$sdk_directory" --ignore-scripts --no-audit --no-fund
+fi

@@ -182,12 +182,17 @@ absl::Status SignatureVerifier::VerifyTrailer(const std::string& digest,
                          signature);
 }
 
+std::string SignatureVerifier::ComputeSignature(std::string_view algorithm_suffix,
+                                                const std::string& text) const {
+  return absl::BytesToHexString(ComputeHmac(
+      signing_key_, absl::StrFormat("%s%s\n%s\n%s\n%s", kAlgorithm, algorithm_suffix,
+                                    authorization_.timestamp, authorization_.scope, text)));
+}
+
 absl::Status SignatureVerifier::VerifySignature(std::string_view algorithm_suffix,
                                                 const std::string& text,
                                                 const std::string& signature) const {
-  const std::string expected_signature = absl::BytesToHexString(ComputeHmac(
-      signing_key_, absl::StrFormat("%s%s\n%s\n%s\n%s", kAlgorithm, algorithm_suffix,
-                                    authorization_.timestamp, authorization_.scope, text)));
+  const std::string expected_signature = ComputeSignature(algorithm_suffix, text);
   if (signature.size() == expected_signature.size() &&
       CRYPTO_memcmp(signature.data(), expected_signature.data(), signature.size()) == 0) {
     return absl::OkStatus();

@@ -38,6 +38,9 @@ class SignatureVerifier {
   absl::Status VerifyChunk(const std::string& digest, const std::string& signature);
   absl::Status VerifyTrailer(const std::string& digest, const std::string& signature) const;
 
+  // Signs `text`, which is the part of the string to sign that follows the scope.
+  std::string ComputeSignature(std::string_view algorithm_suffix, const std::string& text) const;
+
   // Returns the signed value of x-amz-content-sha256.
   const std::string& GetPayloadHash() const { return authorization_.payload_hash; }
 

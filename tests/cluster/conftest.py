@@ -1,11 +1,14 @@
+import contextlib
 import os
 import re
 import shutil
 import uuid
 
 import pytest
+from botocore.exceptions import ClientError
 
 from local_cluster import LocalCluster
+from s3_gateway import Gateway
 
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Cc]heck failed|terminate called")
 
@@ -57,3 +60,32 @@ def directory(shared_cluster):
     path = f"/{uuid.uuid4().hex}"
     shared_cluster.run_command("mkdir", path)
     return path
+
+
+@pytest.fixture(scope="session")
+def gateway(shared_cluster):
+    """A gateway with the administrator's key of `shared_cluster`."""
+    with Gateway(shared_cluster) as new_gateway:
+        yield new_gateway
+
+
+@pytest.fixture(scope="session")
+def s3(gateway):
+    return gateway.create_client()
+
+
+@pytest.fixture
+def bucket(directory):
+    return directory[1:]
+
+
+@pytest.fixture
+def expect_error():
+    """A context manager that asserts an S3 error code."""
+    @contextlib.contextmanager
+    def check_error_code(expected_code):
+        with pytest.raises(ClientError) as error:
+            yield
+        assert error.value.response["Error"]["Code"] == expected_code, error.value
+
+    return check_error_code

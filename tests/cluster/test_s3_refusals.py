@@ -88,7 +88,7 @@ def test_grants_quotas_and_revocation_apply(shared_cluster, gateway, tmp_path, e
             team_gateway.create_client(other_team).list_buckets()
 
     [key_id] = team.get_report("team", "list")[0]["key_ids"]
-    shared_cluster.run_command("team", "key", "revoke", name, key_id)
+    shared_cluster.run_command("team", "key", "revoke", name, "--id", key_id)
     with expect_error("InvalidAccessKeyId"):
         s3.list_objects_v2(Bucket=name)
 
