@@ -30,6 +30,9 @@ constexpr Duration kMinProbeDelay = 150ms;
 constexpr Duration kMinProbeTimeout = 250ms;
 constexpr Duration kProbeCallTimeout = 5s;
 
+// A chain that refuses frames is alive, and is left only if it accepts none for much longer.
+constexpr int kOverloadStallFactor = 5;
+
 // No server has this method, so its RPC layer answers without admission control or disk I/O.
 constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
     0, "Probe", MethodAccess::kClient};
@@ -230,7 +233,9 @@ TimePoint ChunkWriter::CheckProgress() {
   const TimePoint now = context_.runtime.GetTime();
   const Duration probe_delay = std::max(kMinProbeDelay, health.GetLatencyBound());
   if (pending_call_count_ == 0 && is_frame_waiting_) return now + probe_delay;
-  const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_);
+  const TimePoint stall_time =
+      progress_time_ + health.GetStallTimeout(progress_time_) *
+                           (resend_time_ > progress_time_ ? kOverloadStallFactor : 1);
   if (status_.ok() && now >= stall_time && now >= resend_time_) {
     health.RecordChainFailure(chunk_.replicas());
     is_abandoned_for_stall_ = pending_call_count_ > 0;

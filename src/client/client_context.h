@@ -3,6 +3,7 @@
 #include "client/chunk_pool.h"
 #include "client/client_session.h"
 #include "client/master_client.h"
+#include "client/memory_budget.h"
 #include "client/replica_health.h"
 #include "client/retry.h"
 #include "client/send_window.h"
@@ -23,27 +24,6 @@ inline constexpr uint32_t kLargeReadLane = 2;
 inline constexpr uint32_t kFirstWriteLane = 3;
 inline constexpr uint32_t kWriteLaneCount = 2;
 
-// The file data that one client buffers, 256 MiB in all. No deadlock is possible because the parts
-// that are waited for are released without any action of the application.
-struct MemoryBudget {
-  static constexpr uint64_t kWriteBytes = 128 * kMiB;
-  static constexpr uint64_t kReadAheadBytes = 96 * kMiB;
-  static constexpr uint64_t kDemandReadBytes = 32 * kMiB;
-
-  explicit MemoryBudget(Runtime& runtime)
-      : writes(runtime, kWriteBytes),
-        read_ahead(runtime, kReadAheadBytes),
-        demand_reads(runtime, kDemandReadBytes) {}
-
-  // Held until the bytes are committed.
-  Semaphore writes;
-  // Held until the application takes the bytes, and so never waited for.
-  Semaphore read_ahead;
-  // Held for a read for which the application is waiting.
-  Semaphore demand_reads;
-  size_t read_stream_count = 0;
-};
-
 // The state that all operations of one client share.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
@@ -54,15 +34,6 @@ struct ClientContext {
   // The time at which an operation fails unless it makes progress from now on.
   TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
 
-  // Waits for `byte_count` bytes of `memory`, which is a part of the memory budget.
-  Task<absl::StatusOr<Semaphore::Permit>> AcquireMemory(Semaphore& memory,
-                                                        uint64_t byte_count) const {
-    Semaphore::Permit permit = co_await memory.Acquire(byte_count, GetDeadline());
-    if (permit) co_return permit;
-    co_return MakeTimeoutError(
-        config.timeout, MakeOverloadedError("other operations hold all buffers of the client", 0s));
-  }
-
   Runtime& runtime;
   const ClientConfig config;
   RpcClient rpc{runtime,
@@ -72,7 +43,7 @@ struct ClientContext {
                              {.capacity = 256, .tokens_per_success = 0.5, .tokens_per_second = 20}};
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
-  MemoryBudget memory{runtime};
+  MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};
   SendWindow send_window{runtime};

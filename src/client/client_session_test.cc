@@ -56,6 +56,20 @@ TEST_F(ClientSessionTest, MutationInDoubtIsNotRepeatedInANewSession) {
   EXPECT_OK(RunTask(core_.Remove("/second")));
 }
 
+TEST_F(ClientSessionTest, RevocationDoesNotResolveAMutationInDoubt) {
+  ASSERT_OK_AND_ASSIGN(const AccessKey key, RunTask(core_.CreateTeam("video")));
+  const ClientNode member = StartClientWithKey(key.access_key, key.secret_key);
+  ASSERT_OK(member.RunTask(member.core->CreateDirectory("/video/first")));
+  world_.GetNetwork().PartitionOneWay(cluster_.FindLeader()->GetName(), "team-client");
+  const auto result = StartTask(member.process->GetRuntime(), member.core->Remove("/video/first"));
+  world_.RunFor(100ms);
+  ASSERT_OK(RunTask(core_.RevokeAccessKey("video", key.key_id)));
+  world_.GetHost("team-client").ResetConnections();
+  world_.GetNetwork().HealPartitions();
+
+  EXPECT_EQ(GetReason(*member.RunTask(result.TakeValue())), ErrorReason::kOutcomeUnknown);
+}
+
 TEST_F(ClientSessionTest, ExpiredSessionIsReopened) {
   WriteRandomFile("/before", 100);
   client_.process->Pause();

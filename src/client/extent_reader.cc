@@ -11,7 +11,8 @@
 namespace rackfs {
 namespace {
 
-constexpr Duration kMinReadCallTimeout = 10s;
+// An expired call also replaces a connection whose server has gone without closing it.
+constexpr Duration kMinCallTimeout = 5s;
 
 // Without a hedge token, or for a third attempt, a read waits at least this long.
 constexpr Duration kMinFailoverDelay = 500ms;
@@ -44,7 +45,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   request.set_length(length);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
-  const Duration timeout = std::max(kMinReadCallTimeout, context.config.timeout);
+  const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
   const auto reply =
       co_await context.rpc.Call(kReadChunkMethod, replica.address(), std::move(request),
                                 {.deadline = start_time + timeout,
@@ -112,10 +113,12 @@ Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext&
   request.set_offset(chunk_range.offset);
   request.set_length(chunk_range.length);
   request.set_verify_data(verify_data);
-  CO_ASSIGN_OR_RETURN(
-      Message<proto::CheckRangeResponse> reply,
-      co_await context.rpc.Call(kCheckRangeMethod, replica.address(), std::move(request),
-                                {.deadline = context.GetDeadline(), .lane = kControlLane}));
+  const Duration timeout =
+      verify_data ? std::max(kMinCallTimeout, context.config.timeout) : kMinCallTimeout;
+  CO_ASSIGN_OR_RETURN(Message<proto::CheckRangeResponse> reply,
+                      co_await context.rpc.Call(
+                          kCheckRangeMethod, replica.address(), std::move(request),
+                          {.deadline = context.runtime.GetTime() + timeout, .lane = kControlLane}));
   co_return std::move(reply.header);
 }
 
@@ -176,7 +179,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     if (!IsOverloaded(error)) {
       extents_->InvalidateExtent(extent);
       if (attempt_count == 1 && context_.runtime.GetTime() < deadline) continue;
-    } else if (!has_made_progress_ && !context_.retry_budget.TryConsumeToken()) {
+    } else if (!MayRetry(error)) {
       co_return error;
     }
     if (!co_await backoff.WaitForRetry(context_.runtime, error, deadline)) {
@@ -233,7 +236,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       co_return Part{range.data, range.data.size(), range.crc32c};
     } else {
       MergeReplicaError(completion->result.status(), error);
-      is_attempt_due = true;
+      is_attempt_due = MayRetry(completion->result.status());
+      if (!is_attempt_due && attempts.GetPendingCount() == 0) break;
     }
   }
   co_return error;
@@ -269,6 +273,10 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
   CO_ASSIGN_OR_RETURN(const Part part,
                       co_await ReadPart(extent, chunk_offset, std::min(length, kFrameBytes)));
   co_return Part{{}, part.length, part.crc32c};
+}
+
+bool ExtentReader::MayRetry(const absl::Status& error) {
+  return !IsOverloaded(error) || has_made_progress_ || context_.retry_budget.TryConsumeToken();
 }
 
 std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent,

@@ -34,6 +34,8 @@ class ExtentReader {
   // Returns the CRC32C of a range from the checksums that its replicas store.
   Task<absl::StatusOr<uint32_t>> FetchChecksum(uint64_t offset, uint64_t length);
 
+  bool HasMadeProgress() const { return has_made_progress_; }
+
   // Makes pending calls return instead of retrying.
   void Cancel() { is_cancelled_ = true; }
 
@@ -64,6 +66,9 @@ class ExtentReader {
   Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length);
   Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset,
                                        uint64_t length);
+
+  // A read that has not begun is retried after an overload refusal only within the retry budget.
+  bool MayRetry(const absl::Status& error);
 
   // Returns the replicas in the order in which to try them. The reads of a chunk keep to one disk,
   // or to one disk for each long run if that disk cannot keep up.

@@ -89,11 +89,6 @@ TEST_F(ExtentReaderTest, UnreachableReplicaIsNotDataLoss) {
   EXPECT_TRUE(IsRetryable(status)) << status;
 }
 
-TEST_F(ExtentReaderTest, CorruptionInTransitIsNeverReturned) {
-  world_.GetNetwork().GetConditions().stream_corruption_probability = 0.002;
-  for (int count = 0; count < 3; ++count) ExpectContent("/file", data_.GetView());
-}
-
 TEST_F(ExtentReaderTest, SlowDiskIsHedged) {
   MeasureSlowestRead(50);
   GetDisk(replicas_[0]).GetConditions().slowdown_factor = 1000;
@@ -106,10 +101,36 @@ TEST_F(ExtentReaderTest, TwoSilentReplicasStallForLessThanASecond) {
   EXPECT_LT(MeasureSlowestRead(200), 1);
 }
 
+TEST_F(ExtentReaderTest, ReadInFlightSurvivesAPowerCutOfAllItsReplicas) {
+  MeasureSlowestRead(50);
+  for (const ReplicaInfo& replica : replicas_) GetDisk(replica).GetConditions().is_stalled = true;
+  const auto result = StartInBackground(core_.ReadFile("/file", {7 * kMiB, 100}));
+  world_.RunFor(1s);
+  for (const ReplicaInfo& replica : replicas_) {
+    world_.GetHost(replica.server_name).CutPower();
+    GetDisk(replica).GetConditions().is_stalled = false;
+    cluster_.StartNode(cluster_.GetNode(replica.server_name));
+  }
+
+  EXPECT_TRUE(WaitForResult(result).value().GetView() == data_.GetView().substr(7 * kMiB, 100));
+}
+
 TEST_F(ExtentReaderTest, SlowClientLinkCausesFewHedges) {
   GetClientInterface().ingress.bytes_per_second = 2'000'000;
   for (int count = 0; count < 3; ++count) ExpectContent("/file", data_.GetView());
   EXPECT_LT(GetClientInterface().ingress.transferred_bytes, 4 * data_.size());
+}
+
+class UnencryptedTest : public ClientCoreTest {
+ protected:
+  UnencryptedTest() : ClientCoreTest({.use_encryption = false}) {}
+};
+
+TEST_F(UnencryptedTest, CorruptionInTransitIsNeitherStoredNorReturned) {
+  world_.GetNetwork().GetConditions().stream_corruption_probability = 0.01;
+  const Buffer data = WriteRandomFile("/file", 20 * kMiB);
+  for (int count = 0; count < 10; ++count) ExpectContent("/file", data.GetView());
+  EXPECT_GT(GetClientInterface().ingress.transferred_bytes, 10 * data.size() + kMiB);
 }
 
 }  // namespace

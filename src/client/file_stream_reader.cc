@@ -101,9 +101,9 @@ class FileStreamReader : public StreamReader {
         co_await extents_->ResolveExtent(fetch_offset_, end_offset_, {.is_continuation = true}));
     ReadAhead();
     if (!pieces_.empty()) co_return absl::OkStatus();
-    CO_ASSIGN_OR_RETURN(
-        Semaphore::Permit permit,
-        co_await context_.AcquireMemory(context_.memory.demand_reads, GetPieceLength(*extent)));
+    CO_ASSIGN_OR_RETURN(Semaphore::Permit permit,
+                        co_await context_.memory.demand_reads.AcquireBytes(
+                            GetPieceLength(*extent), replicas_->HasMadeProgress()));
     StartPiece(std::move(extent), std::move(permit));
     co_return absl::OkStatus();
   }

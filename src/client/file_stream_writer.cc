@@ -89,11 +89,13 @@ class FileStreamWriter : public StreamWriter,
     co_await state_change_.WaitUntil(
         [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < kWindowBytes; });
     if (!status_.ok()) co_return nullptr;
-    if (Semaphore::Permit permit = context_.memory.writes.TryAcquire(byte_count)) co_return permit;
+    if (Semaphore::Permit permit = context_.memory.writes.TryAcquireBytes(byte_count))
+      co_return permit;
     // The memory that this writer holds must not wait for kCommitDelay.
     is_waiting_for_memory_ = true;
     WakeCommitter();
-    auto permit = co_await context_.AcquireMemory(context_.memory.writes, byte_count);
+    auto permit = co_await context_.memory.writes.AcquireBytes(
+        byte_count, /*is_continuation=*/written_bytes_ > 0);
     is_waiting_for_memory_ = false;
     if (permit.ok()) co_return *std::move(permit);
     // The error must account for a commit that is in flight.
@@ -227,8 +229,7 @@ class FileStreamWriter : public StreamWriter,
       const bool is_transient = GetReason(error) == ErrorReason::kOutcomeUnknown ||
                                 (has_staging_file_ && absl::IsNotFound(error));
       if (!is_transient) return error;
-      return absl::UnavailableError(absl::StrFormat(
-          "the upload was interrupted and the file was not created: %s", error.message()));
+      return MakeInterruptedUploadError(error);
     }
     if (!IsRetryable(error) || committed_bytes_ == flushed_bytes_) return error;
     return absl::AbortedError(
@@ -260,6 +261,11 @@ class FileStreamWriter : public StreamWriter,
 };
 
 }  // namespace
+
+absl::Status MakeInterruptedUploadError(const absl::Status& cause) {
+  return absl::UnavailableError(absl::StrFormat(
+      "the upload was interrupted and the file was not created: %s", cause.message()));
+}
 
 std::shared_ptr<StreamWriter> CreateStreamWriter(ClientContext& context, WriterTarget target) {
   auto writer = std::make_shared<FileStreamWriter>(context, std::move(target));

@@ -30,4 +30,7 @@ using WriterTarget = std::variant<NewFileTarget, AppendTarget, OffsetTarget>;
 // May be called on any thread. Destroying the result cancels what has not been committed.
 std::shared_ptr<StreamWriter> CreateStreamWriter(ClientContext& context, WriterTarget target);
 
+// Returns the retryable error of an upload that `cause` ended before its publication began.
+absl::Status MakeInterruptedUploadError(const absl::Status& cause);
+
 }  // namespace rackfs

@@ -28,9 +28,12 @@ bool IsRefusal(const absl::Status& error) {
     case ErrorReason::kNotLeader:
     case ErrorReason::kOverloaded:
     case ErrorReason::kTooFewRacks:
+    case ErrorReason::kNoSpace:
       return true;
     default:
-      return !IsRetryable(error) && !absl::IsInternal(error) && !absl::IsUnknown(error);
+      return absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error) ||
+             absl::IsInvalidArgument(error) || absl::IsFailedPrecondition(error) ||
+             absl::IsNotFound(error) || absl::IsUnimplemented(error);
   }
 }
 
@@ -89,7 +92,10 @@ absl::Status MasterClient::ValidateStrings(const google::protobuf::Message& requ
 
 absl::Status MasterClient::GetUnloggedError(const proto::MutationResponse& response) {
   const absl::Status error = DecodeError(response.error());
-  return GetReason(error) == ErrorReason::kSessionExpired ? error : absl::OkStatus();
+  // Both are decided before the result of an earlier attempt is looked up.
+  const bool is_unlogged =
+      GetReason(error) == ErrorReason::kSessionExpired || absl::IsUnauthenticated(error);
+  return is_unlogged ? error : absl::OkStatus();
 }
 
 // Keeps to one master, and so to one connection, unless that master is busy or failing.

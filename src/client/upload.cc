@@ -11,6 +11,7 @@
 #include <openssl/sha.h>
 
 #include "client/client_loop.h"
+#include "client/file_stream_writer.h"
 #include "client/local_file.h"
 #include "client/transfer_state.h"
 #include "common/constants.h"
@@ -121,8 +122,7 @@ class Upload {
     const bool is_interruption = GetReason(error) == ErrorReason::kOutcomeUnknown ||
                                  (absl::IsAborted(error) && GetReason(error) == ErrorReason::kNone);
     if (!is_interruption) return error;
-    return absl::UnavailableError(absl::StrFormat(
-        "the upload was interrupted and the file was not created: %s", error.message()));
+    return MakeInterruptedUploadError(error);
   }
 
   absl::Status FillStagingFile(Client& client, const FileInfo& staging_file) {

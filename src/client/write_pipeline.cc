@@ -271,8 +271,8 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& con
                                                               proto::Commit target) {
   uint64_t byte_count = 0;
   for (const Buffer& part : parts) byte_count += part.size();
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
-                      co_await context.AcquireMemory(context.memory.writes, byte_count));
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await context.memory.writes.AcquireBytes(
+                                                          byte_count, /*is_continuation=*/false));
   const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
   for (const Buffer& part : parts) pipeline->AddData(part);
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);

@@ -1,0 +1,30 @@
+#include "client/memory_budget.h"
+
+#include "common/testing.h"
+#include "runtime/simulated/simulated_world.h"
+
+namespace rackfs {
+namespace {
+
+TEST(MemoryQueueTest, SlowQueueRefusesNewWorkButNotContinuations) {
+  SimulatedWorld world;
+  SimulatedProcess& process = world.StartProcess("client");
+  auto& queue = process.CreateComponent<MemoryQueue>(process.GetRuntime(), 10, 60s);
+  const auto start_acquisition = [&](bool is_continuation) {
+    return StartTask(process.GetRuntime(), queue.AcquireBytes(1, is_continuation));
+  };
+  Semaphore::Permit all_bytes = queue.TryAcquireBytes(10);
+  const auto early_request = start_acquisition(false);
+  world.RunFor(5s);
+
+  const auto continuation = start_acquisition(true);
+  EXPECT_EQ(GetReason(world.RunTask(process, queue.AcquireBytes(1, false), 1ms).status()),
+            ErrorReason::kOverloaded);
+
+  all_bytes.reset();
+  EXPECT_OK(*world.RunTask(process, early_request.TakeValue()));
+  EXPECT_OK(*world.RunTask(process, continuation.TakeValue()));
+}
+
+}  // namespace
+}  // namespace rackfs
