@@ -73,7 +73,6 @@ absl::StatusOr<FileInfo> FindCopySource(Context& context) {
 
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
   const Request& request = context.request;
-  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
   PublishOptions target{.path = request.object.GetPath(),
                         .overwrite = !request.headers.contains("if-none-match"),
                         .create_parents = absl::StrContains(request.object.key, '/'),

@@ -27,6 +27,7 @@ absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object);
 absl::StatusOr<FileInfo> FindCopySource(Context& context);
 
 // Returns the options that publish the request's object now, under its If-Match or If-None-Match.
+// They would also create a missing bucket, so the caller must rule that out.
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes);
 
 // Turns the library's error for a failed condition of `target` into PreconditionFailed.

@@ -62,7 +62,8 @@ absl::StatusOr<absl::Time> ParseSigningTime(const Request& request) {
 }
 
 absl::Status CheckRequestAge(const Request& request, absl::Duration age) {
-  if (request.headers.contains("authorization") || age < -kMaxClockSkew) {
+  // The holder of a presigned URL can add an Authorization header, but cannot remove the expiry.
+  if (!request.headers.contains("x-amz-expires") || age < -kMaxClockSkew) {
     if (absl::AbsDuration(age) <= kMaxClockSkew) return absl::OkStatus();
     return MakeError("RequestTimeTooSkewed",
                      "the request time differs from the gateway's by more than 15 minutes");

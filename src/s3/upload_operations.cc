@@ -116,6 +116,7 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
                      absl::StrCat("x-amz-mp-object-size differs from the actual size ", size));
   }
 
+  RETURN_IF_ERROR(CheckBucket(context.client, upload.object.bucket));
   ASSIGN_OR_RETURN(PublishOptions target,
                    PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));

@@ -7,6 +7,8 @@
 namespace rackfs::s3 {
 namespace {
 
+constexpr uint64_t kMaxSmallFileBytes = 256 * kKiB;
+
 absl::Status MakeDirectoryContentError() {
   return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and must be empty)");
 }
@@ -49,6 +51,38 @@ absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& ta
   return content.digest;
 }
 
+// Takes one master request if the parent directory exists, which implies that the bucket does.
+absl::StatusOr<ContentDigest> PutSmallFile(Context& context, PublishOptions target, uint64_t size) {
+  RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(size)));
+  static_assert(kMaxSmallFileBytes <= kPayloadBlockBytes);
+  Buffer content;
+  ASSIGN_OR_RETURN(ContentDigest digest, ReadPayload(context, [&](Buffer block) {
+                     content = std::move(block);
+                     return absl::OkStatus();
+                   }));
+  target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
+  const bool has_parents = std::exchange(target.create_parents, false);
+  absl::Status status = context.client.WriteFile(target, content).Get().status();
+  if (IsMissingEntry(status))
+    RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  if (absl::IsNotFound(status)) {
+    target.create_parents = has_parents;
+    status = context.client.WriteFile(target, content).Get().status();
+  }
+  RETURN_IF_ERROR(status);
+  return digest;
+}
+
+absl::StatusOr<ContentDigest> PutContent(Context& context, const PublishOptions& target) {
+  const ObjectName& name = context.request.object;
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> size, GetPayloadSize(context));
+  if (!name.IsDirectory() && size && *size <= kMaxSmallFileBytes) {
+    return PutSmallFile(context, target, *size);
+  }
+  RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
+  return name.IsDirectory() ? PutDirectory(context, target) : PutFile(context, target);
+}
+
 absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& source,
                                           PublishOptions target) {
   if (context.request.object.IsDirectory()) {
@@ -73,9 +107,7 @@ absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& sour
 absl::Status PutObject(Context& context) {
   ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
   ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
-  const absl::StatusOr<ContentDigest> digest = context.request.object.IsDirectory()
-                                                   ? PutDirectory(context, target)
-                                                   : PutFile(context, target);
+  const absl::StatusOr<ContentDigest> digest = PutContent(context, target);
   RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
   return context.exchange.SendResponse(200, FormatDigestHeaders(*digest));
 }
@@ -87,6 +119,7 @@ absl::Status CopyObject(Context& context) {
   if (directive != "COPY" && directive != "REPLACE") {
     return absl::InvalidArgumentError("x-amz-metadata-directive must be COPY or REPLACE");
   }
+  RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
   ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
   if (directive == "COPY") attributes = SelectHeaderAttributes(source.attributes);

@@ -75,16 +75,17 @@ def test_part_copy_shares_the_chunks_of_its_source(shared_cluster, s3, bucket, o
     s3.put_object(Bucket=bucket, Key="source", Body=content)
     upload = create_upload(s3, bucket, **options)
     parts = [{"PartNumber": number,
-              "ETag": s3.upload_part_copy(**upload, PartNumber=number, CopySource=f"{bucket}/source",
-                                          **copy_range)["CopyPartResult"]["ETag"]}
+              "ETag": s3.upload_part_copy(**upload, PartNumber=number, **copy_range,
+                                          CopySource=f"{bucket}/source")["CopyPartResult"]["ETag"]}
              for number, copy_range in [(1, {}), (7, {"CopySourceRange": "bytes=3-99"})]]
 
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 
     assert parts[0]["ETag"] == f'"{hashlib.md5(content).hexdigest()}"'
     assert shared_cluster.read_file(f"/{bucket}/dir/key") == content + content[3:100]
-    assert ({extent["chunk_id"] for extent in shared_cluster.get_report("locate", f"/{bucket}/dir/key")}
-            == {extent["chunk_id"] for extent in shared_cluster.get_report("locate", f"/{bucket}/source")})
+    layouts = [shared_cluster.get_report("locate", f"/{bucket}/{key}")
+               for key in ["source", "dir/key"]]
+    assert len({frozenset(extent["chunk_id"] for extent in layout) for layout in layouts}) == 1
 
 
 def test_composite_checksum(s3, bucket):

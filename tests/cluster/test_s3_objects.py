@@ -30,8 +30,9 @@ def list_keys(s3, bucket, operation="list_objects_v2", **options):
 
 def test_bucket_can_be_deleted_after_its_last_object(s3, expect_error):
     name = uuid.uuid4().hex
-    with expect_error("NoSuchBucket"):
-        s3.put_object(Bucket=name, Key="a/b/c")
+    for size in [0, MIB]:
+        with expect_error("NoSuchBucket"):
+            s3.put_object(Bucket=name, Key="a/b/c", Body=bytes(size))
     s3.create_bucket(Bucket=name)
     s3.head_bucket(Bucket=name)
     assert name in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]
@@ -168,7 +169,8 @@ def test_listing_matches_a_sorted_set_of_keys(s3, bucket, operation, marker_name
         groups = {prefix + "".join(key[len(prefix):].partition(delimiter or "\0")[:2])
                   for key in keys if key.startswith(prefix)}
         options = {"Prefix": prefix, "Delimiter": delimiter, marker_name: marker}
-        assert (list_keys(s3, bucket, operation, **options, PaginationConfig={"PageSize": page_size})
+        options["PaginationConfig"] = {"PageSize": page_size}
+        assert (list_keys(s3, bucket, operation, **options)
                 == sorted(group for group in groups if group > marker)), options
 
 

@@ -51,13 +51,15 @@ def test_unauthenticated_requests(gateway, bucket, expect_error):
 
 
 def test_presigned_url_is_limited_to_its_request_and_lifetime(gateway, s3, bucket):
-    def send_presigned_request(method, lifetime_seconds, delay_seconds=0):
+    def send_presigned_request(method, lifetime_seconds, delay_seconds=0, headers=None):
         url = s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "key"},
                                         lifetime_seconds)
         time.sleep(delay_seconds)
-        return gateway.send_request(method, url.removeprefix(gateway.url), b"", is_signed=False)
+        return gateway.send_request(method, url.removeprefix(gateway.url), b"", headers, False)
 
-    assert send_presigned_request("PUT", 1, delay_seconds=1.1) == (403, b"AccessDenied")
+    for headers in [{}, {"Authorization": "AWS4-HMAC-SHA256",
+                         "x-amz-content-sha256": "UNSIGNED-PAYLOAD"}]:
+        assert send_presigned_request("PUT", 1, 1.1, headers) == (403, b"AccessDenied")
     assert send_presigned_request("DELETE", 60) == (403, b"SignatureDoesNotMatch")
     assert send_presigned_request("PUT", 60) == (200, b"")
 

@@ -59,7 +59,8 @@ class ToolRunner:
         config = cluster.get_config()
         self.environment = {
             "PATH": SYSTEM_PATH, "HOME": str(directory), "AWS_EC2_METADATA_DISABLED": "true",
-            "AWS_ACCESS_KEY_ID": config["access_key"], "AWS_SECRET_ACCESS_KEY": config["secret_key"],
+            "AWS_ACCESS_KEY_ID": config["access_key"],
+            "AWS_SECRET_ACCESS_KEY": config["secret_key"],
             "AWS_REGION": "us-east-1", "AWS_ENDPOINT_URL": self.url,
             "RCLONE_CONFIG_REMOTE_TYPE": "s3", "RCLONE_CONFIG_REMOTE_PROVIDER": "Other",
             "RCLONE_CONFIG_REMOTE_ENDPOINT": self.url,
