@@ -33,7 +33,7 @@ absl::StatusOr<LocalGateway> StartLocalGateway(const ClusterDirectory& directory
                                                Duration timeout) {
   ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(directory.GetClientConfigPath()));
   ASSIGN_OR_RETURN(const std::string address, LoadOrChooseAddress(directory));
-  const LocalGateway gateway = {"http://" + address, directory.GetPath() + "/s3.credentials"};
+  LocalGateway gateway = {"http://" + address, directory.GetPath() + "/s3.credentials"};
   RETURN_IF_ERROR(ReplaceLocalFile(
       gateway.credentials_path,
       absl::StrFormat("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n",
