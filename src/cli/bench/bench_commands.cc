@@ -5,6 +5,7 @@ namespace rackfs {
 void AddBenchCommands(Command& root) {
   Command& bench = root.AddCommand("bench", "Run a benchmark against the cluster");
   AddArchiveCommand(bench);
+  AddMetadataCommand(bench);
 }
 
 }  // namespace rackfs

@@ -9,5 +9,6 @@ void AddBenchCommands(Command& root);
 
 // Each adds one subcommand to `bench`.
 void AddArchiveCommand(Command& bench);
+void AddMetadataCommand(Command& bench);
 
 }  // namespace rackfs

@@ -1,0 +1,82 @@
+#include "scale/chunk_placements.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <numeric>
+
+#include "cli/local_file.h"
+#include "common/check.h"
+#include "common/parallel_ranges.h"
+#include "common/status.h"
+
+namespace rackfs::scale {
+namespace {
+
+template <typename Element>
+std::string_view GetBytes(const std::vector<Element>& elements) {
+  return {reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(Element)};
+}
+
+}  // namespace
+
+ChunkPlacements PlaceChunks(const SyntheticLayout& layout, uint64_t scatter_width) {
+  ChunkPlacements placements(layout.GetChunkCount());
+  // Copysets follow from a hash of the disks, so independent policies use the same ones.
+  RunParallelRanges(placements.size(), /*min_range_size=*/1 << 20, [&](size_t begin, size_t end) {
+    DiskCatalog catalog;
+    for (DiskIndex disk = 0; disk < layout.GetServerCount(); ++disk) {
+      catalog.PutDisk(disk, {.rack = static_cast<RackIndex>(layout.GetRackIndex(disk)),
+                             .server = disk,
+                             .capacity_bytes = kDiskBytes,
+                             .available_bytes = kDiskBytes});
+    }
+    PlacementPolicy policy(catalog, {.scatter_width = scatter_width}, /*seed=*/begin);
+    for (size_t slot = begin; slot < end; ++slot) {
+      placements[slot] = policy.ChoosePlacement({}).value();
+      for (const DiskIndex disk : placements[slot]) catalog.AddLoad(disk);
+    }
+  });
+  return placements;
+}
+
+absl::Status WriteInventories(const SyntheticLayout& layout, const ChunkPlacements& placements,
+                              const std::string& path) {
+  std::vector<uint64_t> positions(layout.GetServerCount());
+  for (const PlacementPolicy::Placement& placement : placements) {
+    for (const DiskIndex disk : placement) ++positions[disk];
+  }
+  std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), uint64_t{0});
+  std::vector<uint32_t> slots(placements.size() * kReplicaCount);
+  for (uint32_t slot = 0; slot < placements.size(); ++slot) {
+    for (const DiskIndex disk : placements[slot]) slots[positions[disk]++] = slot;
+  }
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenLocalFile(path, O_WRONLY | O_CREAT | O_TRUNC));
+  RETURN_IF_ERROR(WriteAllBytes(file.GetValue(), GetBytes(positions), path));
+  return WriteAllBytes(file.GetValue(), GetBytes(slots), path);
+}
+
+absl::StatusOr<std::vector<std::span<const uint32_t>>> MapInventories(const SyntheticLayout& layout,
+                                                                      const std::string& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenLocalFile(path, O_RDONLY));
+  const uint64_t expected_bytes = layout.GetServerCount() * sizeof(uint64_t) +
+                                  layout.GetChunkCount() * kReplicaCount * sizeof(uint32_t);
+  if (std::filesystem::file_size(path) != expected_bytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("inventory file belongs to another layout: path=%s expected_bytes=%d", path,
+                        expected_bytes));
+  }
+  const void* mapping = mmap(nullptr, expected_bytes, PROT_READ, MAP_SHARED, file.GetValue(), 0);
+  if (mapping == MAP_FAILED) return MakeLocalError("cannot map", path);
+
+  const std::span end_positions(static_cast<const uint64_t*>(mapping), layout.GetServerCount());
+  const auto* slots = reinterpret_cast<const uint32_t*>(std::to_address(end_positions.end()));
+  std::vector<std::span<const uint32_t>> inventories;
+  for (uint64_t position = 0; const uint64_t end_position : end_positions) {
+    inventories.emplace_back(slots + position, slots + end_position);
+    position = end_position;
+  }
+  return inventories;
+}
+
+}  // namespace rackfs::scale

@@ -1,0 +1,163 @@
+#include "scale/modelled_chunkserver.h"
+
+#include "protocol/chunkserver_methods.h"
+#include "protocol/signed_message.h"
+
+namespace rackfs::scale {
+namespace {
+
+template <typename Request>
+Duration GetTransferTime(const Request& request) {
+  double byte_count = 0;
+  for (const proto::ChunkSummary& chunk : request.chunks()) {
+    byte_count += static_cast<double>(chunk.length());
+  }
+  return FromSeconds(byte_count / static_cast<double>(request.bytes_per_second()));
+}
+
+proto::ReplicaOutcome GetOutcome(bool is_present) {
+  return is_present ? proto::REPLICA_OUTCOME_OK : proto::REPLICA_OUTCOME_MISSING;
+}
+
+}  // namespace
+
+template <typename Request, typename Response>
+void ModelledChunkserver::AddHandler(Method<Request, Response> method,
+                                     Task<Response> (ModelledChunkserver::*handler)(Request)) {
+  // The RPC server keeps the closure alive.
+  rpc_server_.RegisterHandler(
+      method, [this, handler](RequestContext call, Message<Request> request) -> Reply<Response> {
+        if (!is_running_) {
+          co_await context_.runtime.SleepUntil(call.deadline);
+          co_return absl::UnavailableError("the server has no power");
+        }
+        if constexpr (requires { request.header.stamp(); }) {
+          *heartbeat_.mutable_highest_stamp() = request.header.stamp();
+        }
+        co_return Message<Response>{co_await (this->*handler)(std::move(request.header))};
+      });
+}
+
+ModelledChunkserver::ModelledChunkserver(FleetContext& context, uint64_t server_index,
+                                         std::span<const uint32_t> generated_slots)
+    : context_(context),
+      server_index_(server_index),
+      inventory_(generated_slots),
+      rpc_server_(context.runtime, context.master.keys,
+                  {.address = context.layout.GetServerAddress(server_index),
+                   .use_encryption = context.master.config.encryption}) {
+  AddHandler(kGetRegistrationMethod, &ModelledChunkserver::GetRegistration);
+  AddHandler(kListReplicasMethod, &ModelledChunkserver::ListReplicas);
+  AddHandler(kSealReplicasMethod, &ModelledChunkserver::SealReplicas);
+  AddHandler(kVerifyReplicasMethod, &ModelledChunkserver::VerifyReplicas);
+  AddHandler(kDeleteReplicasMethod, &ModelledChunkserver::DeleteReplicas);
+  AddHandler(kRepairReplicasMethod, &ModelledChunkserver::RepairReplicas);
+
+  heartbeat_.set_format_version(kHeartbeatFormatVersion);
+  heartbeat_.set_name(FormatServerName(server_index));
+  heartbeat_.set_address(context.layout.GetServerAddress(server_index));
+  proto::DiskHealth& disk = *heartbeat_.add_disks();
+  disk.set_disk_id(GetSyntheticDiskId(server_index));
+  disk.set_capacity_bytes(kDiskBytes);
+  disk.set_accepts_writes(true);
+  Restart();
+}
+
+void ModelledChunkserver::Restart() {
+  heartbeat_.set_boot_id(context_.runtime.GetRandom());
+  is_reconciled_ = false;
+}
+
+void ModelledChunkserver::LoseReplica() {
+  const std::span<const uint32_t> slots = inventory_.GetGeneratedSlots();
+  if (slots.empty()) return;
+  inventory_.SetLength(GetSyntheticChunkId(slots[context_.runtime.GetRandomBelow(slots.size())]),
+                       0);
+}
+
+std::string ModelledChunkserver::CreateHeartbeat() {
+  heartbeat_.set_sequence(heartbeat_.sequence() + 1);
+  heartbeat_.mutable_disks(0)->set_available_bytes(kDiskBytes -
+                                                   std::min(kDiskBytes, inventory_.GetByteCount()));
+  return context_.master.keys.Sign(SignaturePurpose::kHeartbeat, heartbeat_.SerializeAsString());
+}
+
+Task<proto::GetRegistrationResponse> ModelledChunkserver::GetRegistration(
+    proto::GetRegistrationRequest /*request*/) {
+  proto::GetRegistrationResponse response;
+  response.set_name(heartbeat_.name());
+  response.set_rack(context_.layout.GetRackName(server_index_));
+  response.set_host(heartbeat_.name());
+  response.set_address(heartbeat_.address());
+  response.set_boot_id(heartbeat_.boot_id());
+  *response.mutable_highest_stamp() = heartbeat_.highest_stamp();
+  proto::DiskRegistration& disk = *response.add_disks();
+  disk.set_disk_id(GetSyntheticDiskId(server_index_));
+  disk.set_path(kDiskPath);
+  disk.set_digest(inventory_.GetDigest());
+  co_return response;
+}
+
+Task<proto::ListReplicasResponse> ModelledChunkserver::ListReplicas(
+    proto::ListReplicasRequest request) {
+  proto::ListReplicasResponse page =
+      inventory_.ListReplicas(request.start_after_chunk_id(), static_cast<int>(request.limit()));
+  page.set_boot_id(heartbeat_.boot_id());
+  // A listing of one replica only delivers the stamp of the leader.
+  if (request.limit() == 1) {
+    is_reconciled_ = true;
+  } else {
+    context_.listed_replica_count += page.chunk_ids_size();
+  }
+  co_return page;
+}
+
+Task<proto::ReplicaOutcomes> ModelledChunkserver::SealReplicas(proto::SealReplicasRequest request) {
+  proto::ReplicaOutcomes reply;
+  for (const proto::ChunkSummary& chunk : request.chunks()) {
+    const bool is_present = !inventory_.WasRemoved(chunk.chunk_id());
+    if (is_present) inventory_.SetLength(chunk.chunk_id(), chunk.length());
+    reply.add_outcomes(GetOutcome(is_present));
+  }
+  co_return reply;
+}
+
+Task<proto::ReplicaOutcomes> ModelledChunkserver::VerifyReplicas(
+    proto::VerifyReplicasRequest request) {
+  co_await context_.runtime.Sleep(GetTransferTime(request));
+  proto::ReplicaOutcomes reply;
+  for (const proto::ChunkSummary& chunk : request.chunks()) {
+    reply.add_outcomes(GetOutcome(!inventory_.WasRemoved(chunk.chunk_id())));
+  }
+  co_return reply;
+}
+
+Task<proto::ReplicaOutcomes> ModelledChunkserver::DeleteReplicas(
+    proto::DeleteReplicasRequest request) {
+  proto::ReplicaOutcomes reply;
+  for (const auto& deletion : request.deletions()) {
+    inventory_.SetLength(deletion.chunk_id(), 0);
+    reply.add_outcomes(proto::REPLICA_OUTCOME_OK);
+  }
+  co_return reply;
+}
+
+Task<proto::ReplicaOutcomes> ModelledChunkserver::RepairReplicas(
+    proto::RepairReplicasRequest request) {
+  const TimePoint start_time = context_.runtime.GetTime();
+  const TimePoint end_time = start_time + GetTransferTime(request);
+  co_await context_.runtime.SleepUntil(end_time);
+  proto::ReplicaOutcomes reply;
+  for (const proto::ChunkSummary& chunk : request.chunks()) {
+    inventory_.SetLength(chunk.chunk_id(), chunk.length());
+    reply.add_outcomes(proto::REPLICA_OUTCOME_OK);
+  }
+  const DiskId source =
+      request.sources().empty() ? request.disk_id() : request.sources(0).disk_id();
+  context_.copies.push_back({start_time, end_time, source, request.disk_id(),
+                             request.bytes_per_second(),
+                             static_cast<uint64_t>(request.chunks_size())});
+  co_return reply;
+}
+
+}  // namespace rackfs::scale

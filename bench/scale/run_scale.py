@@ -1,0 +1,211 @@
+#!/usr/bin/python3
+"""Measures one master group at full size, without file data. docs/scale.md has the method.
+
+Prints one line of JSON for each scenario.
+"""
+
+import argparse
+import dataclasses
+import json
+import os
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from repair_audit import Copy, audit_repair
+from scale_cluster import RACKFS, Report, ScaleCluster, Shape, wait_for
+
+# The closed loops keep PEAK_CLIENT_COUNT * PEAK_QUEUE_DEPTH operations pending.
+PEAK_CLIENT_COUNT = 16
+PEAK_QUEUE_DEPTH = 192
+
+
+def measure_seconds(action: Callable[[], object]) -> float:
+    start_time = time.monotonic()
+    action()
+    return time.monotonic() - start_time
+
+
+@dataclasses.dataclass
+class Scenarios:
+    """Each run_* method is a scenario. All but the first two need the masters to be running."""
+
+    cluster: ScaleCluster
+    operations_per_second: int
+    duration_seconds: float
+
+    def measure_under_load(self, action: Callable[[], object], *options: str) -> Report:
+        """Reports the latency of the load, by default the open loop, while `action` runs."""
+        load = self.cluster.start_load(*options or [f"--rate={self.operations_per_second}"])
+        seconds = measure_seconds(action)
+        report = load.finish()
+        return {"seconds": seconds, "ops": report["operations_per_second"],
+                "errors": report["errors"],
+                **{key: report["latency"][key] for key in ("p50_ms", "p99_ms", "max_ms")},
+                "mutation_p99_ms": report["mutation_latency"]["p99_ms"]}
+
+    def wait_for_duration(self) -> None:
+        time.sleep(self.duration_seconds)
+
+    def run_one_master(self) -> Report:
+        """Loads the state from a cold page cache in one master, which has no quorum."""
+        cluster, name = self.cluster, self.cluster.master_names[0]
+        cluster.evict_page_cache()
+        cluster.start_master(name)
+        seconds = measure_seconds(lambda: wait_for(lambda: cluster.count_log_lines(name, "serves")))
+        report = {"seconds": seconds, "resident_bytes": cluster.get_memory_bytes(name),
+                  "peak_resident_bytes": cluster.get_memory_bytes(name, "VmHWM")}
+        cluster.kill_processes([cluster.masters[name]])
+        return report
+
+    def run_power_cut(self) -> Report:
+        """Kills every process, evicts the page cache and starts everything at once."""
+        cluster = self.cluster
+        cluster.kill_processes(cluster.processes)
+        cluster.evict_page_cache()
+        start_time = time.monotonic()
+        for name in cluster.master_names:
+            cluster.start_master(name)
+        cluster.start_fleet()
+        cluster.run_client_command("mkdir", f"/started-{start_time}", "--timeout=15min")
+        serving_seconds = time.monotonic() - start_time
+        cluster.wait_for_reconciliation()
+        wait_for(lambda: all(disk["state"] == "online" for server in
+                             cluster.get_status("--servers")["servers"] for disk in server["disks"]))
+        return {"serving_seconds": serving_seconds,
+                "reconciled_seconds": time.monotonic() - start_time,
+                "leader_resident_bytes": cluster.get_memory_bytes(cluster.get_status()["leader"])}
+
+    def run_steady(self) -> Report:
+        return self.measure_under_load(self.wait_for_duration)
+
+    def measure_peak(self, mutation_percent: int) -> Report:
+        return self.measure_under_load(
+            self.wait_for_duration, f"--clients={PEAK_CLIENT_COUNT}", f"--depth={PEAK_QUEUE_DEPTH}",
+            f"--mutation-percent={mutation_percent}")
+
+    def run_peak_mix(self) -> Report:
+        return self.measure_peak(10)
+
+    def run_peak_commits(self) -> Report:
+        return self.measure_peak(100)
+
+    def run_closed_loop(self) -> Report:
+        report = json.loads(self.cluster.run_client_command(
+            "bench", "metadata", "--json", f"--duration={self.duration_seconds / 3:.3f}s"))
+        return {phase: report[phase]["operations_per_second"] for phase in ("create", "stat")}
+
+    def restart_chunkservers(self) -> None:
+        self.cluster.send_fleet_command("restart")
+        self.cluster.wait_for_reconciliation()
+
+    def run_registration(self) -> Report:
+        """Restarts every chunkserver with an unchanged inventory."""
+        return self.measure_under_load(self.restart_chunkservers)
+
+    def run_listing(self) -> Report:
+        """Restarts every chunkserver with one replica missing."""
+        listed_count = self.cluster.send_fleet_command("lose-replica")["listed_replicas"]
+        report = self.measure_under_load(self.restart_chunkservers)
+        report["listed_replicas"] = (
+            self.cluster.send_fleet_command("report")["listed_replicas"] - listed_count)
+        return report
+
+    def run_snapshot(self) -> Report:
+        """Makes the leader write a snapshot, by requesting a backup that is then abandoned."""
+        cluster = self.cluster
+        leader = cluster.get_status()["leader"]
+
+        def write_snapshot() -> None:
+            count = cluster.count_log_lines(leader, "snapshot stored")
+            backup = cluster.start_process(
+                RACKFS, "master-state", "backup", cluster.directory / f"backup{count}",
+                "--config", cluster.get_config_path(leader), "--timeout=15min")
+            wait_for(lambda: cluster.count_log_lines(leader, "snapshot stored") > count)
+            cluster.kill_processes([backup])
+
+        return self.measure_under_load(write_snapshot)
+
+    def run_failover(self) -> Report:
+        """Kills the leader, and leaves it off. `max_ms` is the longest wait of a client."""
+        leader = self.cluster.masters[self.cluster.get_status()["leader"]]
+
+        def kill_leader() -> None:
+            leader.kill()
+            self.wait_for_duration()
+
+        return self.measure_under_load(kill_leader)
+
+    def run_new_master(self) -> Report:
+        """Starts a stopped master, or else a follower, with an empty data directory."""
+        cluster = self.cluster
+        leader = cluster.get_status()["leader"]
+        name = max((name for name in cluster.master_names if name != leader),
+                   key=lambda name: cluster.masters[name].poll() is not None)
+        cluster.kill_processes([cluster.masters[name]])
+        shutil.rmtree(cluster.directory / name)
+        (cluster.directory / name).mkdir()
+
+        def catch_up() -> None:
+            cluster.start_master(name)
+            wait_for(lambda: cluster.count_log_lines(name, "snapshot stored"))
+            wait_for(lambda: all(master["is_recovered"] and master["is_reachable"]
+                                 for master in cluster.get_status()["masters"]), interval_seconds=1)
+
+        return self.measure_under_load(catch_up)
+
+    def run_rack_loss(self) -> Report:
+        """Cuts the power of a rack, and measures from its death on, while it is being repaired."""
+        cluster = self.cluster
+        wait_for(lambda: cluster.get_status()["chunks"]["under_replicated"] == 0, interval_seconds=1)
+        cluster.send_fleet_command("take-copies")
+        cluster.send_fleet_command("cut-rack")
+
+        def wait_for_repair_start() -> None:
+            time.sleep(cluster.shape.dead_timeout_seconds)
+            self.wait_for_duration()
+
+        return self.measure_under_load(wait_for_repair_start)
+
+    def run_rack_repair(self) -> Report:
+        """Follows rack_loss. Waits for full redundancy, and audits the copies."""
+        cluster = self.cluster
+        wait_for(lambda: cluster.get_status()["chunks"]["under_replicated"] == 0,
+                 timeout_seconds=7200, interval_seconds=1)
+        copies = [Copy(*copy) for copy in cluster.send_fleet_command("take-copies")["copies"]]
+        death_count = sum(cluster.count_log_lines(name, "declaring a chunkserver dead")
+                          for name, master in cluster.masters.items() if master.poll() is None)
+        return {**audit_repair(cluster.shape, copies), "declared_deaths": death_count}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="new directory, which is removed afterwards")
+    parser.add_argument("scenarios", nargs="+", choices=[
+        name.removeprefix("run_") for name in vars(Scenarios) if name.startswith("run_")])
+    parser.add_argument("--rate", type=int, default=60_000, help="operations/s of the open loop")
+    parser.add_argument("--seconds", type=float, default=10, help="length of a measurement")
+    for field in dataclasses.fields(Shape):
+        parser.add_argument("--" + field.name.replace("_", "-"), type=int, default=field.default)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    shape = Shape(**{field.name: getattr(arguments, field.name)
+                     for field in dataclasses.fields(Shape)})
+    cluster = ScaleCluster(arguments.directory, shape)
+    try:
+        cluster.generate_state(with_inventories=set(arguments.scenarios) != {"one_master"})
+        scenarios = Scenarios(cluster, arguments.rate, arguments.seconds)
+        for name in arguments.scenarios:
+            report = {**getattr(scenarios, "run_" + name)(), "load_average": os.getloadavg()[0]}
+            print(json.dumps({name: {key: round(value, 3) for key, value in report.items()}},
+                             separators=(",", ":")), flush=True)
+    finally:
+        cluster.close()
+
+
+if __name__ == "__main__":
+    main()

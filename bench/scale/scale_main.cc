@@ -1,0 +1,139 @@
+// The processes of the scale benchmark, which run_scale.py starts.
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/interruption.h"
+#include "cli/local_file.h"
+#include "scale/chunkserver_fleet.h"
+#include "scale/state_generator.h"
+#include "scale/team_client.h"
+
+namespace rackfs::scale {
+namespace {
+
+// Lets the clients open their connections before the measurement.
+constexpr Duration kWarmUpDuration = 1s;
+
+const std::optional<uint64_t>& AddRequiredCount(Command& command, const std::string& name,
+                                                const std::string& description) {
+  const auto& value = command.AddCountOption(name, description);
+  command.RequireOption(name);
+  return value;
+}
+
+// Adds the options that describe the cluster, and passes their values to `action`.
+void SetClusterAction(
+    Command& command,
+    std::function<absl::Status(const SyntheticLayout&, const std::vector<NodeSetup>&)> action) {
+  const auto& config_paths = command.AddArguments("MASTER_CONFIG", "Configuration of each master");
+  const auto& racks = AddRequiredCount(command, "--racks", "Racks");
+  const auto& servers = AddRequiredCount(command, "--servers-per-rack", "Chunkservers in a rack");
+  const auto& teams = AddRequiredCount(command, "--teams", "Teams");
+  const auto& files = AddRequiredCount(command, "--files-per-team", "Files of a team");
+  const auto& chunks = AddRequiredCount(command, "--chunks-per-file", "Chunks of a file");
+  const auto& port = AddRequiredCount(command, "--port", "Port of every chunkserver");
+  command.SetAction([&, action = std::move(action)]() -> absl::Status {
+    const SyntheticLayout layout = {racks.value_or(0), servers.value_or(0), teams.value_or(0),
+                                    files.value_or(0), chunks.value_or(0),  port.value_or(0)};
+    if (layout.rack_count < kReplicaCount || layout.servers_per_rack == 0 ||
+        layout.GetChunkCount() == 0 || config_paths.empty()) {
+      return absl::InvalidArgumentError("expected a master, 3 racks, and no count of zero");
+    }
+    std::vector<NodeSetup> masters;
+    for (const std::string& path : config_paths) {
+      ASSIGN_OR_RETURN(NodeSetup master, LoadNodeSetup(NodeRole::kMaster, path));
+      masters.push_back(std::move(master));
+    }
+    return action(layout, masters);
+  });
+}
+
+ClientConfig BuildClientConfig(const NodeSetup& master, TeamId team_id, uint64_t key_id) {
+  const PresharedKey key = master.keys.DeriveAccessKey(team_id, key_id);
+  ClientConfig config = {
+      .access_key = key.identity, .secret_key = key.secret, .encryption = master.config.encryption};
+  for (const Member& member : master.config.masters) config.masters.push_back(member.address);
+  return config;
+}
+
+void AddGenerateCommand(Command& root) {
+  Command& command = root.AddCommand("generate", "Write the state of the masters");
+  const auto& inventory_path = command.AddOption("--inventory", "FILE", "Also write inventories");
+  const auto& client_path = command.AddOption("--client-config", "FILE", "Also write a client key");
+  SetClusterAction(command, [&](const auto& layout, const auto& masters) -> absl::Status {
+    const ChunkPlacements placements =
+        PlaceChunks(layout, masters[0].settings.master.control.scatter_width);
+    if (inventory_path) RETURN_IF_ERROR(WriteInventories(layout, placements, *inventory_path));
+    if (client_path) {
+      const ClientConfig config =
+          BuildClientConfig(masters[0], kAdministratorTeamId, kInitialAdministratorKeyId);
+      RETURN_IF_ERROR(ReplaceLocalFile(*client_path, FormatClientConfig(config), kPrivateFileMode));
+    }
+    std::vector<NodeConfig> configs;
+    configs.reserve(masters.size());
+    for (const NodeSetup& master : masters) configs.push_back(master.config);
+    return WriteMasterDirectories(layout, placements, configs);
+  });
+}
+
+void AddFleetCommand(Command& root) {
+  Command& command = root.AddCommand("fleet", "Run one shard of the modelled chunkservers");
+  const auto& inventory_path = command.AddOption("--inventory", "FILE", "Generated inventories");
+  command.RequireOption("--inventory");
+  const auto& shard_index = command.AddCountOption("--shard", "Index of the shard (default 0)");
+  const auto& shard_count = command.AddCountOption("--shards", "Number of shards (default 1)");
+  SetClusterAction(command, [&](const auto& layout, const auto& masters) {
+    return RunChunkserverFleet(layout, masters[0], inventory_path.value_or(""),
+                               shard_index.value_or(0),
+                               std::max<uint64_t>(shard_count.value_or(1), 1));
+  });
+}
+
+absl::Status RunTeamLoad(const SyntheticLayout& layout, const NodeSetup& master,
+                         uint64_t client_count, const MetadataLoad& load) {
+  const std::stop_token stop_token = InterceptTerminationSignals();
+  MetadataLoadGenerator generator(client_count, [&](Runtime& runtime, size_t index) {
+    return std::make_unique<TeamClient>(
+        runtime, BuildClientConfig(master, GetSyntheticTeamId(index), GetSyntheticKeyId(index)),
+        layout, index);
+  });
+  RETURN_IF_ERROR(generator.PrepareClients());
+  Json report;
+  MetadataLoad warm_up = load;
+  warm_up.duration = kWarmUpDuration;
+  RETURN_IF_ERROR(generator.RunLoad(warm_up, stop_token, report));
+  PrintLine("load started");
+  RETURN_IF_ERROR(FlushOutput());
+  const absl::Status status = generator.RunLoad(load, stop_token, report);
+  PrintLine(report.dump());
+  // Overload refusals have no effect, and the report counts them.
+  if (!IsOverloaded(status)) RETURN_IF_ERROR(status);
+  return generator.VerifyAndCloseClients();
+}
+
+void AddLoadCommand(Command& root) {
+  Command& command = root.AddCommand("load", "Run team clients until the duration or SIGTERM");
+  const auto& duration = command.AddDurationOption("--duration", "Length (default 1h)");
+  const auto& client_count = command.AddCountOption("--clients", "Teams in use (default all)");
+  const auto& percent = command.AddCountOption("--mutation-percent", "Mutations (default 10)");
+  const auto& rate = command.AddCountOption("--rate", "Operations per second of an open loop");
+  const auto& queue_depth = command.AddCountOption("--depth", "Pending operations of a client");
+  SetClusterAction(command, [&](const auto& layout, const auto& masters) {
+    return RunTeamLoad(
+        layout, masters[0],
+        std::clamp<uint64_t>(client_count.value_or(UINT64_MAX), 1, layout.team_count),
+        {duration.value_or(1h), static_cast<double>(percent.value_or(10)) / 100, rate.value_or(0),
+         queue_depth.value_or(1)});
+  });
+}
+
+}  // namespace
+}  // namespace rackfs::scale
+
+int main(int argument_count, char** arguments) {
+  rackfs::Command root("Generates and drives a cluster without file data; see docs/scale.md.");
+  rackfs::scale::AddGenerateCommand(root);
+  rackfs::scale::AddFleetCommand(root);
+  rackfs::scale::AddLoadCommand(root);
+  return root.Run(argument_count, arguments);
+}

@@ -1,0 +1,58 @@
+"""Runs every scenario of the scale benchmark at a reduced size.
+
+The load itself checks each answer, and that each acknowledged commit was applied exactly once.
+"""
+
+import pytest
+
+from run_scale import Scenarios
+from scale_cluster import ScaleCluster, Shape
+
+SHAPE = Shape(racks=20, servers_per_rack=10, teams=50, files_per_team=1200, bandwidth_factor=2000)
+
+
+@pytest.fixture
+def create_scenarios(tmp_path):
+    clusters = []
+
+    def create(shape):
+        clusters.append(ScaleCluster(tmp_path / str(len(clusters)), shape))
+        clusters[-1].generate_state()
+        return Scenarios(clusters[-1], operations_per_second=500, duration_seconds=1)
+
+    yield create
+    for cluster in clusters:
+        cluster.close()
+
+
+@pytest.mark.timed
+def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
+    scenarios = create_scenarios(SHAPE)
+    replica_count = 3 * SHAPE.get_chunk_count()
+    scenarios.run_power_cut()
+    assert scenarios.cluster.get_status()["chunks"]["total"] == SHAPE.get_chunk_count()
+    assert scenarios.cluster.send_fleet_command("report")["listed_replicas"] == 0
+
+    assert scenarios.run_registration()["errors"] == 0
+    listing = scenarios.run_listing()
+    assert listing["errors"] == 0
+    assert listing["listed_replicas"] >= replica_count - SHAPE.get_server_count()
+    for run_scenario in (scenarios.run_snapshot, scenarios.run_failover, scenarios.run_new_master,
+                         scenarios.run_rack_loss):
+        assert run_scenario()["errors"] == 0
+
+    repair = scenarios.run_rack_repair()
+    assert repair["declared_deaths"] == SHAPE.servers_per_rack
+    assert repair["copied_replicas"] == pytest.approx(replica_count / SHAPE.racks, rel=0.1)
+    assert repair["peak_utilization"] <= 0.25
+    assert scenarios.cluster.get_status()["chunks"]["lost"] == 0
+
+
+@pytest.mark.timed
+def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent(create_scenarios):
+    extent_bytes = 20
+    shapes = [Shape(racks=20, servers_per_rack=10, teams=50, files_per_team=1000,
+                    chunks_per_file=count) for count in (20, 100)]
+    small, large = (create_scenarios(shape).run_one_master()["resident_bytes"] for shape in shapes)
+    added_chunk_count = shapes[1].get_chunk_count() - shapes[0].get_chunk_count()
+    assert (large - small) / added_chunk_count - extent_bytes <= 64
