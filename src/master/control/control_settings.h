@@ -28,8 +28,8 @@ struct ControlSettings {
   // The silence after which a chunk that has one other replica is repaired.
   Duration GetOverdueTimeout() const { return std::max(GetSuspectTimeout(), dead_timeout / 5); }
 
-  // The time for which a disk must keep failing requests before it is drained.
-  Duration GetEvacuationTimeout() const { return std::max<Duration>(2 * dead_timeout, 1min); }
+  // The time after which the replicas of a disk that is heard but unusable are replaced.
+  Duration GetFailureTimeout() const { return std::max<Duration>(2 * dead_timeout, 1min); }
 };
 
 }  // namespace rackfs

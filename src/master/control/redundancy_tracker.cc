@@ -10,6 +10,10 @@ constexpr size_t kChunksPerSlice = 1024;
 // About 150 MB. Beyond it only last replicas are queued, and the rest is found again by a walk.
 constexpr size_t kMaxQueuedChunkCount = 4'000'000;
 
+// The replicas of a disk with more bad ones are spread over its substitutes, which is faster than
+// writing them all to that disk.
+constexpr size_t kMaxInPlaceBacklog = 256;
+
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 30s;
 
@@ -211,9 +215,18 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
                   move == moves_.end() ? std::nullopt : std::optional(move->second));
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
   if (!record->is_sealed) assessment.request.reset();
+  if (assessment.request && IsSlowInPlace(*assessment.request)) {
+    assessment.request->preferred_destination.reset();
+  }
   const bool is_waiting =
       backoff != backoffs_.end() && backoff->second.end_time > context_.GetTime();
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
+}
+
+bool RedundancyTracker::IsSlowInPlace(const RepairRequest& request) const {
+  return request.preferred_destination && !request.needs_all_sources &&
+         context_.GetChunks().GetInventory(*request.preferred_destination).bad_slots.size() >
+             kMaxInPlaceBacklog;
 }
 
 void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,

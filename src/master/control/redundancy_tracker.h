@@ -76,6 +76,7 @@ class RedundancyTracker {
   void StartNextWalk();
   size_t ContinueWalk(size_t max_count);
   void RefreshChunk(ChunkId chunk_id);
+  bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
   void ForgetBackoff(ChunkId chunk_id);

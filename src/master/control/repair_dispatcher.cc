@@ -115,6 +115,10 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   const OutcomesByChunk outcomes = co_await RequestCopies(task, *task_id);
   ReleaseBudget(task);
   co_await LogTaskEnd(*task_id, outcomes);
+  for (const auto& [chunk_id, outcome] : outcomes) {
+    if (outcome == proto::REPLICA_OUTCOME_OK)
+      dependencies_.checker.NoteRepair(*task.destination, chunk_id);
+  }
   EndTask(task, outcomes);
 }
 

@@ -66,14 +66,18 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
   if (budget_.GetReservationCount() >= kMaxTaskCount) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
-  Candidate best;
-  const auto sources = queue_.GetSourcesByRack().find(rack);
-  if (sources == queue_.GetSourcesByRack().end()) return std::nullopt;
-  std::vector<RepairGroup*> blocked_groups;
-  for (const DiskIndex source : sources->second) ConsiderSource(source, blocked_groups, best);
-  for (RepairGroup* group : blocked_groups) queue_.PostponeGroup(*group, now_ + kPostponement);
-  if (best.group == nullptr) return std::nullopt;
-  return BuildTask(best);
+  // Postponing a blocked group can expose a less urgent one to the second search.
+  for (int search_count = 0; search_count < 2; ++search_count) {
+    const auto sources = queue_.GetSourcesByRack().find(rack);
+    if (sources == queue_.GetSourcesByRack().end()) break;
+    Candidate best;
+    std::vector<RepairGroup*> blocked_groups;
+    for (const DiskIndex source : sources->second) ConsiderSource(source, blocked_groups, best);
+    for (RepairGroup* group : blocked_groups) queue_.PostponeGroup(*group, now_ + kPostponement);
+    if (best.group != nullptr) return BuildTask(best);
+    if (blocked_groups.empty()) break;
+  }
+  return std::nullopt;
 }
 
 void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>& blocked_groups,

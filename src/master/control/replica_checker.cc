@@ -29,9 +29,13 @@ Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::CheckReplicas(
     Duration timeout) {
   if (request.chunks().empty()) co_return OutcomesByChunk();
   request.set_disk_id(context_.GetDiskId(disk));
-  CO_ASSIGN_OR_RETURN(const proto::ReplicaOutcomes reply,
-                      co_await context_.CallServerOfDisk(method, disk, request, timeout));
-  OutcomesByChunk outcomes = MatchOutcomes(request.chunks(), reply);
+  const auto entry = repairs_by_request_.emplace(disk, std::vector<ChunkId>());
+  const absl::StatusOr<proto::ReplicaOutcomes> reply =
+      co_await context_.CallServerOfDisk(method, disk, request, timeout);
+  const std::vector<ChunkId> repaired_chunk_ids = repairs_by_request_.extract(entry).mapped();
+  CO_RETURN_IF_ERROR(reply.status());
+  OutcomesByChunk outcomes = MatchOutcomes(request.chunks(), *reply);
+  for (const ChunkId chunk_id : repaired_chunk_ids) outcomes.erase(chunk_id);
   CO_RETURN_IF_ERROR(co_await MarkReplicas(disk, outcomes));
   co_return outcomes;
 }
@@ -62,7 +66,10 @@ Task<absl::Status> ReplicaChecker::MarkReplicas(DiskIndex disk, OutcomesByChunk 
   std::vector<ChunkId> formerly_good_chunk_ids;
   for (const auto& [chunk_id, outcome] : outcomes) {
     const std::optional<ReplicaState> state = context_.GetChunks().FindReplica(chunk_id, disk);
-    if (!state) continue;
+    // A mark of a replica that is being rewritten could be applied after the repair.
+    if (!state ||
+        (state != ReplicaState::kGood && context_.GetState().IsRepairRunning(chunk_id, disk)))
+      continue;
     if (outcome == proto::REPLICA_OUTCOME_DAMAGED && state != ReplicaState::kDamaged) {
       command.mutable_mark_replicas()->add_damaged_chunk_ids(chunk_id);
     } else if (outcome == proto::REPLICA_OUTCOME_MISSING && state != ReplicaState::kMissing) {
@@ -83,6 +90,11 @@ Task<absl::Status> ReplicaChecker::MarkReplicas(DiskIndex disk, OutcomesByChunk 
   CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
   for (const ChunkId chunk_id : formerly_good_chunk_ids) on_bad_replica_(disk, chunk_id);
   co_return absl::OkStatus();
+}
+
+void ReplicaChecker::NoteRepair(DiskIndex disk, ChunkId chunk_id) {
+  const auto [first, last] = repairs_by_request_.equal_range(disk);
+  for (auto entry = first; entry != last; ++entry) entry->second.push_back(chunk_id);
 }
 
 }  // namespace rackfs

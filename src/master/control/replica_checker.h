@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -21,7 +22,7 @@ OutcomesByChunk MatchOutcomes(const google::protobuf::RepeatedPtrField<proto::Ch
 Duration GetTransferTimeout(uint64_t byte_count, size_t chunk_count, uint64_t bytes_per_second);
 
 // Asks a disk about its replicas, and marks those that are damaged or missing in the log. The
-// results omit chunks that are open or no longer exist.
+// results omit chunks that are open, no longer exist or were repaired meanwhile.
 class ReplicaChecker {
  public:
   // `on_bad_replica` is called for each good replica that gets marked.
@@ -38,6 +39,9 @@ class ReplicaChecker {
 
   Task<absl::Status> MarkReplicas(DiskIndex disk, OutcomesByChunk outcomes);
 
+  // Makes the running requests disregard their results for a replica that has just been rewritten.
+  void NoteRepair(DiskIndex disk, ChunkId chunk_id);
+
  private:
   template <typename Request>
   Task<absl::StatusOr<OutcomesByChunk>> CheckReplicas(
@@ -46,6 +50,8 @@ class ReplicaChecker {
 
   LeaderContext& context_;
   const std::function<void(DiskIndex, ChunkId)> on_bad_replica_;
+  // For each running request, the replicas of its disk that were repaired since it started.
+  std::multimap<DiskIndex, std::vector<ChunkId>> repairs_by_request_;
 };
 
 }  // namespace rackfs

@@ -122,18 +122,23 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   if (is_failing) registrar_.RequestRegistration(*server.heartbeat);
   server.is_live = server.is_reachable && !is_failing && !server.heartbeat->is_stalled();
 
+  const bool is_replaced = !server.is_reachable && !context_.IsFrozen() && IsHeard(server_index);
+  server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
+
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
   for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
 }
 
+bool ServerMonitor::IsHeard(ServerIndex server_index) const {
+  return context_.liveness.GetHeartbeat(server_index) != nullptr &&
+         context_.liveness.GetLocalSilence(server_index) < context_.settings.GetSuspectTimeout();
+}
+
 bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
   const ServerRecord& record = context_.GetServers().GetServer(server_index);
+  if (!IsHeard(server_index)) return false;
   std::shared_ptr<const proto::Heartbeat> heartbeat = context_.liveness.GetHeartbeat(server_index);
-  if (heartbeat == nullptr ||
-      context_.liveness.GetLocalSilence(server_index) >= context_.settings.GetSuspectTimeout()) {
-    return false;
-  }
   const bool is_trusted = rollback_detector_.CheckStamp(record.name, heartbeat->highest_stamp());
   if (!MatchesRegistration(context_.GetServers(), server_index, *heartbeat)) {
     registrar_.RequestRegistration(*heartbeat);
@@ -170,10 +175,11 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   view.condition = GetCondition(disk_index, is_working);
 
   // This drain is not logged, so it ends when the disk works again.
+  const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
+                          !context_.IsFrozen() && !IsInMaintenance(record);
   const bool is_evacuated =
-      TrackDuration(view.is_reachable && !is_working && !IsInMaintenance(record),
-                    context_.GetTime(), disk_times_[disk_index].failing_since) >
-      context_.settings.GetEvacuationTimeout();
+      TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
+      context_.settings.GetFailureTimeout();
   view.is_draining = disk.is_draining || is_evacuated;
   if (health != nullptr) {
     view.is_full = !health->accepts_writes();
@@ -218,8 +224,10 @@ Duration ServerMonitor::GetConfirmedSilence(ServerIndex server_index) const {
 
 bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
-  return !server.is_dead && !servers_[server_index].is_reachable &&
-         GetConfirmedSilence(server_index) >= context_.settings.dead_timeout &&
+  // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
+  const bool is_gone = GetConfirmedSilence(server_index) >= context_.settings.dead_timeout ||
+                       servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
+  return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
          !IsInMaintenance(server);
 }
 

@@ -47,6 +47,9 @@ class ServerMonitor {
     // Heartbeats of the registered boot are arriving, and its stamp is consistent.
     bool is_reachable = false;
     bool is_live = false;
+    // Set while heartbeats arrive from a boot that has not been registered.
+    std::optional<TimePoint> replaced_since;
+    Duration replaced_time{};
   };
 
   struct DiskTimes {
@@ -57,6 +60,7 @@ class ServerMonitor {
   Task<> RefreshContinuously();
   Task<> RefreshAllServers();
   void RefreshServer(ServerIndex server_index);
+  bool IsHeard(ServerIndex server_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server);
   DiskCondition GetCondition(DiskIndex disk_index, bool is_working);

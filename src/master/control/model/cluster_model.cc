@@ -1,7 +1,7 @@
 #include "master/control/model/cluster_model.h"
 
 #include <algorithm>
-#include <set>
+#include <numeric>
 
 #include "common/check.h"
 
@@ -13,28 +13,38 @@ constexpr uint64_t kDefaultCapacityBytes = 16'000'000'000'000;
 // One log command, one round trip and one sync.
 constexpr Duration kTaskLatency = 10ms;
 
-// Returns a lower bound on the samples that the busiest source must supply. Two surviving replicas
-// form an edge, and removing the vertex of least degree repeatedly finds a dense subgraph.
-double FindMaxSourceDensity(const std::vector<PlacementPolicy::Placement>& placements) {
-  std::map<DiskIndex, std::multiset<DiskIndex>> neighbors;
+// Returns a lower bound on the samples that the busiest source must supply: the density of a set of
+// disks that holds both sources of those samples. Repeatedly assigning each sample to its less
+// loaded source makes the disks of the densest set the most loaded ones.
+double FindMaxSourceDensity(const std::vector<PlacementPolicy::Placement>& placements,
+                            size_t disk_count) {
+  std::map<std::pair<DiskIndex, DiskIndex>, double> sample_counts;
   for (PlacementPolicy::Placement placement : placements) {
     std::ranges::sort(placement);
-    neighbors[placement[1]].insert(placement[2]);
-    neighbors[placement[2]].insert(placement[1]);
+    ++sample_counts[{placement[1], placement[2]}];
   }
-  std::set<std::pair<size_t, DiskIndex>> vertices;
-  for (const auto& [disk, others] : neighbors) vertices.emplace(others.size(), disk);
-  double max_density = 0;
-  for (size_t edge_count = placements.size(); !vertices.empty();) {
-    max_density = std::max(max_density,
-                           static_cast<double>(edge_count) / static_cast<double>(vertices.size()));
-    const auto [degree, disk] = vertices.extract(vertices.begin()).value();
-    edge_count -= degree;
-    for (const DiskIndex other : neighbors[disk]) {
-      vertices.erase({neighbors[other].size(), other});
-      neighbors[other].erase(disk);
-      vertices.emplace(neighbors[other].size(), other);
+  std::vector<double> loads(disk_count);
+  for (int round = 0; round < 200; ++round) {
+    for (const auto& [sources, count] : sample_counts) {
+      const auto [first, second] = sources;
+      loads[loads[first] < loads[second] ? first : second] += count;
     }
+  }
+  std::vector<DiskIndex> disks(disk_count);
+  std::iota(disks.begin(), disks.end(), 0);
+  std::ranges::sort(disks, std::greater(), [&](DiskIndex disk) { return loads[disk]; });
+  std::vector<size_t> ranks(disk_count);
+  for (size_t rank = 0; rank < disk_count; ++rank) ranks[disks[rank]] = rank;
+
+  std::vector<double> counts_by_rank(disk_count);
+  for (const auto& [sources, count] : sample_counts) {
+    counts_by_rank[std::max(ranks[sources.first], ranks[sources.second])] += count;
+  }
+  double max_density = 0;
+  double total_count = 0;
+  for (size_t rank = 0; rank < disk_count; ++rank) {
+    total_count += counts_by_rank[rank];
+    max_density = std::max(max_density, total_count / static_cast<double>(rank + 1));
   }
   return max_density;
 }
@@ -97,9 +107,9 @@ ClusterModel::RepairResult ClusterModel::RepairLostRack(size_t sample_count,
   result.ideal_seconds =
       chunk_cost * static_cast<double>(result.replica_count) / static_cast<double>(total_bandwidth);
   result.chunk_copy_seconds = chunk_cost / static_cast<double>(copy_bandwidth);
-  result.min_seconds = std::max(result.ideal_seconds, result.chunk_copy_seconds *
-                                                          static_cast<double>(chunks_per_sample) *
-                                                          FindMaxSourceDensity(placements));
+  result.min_seconds = std::max(result.ideal_seconds,
+                                result.chunk_copy_seconds * static_cast<double>(chunks_per_sample) *
+                                    FindMaxSourceDensity(placements, catalog_.GetDiskCount()));
   RunTasks(result);
   result.unrepaired_count = queue_.GetChunkCount();
   return result;

@@ -112,9 +112,9 @@ int Run(const std::vector<std::string>& arguments) {
   } else if (mode == "large" && has_valid_numbers && placement.scatter_width >= 6) {
     MeasureRepair({"400x30 150Mx256MiB",
                    {std::vector<size_t>(400, 30), {}, placement},
-                   6'000'000,
+                   30'000'000,
                    256 * kMiB,
-                   25,
+                   5,
                    1});
   } else {
     absl::FPrintF(stderr,

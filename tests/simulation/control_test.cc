@@ -1,0 +1,537 @@
+// Scenarios for the leader's management of chunkservers, observed at clients, disks and links.
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "common/testing.h"
+#include "simulation/invariant_checker.h"
+#include "simulation/simulation_log.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+using Nodes = std::vector<ServerNode*>;
+
+// Samples the byte counters of links every 10 ms and keeps the busiest one-second window.
+class LinkObserver {
+ public:
+  static constexpr Duration kSampleInterval = 10ms;
+
+  void AddLink(const uint64_t& counter, uint64_t bandwidth) {
+    links_.push_back({&counter, bandwidth, std::deque<uint64_t>(1s / kSampleInterval, counter)});
+  }
+
+  void TakeSample() {
+    for (auto& [counter, bandwidth, samples] : links_) {
+      peak_utilization_ =
+          std::max(peak_utilization_, static_cast<double>(*counter - samples.front()) /
+                                          static_cast<double>(bandwidth));
+      samples.pop_front();
+      samples.push_back(*counter);
+    }
+  }
+
+  double GetPeakUtilization() const { return peak_utilization_; }
+
+ private:
+  struct ObservedLink {
+    const uint64_t* counter;
+    uint64_t bandwidth;
+    std::deque<uint64_t> samples;
+  };
+
+  std::vector<ObservedLink> links_;
+  double peak_utilization_ = 0;
+};
+
+class ControlTest : public ::testing::Test {
+ protected:
+  void StartCluster(uint64_t chunk_count) {
+    cluster_.emplace(1, options_);
+    log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
+    client_ = cluster_->StartClient("client");
+    // Placement starts with the first three racks that register.
+    ASSERT_TRUE(WaitForStatus(
+        [&](const auto& status) { return status.writable_racks() == options_.rack_count; }));
+    GetWorld().RunFor(1s);
+    content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(chunk_count * kMiB));
+    ASSERT_OK(WriteFile("/data/file"));
+    // Lets the unused chunks of the client be released and deleted.
+    GetWorld().RunFor(15s);
+  }
+
+  SimulatedWorld& GetWorld() { return cluster_->GetWorld(); }
+
+  absl::Status WriteFile(const std::string& path) {
+    return client_
+        .RunTask(client_.core->WriteFile({.path = path, .create_parents = true}, content_))
+        .status();
+  }
+
+  void ExpectFullRedundancy() {
+    EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckFullRedundancy());
+    ASSERT_OK_AND_ASSIGN(const Buffer bytes, client_.RunTask(client_.core->ReadFile("/data/file")));
+    EXPECT_TRUE(bytes.GetView() == content_.GetView());
+  }
+
+  proto::ClusterStatus FetchStatus() {
+    return client_.RunTask(client_.core->GetClusterStatus({})).value();
+  }
+
+  bool WaitForStatus(const std::function<bool(const proto::ClusterStatus&)>& predicate,
+                     Duration timeout = 2min) {
+    for (const TimePoint deadline = GetWorld().GetTime() + timeout;
+         GetWorld().GetTime() < deadline;) {
+      if (predicate(FetchStatus())) return true;
+      GetWorld().RunFor(100ms);
+    }
+    return false;
+  }
+
+  bool WaitForRepair(uint32_t dead_count) {
+    return WaitForStatus([&](const auto& status) {
+      return status.chunkservers().dead() == dead_count && status.chunks().under_replicated() == 0;
+    });
+  }
+
+  absl::Status Administer(const std::function<void(proto::AdministrationRequest&)>& fill_request) {
+    proto::AdministrationRequest request;
+    fill_request(request);
+    return client_.RunTask(client_.core->AdministerCluster(request)).status();
+  }
+
+  absl::StatusOr<proto::DrainResponse> Drain(const std::string& target) {
+    proto::DrainRequest request;
+    request.set_target(target);
+    return client_.RunTask(client_.core->DrainTarget(request));
+  }
+
+  // Returns the masters, or the chunkservers whose name starts with `prefix`.
+  Nodes SelectNodes(const std::string& prefix = "chunkserver") {
+    Nodes nodes;
+    for (ServerNode& node : cluster_->GetNodes()) {
+      if (node.GetName().starts_with(prefix)) nodes.push_back(&node);
+    }
+    return nodes;
+  }
+
+  void CutPower(const Nodes& nodes) {
+    for (ServerNode* node : nodes) {
+      node->host->CutPower();
+      faults_.lost_servers.insert(node->GetName());
+    }
+  }
+
+  void StartNodes(const Nodes& nodes) {
+    for (ServerNode* node : nodes) {
+      cluster_->StartNode(*node);
+      faults_.lost_servers.erase(node->GetName());
+    }
+  }
+
+  // Returns "SERVER:PATH" for each replica file.
+  static std::set<std::string> ListReplicas(const Nodes& nodes) {
+    std::set<std::string> replicas;
+    for (const ServerNode* node : nodes) {
+      for (const std::string& path : node->disks.front()->ListFiles()) {
+        if (path.ends_with(".sealed")) replicas.insert(node->GetName() + ":" + path);
+      }
+    }
+    return replicas;
+  }
+
+  // Returns the disk and the path of each replica file of the chunk at `index` of the file.
+  std::vector<std::pair<SimulatedDisk*, std::string>> FindReplicaFiles(size_t index) {
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+    const std::string prefix = absl::StrFormat("replicas/%016x", layout.extents[index].chunk_id);
+    std::vector<std::pair<SimulatedDisk*, std::string>> files;
+    for (const ServerNode* node : SelectNodes()) {
+      for (const std::string& path : node->disks.front()->ListFiles()) {
+        if (path.starts_with(prefix)) files.emplace_back(node->disks.front(), path);
+      }
+    }
+    return files;
+  }
+
+  void ObserveLinks() {
+    for (const ServerNode* node : SelectNodes()) {
+      const NetworkInterface& interface = node->host->GetInterface();
+      observer_.AddLink(interface.ingress.transferred_bytes, options_.bandwidth.host_bandwidth);
+      observer_.AddLink(interface.egress.transferred_bytes, options_.bandwidth.host_bandwidth);
+      observer_.AddLink(interface.rack_uplink->ingress.transferred_bytes,
+                        options_.bandwidth.rack_bandwidth);
+      observer_.AddLink(interface.rack_uplink->egress.transferred_bytes,
+                        options_.bandwidth.rack_bandwidth);
+    }
+    SampleLinks();
+  }
+
+  void SampleLinks() {
+    observer_.TakeSample();
+    GetWorld().GetEvents().ScheduleAfter(LinkObserver::kSampleInterval, [this] { SampleLinks(); });
+  }
+
+  // Kills the chunkservers of rack 0, runs `inject_fault` during the repair, and returns the time
+  // until full redundancy minus the promised bound.
+  double MeasureRackRepair(const std::function<void()>& inject_fault = [] {}) {
+    const Nodes lost_nodes = SelectNodes("chunkserver0-");
+    const auto lost_bytes = static_cast<double>(ListReplicas(lost_nodes).size() * kMiB);
+    const BandwidthSettings& bandwidth = options_.bandwidth;
+    const double rack_rate =
+        0.25 * std::min(bandwidth.host_bandwidth * lost_nodes.size(), bandwidth.rack_bandwidth);
+    const double bound_seconds =
+        ToSeconds(options_.master.control.dead_timeout) +
+        kMiB / (0.25 * std::min(bandwidth.host_bandwidth, bandwidth.rack_bandwidth)) +
+        1.25 * lost_bytes / (options_.rack_count - 1) / rack_rate;
+    ObserveLinks();
+    const TimePoint start_time = GetWorld().GetTime();
+    CutPower(lost_nodes);
+    GetWorld().RunFor(options_.master.control.dead_timeout + 2s);
+    inject_fault();
+    EXPECT_TRUE(WaitForRepair(lost_nodes.size()));
+    return ToSeconds(GetWorld().GetTime() - start_time) - bound_seconds;
+  }
+
+  SimulatedClusterOptions options_;
+  LinkObserver observer_;
+  std::optional<SimulatedCluster> cluster_;
+  std::optional<ScopedSimulationLog> log_;
+  FaultRecord faults_;
+  ClientNode client_;
+  Buffer content_;
+};
+
+class RackRepairTest : public ControlTest {
+ protected:
+  static constexpr BandwidthSettings kSlowHosts = {.host_bandwidth = 10'000'000};
+  static constexpr BandwidthSettings kSlowUplinks = {.rack_bandwidth = 20'000'000};
+
+  void StartWithBandwidth(const BandwidthSettings& bandwidth) {
+    options_.bandwidth = bandwidth;
+    options_.master.control.scrub_period = 24h;
+    StartCluster(256);
+  }
+};
+
+TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfHosts) {
+  StartWithBandwidth(kSlowHosts);
+  EXPECT_LE(MeasureRackRepair(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfUplinks) {
+  StartWithBandwidth(kSlowUplinks);
+  EXPECT_LE(MeasureRackRepair(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RackRepairTest, StaysInsideTheCapAcrossALeaderChange) {
+  StartWithBandwidth(kSlowUplinks);
+  const double excess_seconds = MeasureRackRepair([&] {
+    cluster_->FindLeader()->process->Kill();
+    EXPECT_GT(FetchStatus().chunks().under_replicated(), 0);
+  });
+  // A failover may take three seconds.
+  EXPECT_LE(excess_seconds, 3);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RackRepairTest, ExceedsTheCapWithoutPacing) {
+  options_.master.control.enable_pacing = options_.chunkserver.enable_pacing = false;
+  StartWithBandwidth(kSlowUplinks);
+  MeasureRackRepair();
+  EXPECT_GT(observer_.GetPeakUtilization(), 0.5);
+}
+
+TEST_F(ControlTest, SuspectRackCountsAsUnderReplicatedAndReturnsWithoutCopies) {
+  StartCluster(32);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  const Nodes rack = SelectNodes("chunkserver1-");
+  CutPower(rack);
+  ASSERT_TRUE(
+      WaitForStatus([](const auto& status) { return status.chunkservers().suspect() == 2; }));
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), ListReplicas(rack).size());
+  StartNodes(rack);
+  ASSERT_TRUE(WaitForRepair(0));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
+TEST_F(ControlTest, RackThatReturnsAfterRepairIsAdoptedAndItsReplacementsAreTrimmed) {
+  StartCluster(32);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  CutPower(SelectNodes("chunkserver1-"));
+  ASSERT_TRUE(WaitForRepair(2));
+  EXPECT_GT(ListReplicas(SelectNodes()).size(), replicas.size());
+  StartNodes(SelectNodes("chunkserver1-"));
+  GetWorld().RunFor(20s);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, TrimKeepsTheReplacementOfAReplicaThatReturnsRotten) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(32);
+  ServerNode& node = cluster_->GetNode("chunkserver1-0");
+  CutPower({&node});
+  ASSERT_TRUE(WaitForRepair(1));
+  for (const std::string& path : node.disks.front()->ListFiles()) {
+    if (path.ends_with(".sealed")) ASSERT_OK(node.disks.front()->FlipBit(path, 500'000));
+  }
+  StartNodes({&node});
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(ListReplicas({&node}), IsEmpty());
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, PausedMastersDeclareNoDeaths) {
+  StartCluster(16);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  for (const Nodes& masters : {Nodes{cluster_->FindLeader()}, SelectNodes("master")}) {
+    for (ServerNode* master : masters) master->process->Pause();
+    GetWorld().RunFor(30s);
+    for (ServerNode* master : masters) master->process->Resume();
+    EXPECT_FALSE(
+        WaitForStatus([](const auto& status) { return status.chunkservers().dead() > 0; }, 15s));
+  }
+  EXPECT_THAT(FetchStatus().freeze_reason(), IsEmpty());
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
+TEST_F(ControlTest, OneWayLinkToTheLeaderCausesNeitherDeathNorRepair) {
+  StartCluster(16);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  GetWorld().GetNetwork().PartitionOneWay("chunkserver2-0", cluster_->FindLeader()->GetName());
+  EXPECT_FALSE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() > 0; }));
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
+TEST_F(ControlTest, ServerThatKeepsFailingRequestsIsSuspectAndThenDrained) {
+  StartCluster(16);
+  GetWorld().GetNetwork().PartitionOneWay(cluster_->FindLeader()->GetName(), "chunkserver2-0");
+  ASSERT_TRUE(
+      WaitForStatus([](const auto& status) { return status.chunkservers().suspect() == 1; }));
+  EXPECT_GT(FetchStatus().chunks().under_replicated(), 0);
+  ASSERT_TRUE(WaitForRepair(0));
+
+  GetWorld().GetNetwork().HealPartitions();
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().live() == 10; }));
+  GetWorld().RunFor(10s);
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, MassSilenceRestrictsRepairToLastReplicasForAFixedTime) {
+  options_.rack_count = 7;
+  StartCluster(48);
+  for (const char* prefix :
+       {"chunkserver0-", "chunkserver1-", "chunkserver2-0", "chunkserver3-0"}) {
+    CutPower(SelectNodes(prefix));
+  }
+  GetWorld().RunFor(25s);
+  proto::ClusterStatus status = FetchStatus();
+  EXPECT_TRUE(status.repair().is_held());
+  EXPECT_EQ(status.chunks().single_replica(), 0);
+  EXPECT_GT(status.chunks().under_replicated(), status.chunks().lost() + 20);
+
+  GetWorld().RunFor(15s);
+  status = FetchStatus();
+  EXPECT_FALSE(status.repair().is_held());
+  EXPECT_EQ(status.chunks().under_replicated(), status.chunks().lost());
+}
+
+TEST_F(ControlTest, MaintenancePostponesDeath) {
+  StartCluster(8);
+  ASSERT_OK(Administer([](auto& request) {
+    request.mutable_maintenance()->set_target("rack3");
+    request.mutable_maintenance()->set_duration_ms(40'000);
+  }));
+  CutPower(SelectNodes("chunkserver3-"));
+  GetWorld().RunFor(35s);
+  EXPECT_EQ(FetchStatus().chunkservers().suspect(), 2);
+  GetWorld().RunFor(10s);
+  EXPECT_EQ(FetchStatus().chunkservers().dead(), 2);
+}
+
+TEST_F(ControlTest, ScrubRepairsRotInPlaceOnThreeServersWithinOnePeriod) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(24);
+  for (const size_t index : {0, 11, 23}) {
+    const auto files = FindReplicaFiles(index);
+    ASSERT_OK(files[0].first->FlipBit(files[0].second, 300'000));
+    ASSERT_OK(files[1].first->TruncateFile(files[1].second, 600'000));
+    if (index == 11) ASSERT_OK(files[0].first->RemoveFile(files[0].second));
+  }
+  GetWorld().RunFor(options_.master.control.scrub_period);
+  ExpectFullRedundancy();
+  EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 6);
+}
+
+TEST_F(ControlTest, ScrubReadsEachReplicaOncePerPassAndSurvivesALeaderChange) {
+  StartCluster(64);
+  const auto count_read_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const ServerNode* node : SelectNodes())
+      byte_count += node->disks.front()->GetCounters().read_bytes;
+    return static_cast<double>(byte_count);
+  };
+  const double initial_bytes = count_read_bytes();
+  cluster_->FindLeader()->process->Kill();
+  EXPECT_FALSE(WaitForStatus(
+      [](const auto& status) { return status.scrub().oldest_unverified_age_seconds() > 30; },
+      4 * 24s));
+  EXPECT_NEAR((count_read_bytes() - initial_bytes) / (3 * 64 * kMiB), 4, 0.4);
+}
+
+TEST_F(ControlTest, UnrecoverableChunkKeepsItsRemainsAndDoesNotBlockOthers) {
+  StartCluster(8);
+  const auto remains = FindReplicaFiles(0);
+  for (const auto& [disk, path] : remains) ASSERT_OK(disk->FlipBit(path, 300'000));
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().lost() == 1; }));
+  const auto [disk, path] = FindReplicaFiles(1).front();
+  ASSERT_OK(disk->RemoveFile(path));
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 1);
+  EXPECT_EQ(FindReplicaFiles(0), remains);
+  EXPECT_EQ(FindReplicaFiles(1).size(), kReplicaCount);
+}
+
+TEST_F(ControlTest, ReplicasThatAnOldDiskLacksAreRepairedAndItsOrphansAreDeleted) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(32);
+  ServerNode& node = cluster_->GetNode("chunkserver4-1");
+  const SimulatedDisk::Image old_image = node.disks.front()->SaveImage();
+  ASSERT_OK(WriteFile("/data/newer"));
+  ASSERT_OK(
+      client_.RunTask(client_.core->Rename("/data/newer", "/data/file", {.overwrite = true})));
+  ASSERT_OK(client_.RunTask(client_.core->PurgeTrash("/data")));
+  GetWorld().RunFor(15s);
+  CutPower({&node});
+  node.disks.front()->RestoreImage(old_image);
+  StartNodes({&node});
+  GetWorld().RunFor(10s);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 32 * kReplicaCount);
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, DeletionWaitsForItsDelayEvenIfTheClocksJump) {
+  options_.master.control.deletion_delay = 1min;
+  StartCluster(8);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
+  ASSERT_OK(client_.RunTask(client_.core->PurgeTrash("/data")));
+  for (ServerNode* master : SelectNodes("master")) master->host->ShiftWallClock(24h);
+  GetWorld().RunFor(59s);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 8 * kReplicaCount);
+  GetWorld().RunFor(15s);
+  EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckDisksAreEmpty());
+}
+
+TEST_F(ControlTest, OldMastersFreezeAndNeverDeleteNewerReplicas) {
+  StartCluster(8);
+  const Nodes masters = SelectNodes("master");
+  std::vector<SimulatedDisk::Image> images;
+  for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
+  ASSERT_OK(WriteFile("/data/newer"));
+  GetWorld().RunFor(15s);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  CutPower(masters);
+  for (size_t index = 0; index < masters.size(); ++index) {
+    masters[index]->disks.front()->RestoreImage(images[index]);
+  }
+  StartNodes(masters);
+  client_ = cluster_->StartClient("second-client", 5s);
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("has seen a master state"));
+  EXPECT_FALSE(WriteFile("/data/refused").ok());
+
+  ASSERT_OK(Administer([](auto& request) { request.mutable_accept_restore(); }));
+  ASSERT_OK(WriteFile("/data/accepted"));
+  GetWorld().RunFor(1min);
+  EXPECT_TRUE(std::ranges::includes(ListReplicas(SelectNodes()), replicas));
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, EmptyMastersFreezeAndCannotAcceptTheOtherHistory) {
+  StartCluster(8);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  CutPower(SelectNodes("master"));
+  for (ServerNode* master : SelectNodes("master")) master->disks.front()->Wipe();
+  StartNodes(SelectNodes("master"));
+  client_ = cluster_->StartClient("second-client");
+  GetWorld().RunFor(1min);
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("history_id"));
+  EXPECT_EQ(Administer([](auto& request) { request.mutable_accept_restore(); }).code(),
+            absl::StatusCode::kFailedPrecondition);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
+TEST_F(ControlTest, ClonedDiskIsRefusedAndTheReplicasOfItsServerAreReplaced) {
+  StartCluster(16);
+  ServerNode& node = cluster_->GetNode("chunkserver0-0");
+  CutPower({&node});
+  node.disks.front()->RestoreImage(cluster_->GetNode("chunkserver1-0").disks.front()->SaveImage());
+  cluster_->StartNode(node);
+  const std::set<std::string> cloned_replicas = ListReplicas({&node});
+  EXPECT_TRUE(WaitForRepair(1));
+  EXPECT_EQ(FetchStatus().chunkservers().live(), 9);
+  EXPECT_EQ(ListReplicas({&node}), cloned_replicas);
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, DrainEmptiesARackInsideTheCapAndKeepsThreeRacks) {
+  options_.rack_count = 4;
+  options_.bandwidth.rack_bandwidth = 20'000'000;
+  StartCluster(48);
+  ObserveLinks();
+  EXPECT_EQ(Drain("rack9").status().code(), absl::StatusCode::kNotFound);
+  for (int count = 0; Drain("rack0").value().remaining_replicas() > 0; ++count) {
+    ASSERT_LT(count, 60);
+    EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+    GetWorld().RunFor(1s);
+  }
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  EXPECT_OK(Drain("chunkserver1-0:/disk0"));
+  EXPECT_EQ(Drain("chunkserver1-1").status().code(), absl::StatusCode::kFailedPrecondition);
+  CutPower(SelectNodes("chunkserver0-"));
+  ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, RebalancingFillsAnEmptyRackAndObeysThePolicy) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(1);
+  const auto set_rebalance_rate = [&](double rate) {
+    return Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(rate);
+    });
+  };
+  const Nodes rack = SelectNodes("chunkserver4-");
+  CutPower(rack);
+  ASSERT_TRUE(WaitForRepair(2));
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(200 * kMiB));
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/first")));
+  ASSERT_OK(WriteFile("/data/file"));
+  ASSERT_OK(set_rebalance_rate(0));
+  StartNodes(rack);
+  GetWorld().RunFor(30s);
+  EXPECT_LE(ListReplicas(rack).size(), 1);
+
+  ASSERT_OK(set_rebalance_rate(1));
+  GetWorld().RunFor(1min);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  EXPECT_EQ(replicas.size(), 201 * kReplicaCount);
+  EXPECT_GT(ListReplicas(rack).size(), 80);
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+  ExpectFullRedundancy();
+}
+
+}  // namespace
+}  // namespace rackfs
