@@ -48,7 +48,6 @@ void FaultInjector::StopFaults() {
 void FaultInjector::RestoreLostRack() {
   for (const std::string& name : std::exchange(record_.lost_servers, {})) {
     spdlog::info("fault: lost server returns: name={}", name);
-    record_.silence_end_times[name] = world_.GetTime();
     StartServer(cluster_.GetNode(name));
   }
 }
@@ -109,12 +108,10 @@ void FaultInjector::InjectServerFault(FaultKind kind, ServerNode& node) {
       StopServer(*other, /*cut_power=*/true);
   } else if (kind == kPauseServer) {
     spdlog::info("fault: pause: name={} seconds={}", node.GetName(), ToSeconds(duration_));
-    RecordSilence(node);
     node.process->Pause();
     ScheduleRecovery([process = node.process] { process->Resume(); });
   } else if (kind == kIsolateServer) {
     spdlog::info("fault: isolation: name={} seconds={}", node.GetName(), ToSeconds(duration_));
-    RecordSilence(node);
     world_.GetNetwork().IsolateHost(node.GetName());
     ScheduleRecovery([&node] { node.host->GetInterface().is_isolated = false; });
   } else {
@@ -170,7 +167,6 @@ void FaultInjector::InjectNetworkFault(FaultKind kind) {
       spdlog::info("fault: partition: source={} destinations={} seconds={}", source,
                    fmt::join(destinations, ","), ToSeconds(duration_));
     }
-    for (const ServerNode& node : cluster_.GetNodes()) RecordSilence(node);
     ScheduleRecovery([&network] { network.HealPartitions(); });
   }
 }
@@ -278,7 +274,6 @@ void FaultInjector::LoseRack() {
   for (ServerNode* node : cluster_.GetNodesInRack(rack)) {
     node->host->CutPower();
     record_.lost_servers.insert(node->GetName());
-    record_.silence_end_times[node->GetName()] = kNoDeadline;
   }
 }
 
@@ -287,17 +282,11 @@ void FaultInjector::StopServer(ServerNode& node, bool cut_power) {
                ToSeconds(duration_));
   if (cut_power) node.host->CutPower();
   node.host->KillProcesses();
-  RecordSilence(node);
   ScheduleRecovery([this, &node] { StartServer(node); });
 }
 
 void FaultInjector::StartServer(ServerNode& node) {
   if (!record_.lost_servers.contains(node.GetName())) cluster_.StartNode(node);
-}
-
-void FaultInjector::RecordSilence(const ServerNode& node) {
-  TimePoint& end_time = record_.silence_end_times[node.GetName()];
-  end_time = std::max(end_time, world_.GetTime() + duration_);
 }
 
 void FaultInjector::ScheduleRecovery(std::function<void()> recover) {

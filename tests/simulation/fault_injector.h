@@ -80,7 +80,7 @@ class FaultInjector {
   // Stops `node` until the end of the current fault, or until another fault restarts it.
   void StopServer(ServerNode& node, bool cut_power);
   void StartServer(ServerNode& node);
-  void RecordSilence(const ServerNode& node);
+
   void ScheduleRecovery(std::function<void()> recover);
 
   // Favors the leader.

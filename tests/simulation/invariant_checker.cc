@@ -57,6 +57,7 @@ LogIndex GetAppliedIndex(const ServerNode* node) {
 }  // namespace
 
 absl::Status InvariantChecker::CheckMasters() {
+  RecordSilences();
   RETURN_IF_ERROR(CheckDigests());
   const ClusterState* state = FindCurrentState();
   if (state == nullptr) return absl::OkStatus();
@@ -142,6 +143,23 @@ absl::Status InvariantChecker::CheckDigests() {
   return absl::OkStatus();
 }
 
+void InvariantChecker::RecordSilences() {
+  SimulatedWorld& world = cluster_.GetWorld();
+  for (const ServerNode& node : cluster_.GetNodes()) {
+    const size_t unreachable_count =
+        std::ranges::count_if(cluster_.GetNodes(), [&](const ServerNode& other) {
+          return other.is_master && other.IsRunning() &&
+                 !world.GetNetwork().IsReachable(node.host->GetInterface(),
+                                                 other.host->GetInterface());
+        });
+    const bool is_silent = !node.IsRunning() || node.process->IsPaused() ||
+                           unreachable_count > SimulatedCluster::kMasterCount / 2;
+    // A server sends no heartbeats until its startup has completed.
+    TimePoint& time = last_silence_times_[node.GetName()];
+    time = is_silent ? world.GetTime() : std::max(time, std::min(node.ready_time, world.GetTime()));
+  }
+}
+
 absl::Status InvariantChecker::CheckDeaths(const ServerTable& servers) {
   // A declaration that an earlier leader appended is chosen only once a new leader exists.
   if (cluster_.FindLeader() == nullptr) return absl::OkStatus();
@@ -151,13 +169,7 @@ absl::Status InvariantChecker::CheckDeaths(const ServerTable& servers) {
     const ServerRecord& server = servers.GetServer(index);
     if (!server.is_dead) dead_servers_.erase(server.name);
     if (!server.is_dead || !dead_servers_.insert(server.name).second) continue;
-    // A server sends no heartbeats until its startup, which a slow disk prolongs, has completed.
-    TimePoint silence_end = cluster_.GetNode(server.name).ready_time;
-    if (const auto fault = faults_.silence_end_times.find(server.name);
-        fault != faults_.silence_end_times.end()) {
-      silence_end = std::max(silence_end, fault->second);
-    }
-    if (silence_end < previous_check_time - kDeathCommitAllowance) {
+    if (last_silence_times_[server.name] < previous_check_time - kDeathCommitAllowance) {
       return absl::InternalError("live server was declared dead: name=" + server.name);
     }
   }

@@ -43,6 +43,7 @@ class InvariantChecker {
   // Returns the newest state, or null if every running master is behind a state seen earlier.
   const ClusterState* FindCurrentState();
   absl::Status CheckDigests();
+  void RecordSilences();
   absl::Status CheckDeaths(const ServerTable& servers);
   absl::Status AuditChunks(const ClusterState& state, const std::vector<ChunkId>& chunk_ids,
                            bool requires_repair);
@@ -54,6 +55,8 @@ class InvariantChecker {
   std::map<LogIndex, uint32_t> digests_;
   std::map<std::string, LogIndex> digested_indexes_;
   std::set<std::string> dead_servers_;
+  // By server, the latest time at which its heartbeats could not reach a majority of the masters.
+  std::map<std::string, TimePoint> last_silence_times_;
   TimePoint last_death_check_time_;
   std::map<ChunkId, uint64_t> audited_lengths_;
 };
