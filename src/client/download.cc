@@ -252,7 +252,7 @@ absl::StatusOr<FileInfo> DownloadToDescriptor(Client& client, const FileReferenc
   const LocalFile output(descriptor, absl::StrFormat("descriptor %d", descriptor),
                          options.stop_token);
   output.EnlargePipeBuffer();
-  const absl::Status status = CopyStream(stream, output, std::nullopt, state);
+  absl::Status status = CopyStream(stream, output, std::nullopt, state);
   if (status.ok()) return stream.GetFileInfo();
   if (!IsRetryable(status) || written_bytes == 0) return status;
   return absl::AbortedError(absl::StrFormat("the download stopped part-way: written_bytes=%d: %s",

@@ -27,6 +27,7 @@ class ExtentReaderTest : public LargeChunkTest {
 TEST_F(ExtentReaderTest, SequentialReadUsesOneDisk) {
   const auto get_read_bytes = [&] {
     std::vector<uint64_t> counts;
+    counts.reserve(replicas_.size());
     for (const auto& replica : replicas_)
       counts.push_back(GetDisk(replica).GetCounters().read_bytes);
     return counts;

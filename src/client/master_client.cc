@@ -214,7 +214,7 @@ void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Statu
 }
 
 absl::Status MasterClient::Call::GetError() const {
-  const absl::Status error =
+  absl::Status error =
       final_error_.ok()
           ? MakeTimeoutError(client_.timeout_,
                              cause_.ok() ? absl::UnavailableError("no master was reached") : cause_)
