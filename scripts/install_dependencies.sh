@@ -14,7 +14,7 @@ if [[ ${1:-} == lint ]]; then
     shellcheck spin)
 fi
 if [[ ${1:-} == test ]]; then
-  packages+=(e2fsprogs python3-pytest python3-pytest-xdist ffmpeg fio rsync)
+  packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
   packages+=(awscli openssl python3-boto3 rclone restic samtools)
   command -v npm >/dev/null || packages+=(npm)
 fi

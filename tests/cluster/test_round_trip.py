@@ -1,22 +1,28 @@
 """Files of boundary sizes and of 10 GiB come back identical, with bounded client memory."""
 
 import filecmp
-import os
 import subprocess
 
 import pytest
 
-from local_cluster import BLOCK_BYTES, GIB, MIB, generate_blocks
+from local_cluster import BINARY, BLOCK_BYTES, GIB, KIB, MIB, generate_blocks
 
 MAX_CLIENT_MEMORY_BYTES = 512 * MIB
 
 
+def start_measured_command(cluster, *arguments, **options):
+    """Runs under time(1), because a direct child would inherit the peak memory of this process."""
+    return subprocess.Popen(["/usr/bin/time", "--format=%M", BINARY, *arguments],
+                            env=cluster.environment, stderr=subprocess.PIPE, **options)
+
+
 def assert_success_within_memory_limit(process):
-    _, wait_status, usage = os.wait4(process.pid, 0)
-    process.returncode = os.waitstatus_to_exitcode(wait_status)
-    assert process.returncode == 0
-    print(f"{process.args[1]}: peak_memory_mib={usage.ru_maxrss >> 10}")
-    assert usage.ru_maxrss * 1024 < MAX_CLIENT_MEMORY_BYTES
+    with process.stderr:
+        error_output = process.stderr.read()
+    assert process.wait() == 0, error_output
+    peak_memory_bytes = int(error_output.split()[-1]) * KIB
+    print(f"{process.args[3]}: peak_memory_mib={peak_memory_bytes // MIB}")
+    assert peak_memory_bytes < MAX_CLIENT_MEMORY_BYTES
 
 
 def assert_file_round_trip(cluster, tmp_path, size):
@@ -24,8 +30,8 @@ def assert_file_round_trip(cluster, tmp_path, size):
     with open(source, "wb") as file:
         file.writelines(generate_blocks(size))
 
-    assert_success_within_memory_limit(cluster.start_command("put", source, "/file"))
-    assert_success_within_memory_limit(cluster.start_command("get", "/file", copy))
+    assert_success_within_memory_limit(start_measured_command(cluster, "put", source, "/file"))
+    assert_success_within_memory_limit(start_measured_command(cluster, "get", "/file", copy))
 
     assert filecmp.cmp(source, copy, shallow=False), f"size={size}"
     cluster.run_command("checksum", "/file", source)
@@ -35,12 +41,12 @@ def assert_file_round_trip(cluster, tmp_path, size):
 
 
 def assert_pipe_round_trip(cluster, size):
-    upload = cluster.start_command("put", "-", "/stream", stdin=subprocess.PIPE)
+    upload = start_measured_command(cluster, "put", "-", "/stream", stdin=subprocess.PIPE)
     with upload.stdin:
         upload.stdin.writelines(generate_blocks(size))
     assert_success_within_memory_limit(upload)
 
-    download = cluster.start_command("cat", "/stream", stdout=subprocess.PIPE)
+    download = start_measured_command(cluster, "cat", "/stream", stdout=subprocess.PIPE)
     with download.stdout:
         for index, block in enumerate(generate_blocks(size)):
             is_identical = download.stdout.read(len(block)) == bytes(block)
