@@ -21,8 +21,9 @@ the node. The launcher checks for a pending SIGKILL and then waits on a pidfd.
 
 Binding port 0 gives an ephemeral port, which any outgoing connection can take while the node is stopped. One
 loopback address per cluster would remove all collisions, but tools expect 127.0.0.1. The launcher takes one
-aligned range of consecutive ports below the ephemeral range, starting its search at its own pid so that
-concurrent launchers differ. A stopped cluster holds no reservation: a new cluster takes its range with a
+aligned range of consecutive ports below the ephemeral range, starting its search at its own pid. Wrong
+guess: that nearby pids are enough to keep concurrent launchers apart. Two chose the same range in a sanitizer
+run with 8 test workers, so the launcher now holds a bound socket on each port until it exits. A stopped cluster holds no reservation: a new cluster takes its range with a
 probability of about 1 in 1,400 (calculated), and `up` then names the log with the bind error.
 
 ## Readiness

@@ -50,7 +50,7 @@ std::vector<NodeConfig> ListNodes(const ClusterShape& shape) {
 absl::StatusOr<std::vector<NodeConfig>> BuildNodeConfigs(const ClusterShape& shape,
                                                          SettingValues settings) {
   std::vector<NodeConfig> nodes = ListNodes(shape);
-  ASSIGN_OR_RETURN(uint32_t port, FindFreePortRange(nodes.size()));
+  ASSIGN_OR_RETURN(uint32_t port, ReservePortRange(nodes.size()));
   std::vector<Member> masters;
   for (NodeConfig& node : nodes) {
     node.address = node.listen_address = absl::StrCat("127.0.0.1:", port++);

@@ -15,6 +15,7 @@
 #include "cli/local_cluster/local_gateway.h"
 #include "cli/local_cluster/node_process.h"
 #include "cli/local_file.h"
+#include "cli/node/node_runner.h"
 #include "cli/output.h"
 #include "common/status.h"
 
@@ -145,6 +146,8 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   RETURN_IF_ERROR(ValidateShape(shape));
   RETURN_IF_ERROR(ParseNodeSettings(options.settings).status());
 
+  // Each node needs a port reservation and a readiness pipe.
+  RaiseDescriptorLimit();
   RETURN_IF_ERROR(CreateLocalDirectories(directory.GetPath()));
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   const bool is_new = !directory.HasCluster();

@@ -21,7 +21,7 @@ absl::StatusOr<std::string> LoadOrChooseAddress(const ClusterDirectory& director
   const std::string path = directory.GetPath() + "/s3.address";
   std::string address;
   if (std::ifstream(path) >> address) return address;
-  ASSIGN_OR_RETURN(const uint32_t port, FindFreePortRange(1));
+  ASSIGN_OR_RETURN(const uint32_t port, ReservePortRange(1));
   address = absl::StrCat("127.0.0.1:", port);
   RETURN_IF_ERROR(ReplaceLocalFile(path, address + "\n", kPublicFileMode));
   return address;

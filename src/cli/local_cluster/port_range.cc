@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <vector>
 
 #include <absl/strings/str_format.h>
 
@@ -26,30 +27,41 @@ uint32_t GetPortLimit() {
                                                            : first_ephemeral_port;
 }
 
-bool CanBindPort(int socket_type, uint16_t port) {
-  const FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
+// Returns an invalid descriptor if `port` is in use.
+FileDescriptor BindPort(int socket_type, uint16_t port) {
+  FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return bind(descriptor.GetValue(), reinterpret_cast<const sockaddr*>(&address),
-              sizeof(address)) == 0;
+  const bool is_bound = bind(descriptor.GetValue(), reinterpret_cast<const sockaddr*>(&address),
+                             sizeof(address)) == 0;
+  return is_bound ? std::move(descriptor) : FileDescriptor(-1);
 }
 
-bool IsRangeFree(uint32_t first_port, uint32_t port_count) {
+// A bound TCP socket that does not listen makes the bind() of another launcher fail. SO_REUSEADDR,
+// set afterwards, still lets a server bind, because servers set that option first.
+bool TryReserveRange(uint32_t first_port, uint32_t port_count) {
+  std::vector<FileDescriptor> reservations;
   for (uint32_t port = first_port; port < first_port + port_count; ++port) {
-    if (!CanBindPort(SOCK_STREAM, port) || !CanBindPort(SOCK_DGRAM, port)) return false;
+    reservations.push_back(BindPort(SOCK_STREAM, port));
+    if (!reservations.back().IsValid() || !BindPort(SOCK_DGRAM, port).IsValid()) return false;
+  }
+  for (FileDescriptor& reservation : reservations) {
+    const int is_enabled = 1;
+    setsockopt(reservation.ReleaseValue(), SOL_SOCKET, SO_REUSEADDR, &is_enabled,
+               sizeof(is_enabled));
   }
   return true;
 }
 
 }  // namespace
 
-absl::StatusOr<uint32_t> FindFreePortRange(uint32_t port_count) {
+absl::StatusOr<uint32_t> ReservePortRange(uint32_t port_count) {
   const uint32_t range_size = std::max(port_count, kMinRangeSize);
   const uint32_t range_count = (GetPortLimit() - kFirstPort) / range_size;
   for (uint32_t attempt = 0; attempt < range_count; ++attempt) {
-    // Concurrent launchers have different, nearby pids, so they begin at different ranges.
+    // A varying start makes it unlikely that the range of a stopped cluster is taken.
     const uint32_t first_port = kFirstPort + (getpid() + attempt) % range_count * range_size;
-    if (IsRangeFree(first_port, port_count)) return first_port;
+    if (TryReserveRange(first_port, port_count)) return first_port;
   }
   return absl::ResourceExhaustedError(absl::StrFormat(
       "found no %d consecutive free loopback ports; stop another local cluster", port_count));
