@@ -1,210 +1,14 @@
 // Scenarios for the leader's management of chunkservers, observed at clients, disks and links.
-#include <algorithm>
-#include <deque>
-#include <set>
-
 #include <gmock/gmock.h>
 
-#include "common/testing.h"
-#include "simulation/invariant_checker.h"
-#include "simulation/simulation_log.h"
+#include "chunkserver/chunkserver.h"
+#include "simulation/control_fixture.h"
 
 namespace rackfs {
 namespace {
 
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-using Nodes = std::vector<ServerNode*>;
-
-// Samples the byte counters of links every 10 ms and keeps the busiest one-second window.
-class LinkObserver {
- public:
-  static constexpr Duration kSampleInterval = 10ms;
-
-  void AddLink(const uint64_t& counter, uint64_t bandwidth) {
-    links_.push_back({&counter, bandwidth, std::deque<uint64_t>(1s / kSampleInterval, counter)});
-  }
-
-  void TakeSample() {
-    for (auto& [counter, bandwidth, samples] : links_) {
-      peak_utilization_ =
-          std::max(peak_utilization_, static_cast<double>(*counter - samples.front()) /
-                                          static_cast<double>(bandwidth));
-      samples.pop_front();
-      samples.push_back(*counter);
-    }
-  }
-
-  double GetPeakUtilization() const { return peak_utilization_; }
-
- private:
-  struct ObservedLink {
-    const uint64_t* counter;
-    uint64_t bandwidth;
-    std::deque<uint64_t> samples;
-  };
-
-  std::vector<ObservedLink> links_;
-  double peak_utilization_ = 0;
-};
-
-class ControlTest : public ::testing::Test {
- protected:
-  void StartCluster(uint64_t chunk_count) {
-    cluster_.emplace(1, options_);
-    log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
-    client_ = cluster_->StartClient("client");
-    // Placement starts with the first three racks that register.
-    ASSERT_TRUE(WaitForStatus(
-        [&](const auto& status) { return status.writable_racks() == options_.rack_count; }));
-    GetWorld().RunFor(1s);
-    content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(chunk_count * kMiB));
-    ASSERT_OK(WriteFile("/data/file"));
-    // Lets the unused chunks of the client be released and deleted.
-    GetWorld().RunFor(15s);
-  }
-
-  SimulatedWorld& GetWorld() { return cluster_->GetWorld(); }
-
-  absl::Status WriteFile(const std::string& path) {
-    return client_
-        .RunTask(client_.core->WriteFile({.path = path, .create_parents = true}, content_))
-        .status();
-  }
-
-  void ExpectFullRedundancy() {
-    EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckFullRedundancy());
-    ASSERT_OK_AND_ASSIGN(const Buffer bytes, client_.RunTask(client_.core->ReadFile("/data/file")));
-    EXPECT_TRUE(bytes.GetView() == content_.GetView());
-  }
-
-  proto::ClusterStatus FetchStatus() {
-    return client_.RunTask(client_.core->GetClusterStatus({})).value();
-  }
-
-  bool WaitForStatus(const std::function<bool(const proto::ClusterStatus&)>& predicate,
-                     Duration timeout = 2min) {
-    for (const TimePoint deadline = GetWorld().GetTime() + timeout;
-         GetWorld().GetTime() < deadline;) {
-      if (predicate(FetchStatus())) return true;
-      GetWorld().RunFor(100ms);
-    }
-    return false;
-  }
-
-  bool WaitForRepair(uint32_t dead_count) {
-    return WaitForStatus([&](const auto& status) {
-      return status.chunkservers().dead() == dead_count && status.chunks().under_replicated() == 0;
-    });
-  }
-
-  absl::Status Administer(const std::function<void(proto::AdministrationRequest&)>& fill_request) {
-    proto::AdministrationRequest request;
-    fill_request(request);
-    return client_.RunTask(client_.core->AdministerCluster(request)).status();
-  }
-
-  absl::StatusOr<proto::DrainResponse> Drain(const std::string& target) {
-    proto::DrainRequest request;
-    request.set_target(target);
-    return client_.RunTask(client_.core->DrainTarget(request));
-  }
-
-  // Returns the masters, or the chunkservers whose name starts with `prefix`.
-  Nodes SelectNodes(const std::string& prefix = "chunkserver") {
-    Nodes nodes;
-    for (ServerNode& node : cluster_->GetNodes()) {
-      if (node.GetName().starts_with(prefix)) nodes.push_back(&node);
-    }
-    return nodes;
-  }
-
-  void CutPower(const Nodes& nodes) {
-    for (ServerNode* node : nodes) {
-      node->host->CutPower();
-      faults_.lost_servers.insert(node->GetName());
-    }
-  }
-
-  void StartNodes(const Nodes& nodes) {
-    for (ServerNode* node : nodes) {
-      cluster_->StartNode(*node);
-      faults_.lost_servers.erase(node->GetName());
-    }
-  }
-
-  // Returns "SERVER:PATH" for each replica file.
-  static std::set<std::string> ListReplicas(const Nodes& nodes) {
-    std::set<std::string> replicas;
-    for (const ServerNode* node : nodes) {
-      for (const std::string& path : node->disks.front()->ListFiles()) {
-        if (path.ends_with(".sealed")) replicas.insert(node->GetName() + ":" + path);
-      }
-    }
-    return replicas;
-  }
-
-  // Returns the disk and the path of each replica file of the chunk at `index` of the file.
-  std::vector<std::pair<SimulatedDisk*, std::string>> FindReplicaFiles(size_t index) {
-    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
-    const std::string prefix = absl::StrFormat("replicas/%016x", layout.extents[index].chunk_id);
-    std::vector<std::pair<SimulatedDisk*, std::string>> files;
-    for (const ServerNode* node : SelectNodes()) {
-      for (const std::string& path : node->disks.front()->ListFiles()) {
-        if (path.starts_with(prefix)) files.emplace_back(node->disks.front(), path);
-      }
-    }
-    return files;
-  }
-
-  void ObserveLinks() {
-    for (const ServerNode* node : SelectNodes()) {
-      const NetworkInterface& interface = node->host->GetInterface();
-      observer_.AddLink(interface.ingress.transferred_bytes, options_.bandwidth.host_bandwidth);
-      observer_.AddLink(interface.egress.transferred_bytes, options_.bandwidth.host_bandwidth);
-      observer_.AddLink(interface.rack_uplink->ingress.transferred_bytes,
-                        options_.bandwidth.rack_bandwidth);
-      observer_.AddLink(interface.rack_uplink->egress.transferred_bytes,
-                        options_.bandwidth.rack_bandwidth);
-    }
-    SampleLinks();
-  }
-
-  void SampleLinks() {
-    observer_.TakeSample();
-    GetWorld().GetEvents().ScheduleAfter(LinkObserver::kSampleInterval, [this] { SampleLinks(); });
-  }
-
-  // Kills the chunkservers of rack 0, runs `inject_fault` during the repair, and returns the time
-  // until full redundancy minus the promised bound.
-  double MeasureRackRepair(const std::function<void()>& inject_fault = [] {}) {
-    const Nodes lost_nodes = SelectNodes("chunkserver0-");
-    const auto lost_bytes = static_cast<double>(ListReplicas(lost_nodes).size() * kMiB);
-    const BandwidthSettings& bandwidth = options_.bandwidth;
-    const double rack_rate =
-        0.25 * std::min(bandwidth.host_bandwidth * lost_nodes.size(), bandwidth.rack_bandwidth);
-    const double bound_seconds =
-        ToSeconds(options_.master.control.dead_timeout) +
-        kMiB / (0.25 * std::min(bandwidth.host_bandwidth, bandwidth.rack_bandwidth)) +
-        1.25 * lost_bytes / (options_.rack_count - 1) / rack_rate;
-    ObserveLinks();
-    const TimePoint start_time = GetWorld().GetTime();
-    CutPower(lost_nodes);
-    GetWorld().RunFor(options_.master.control.dead_timeout + 2s);
-    inject_fault();
-    EXPECT_TRUE(WaitForRepair(lost_nodes.size()));
-    return ToSeconds(GetWorld().GetTime() - start_time) - bound_seconds;
-  }
-
-  SimulatedClusterOptions options_;
-  LinkObserver observer_;
-  std::optional<SimulatedCluster> cluster_;
-  std::optional<ScopedSimulationLog> log_;
-  FaultRecord faults_;
-  ClientNode client_;
-  Buffer content_;
-};
 
 class RackRepairTest : public ControlTest {
  protected:
@@ -484,6 +288,37 @@ TEST_F(ControlTest, ClonedDiskIsRefusedAndTheReplicasOfItsServerAreReplaced) {
   EXPECT_EQ(FetchStatus().chunkservers().live(), 9);
   EXPECT_EQ(ListReplicas({&node}), cloned_replicas);
   ExpectFullRedundancy();
+}
+
+TEST_F(ControlTest, SecondServerWithTheSameNameIsRefusedWithoutFlapping) {
+  StartCluster(8);
+  const auto get_registration_index = [&] {
+    const ServerTable& servers =
+        cluster_->FindLeader()->master->GetState()->GetClusterState().GetServers();
+    return servers.GetServer(servers.FindServer("chunkserver0-0").value()).registration_log_index;
+  };
+  const LogIndex registration_index = get_registration_index();
+  SimulatedHost& host = GetWorld().AddHost("clone", "rack0");
+  host.AddDisk("/disk0");
+  ChunkserverOptions options = {.name = "chunkserver0-0",
+                                .rack = "rack0",
+                                .host = "clone",
+                                .address = "clone:7000",
+                                .cluster_id = "simulation",
+                                .disk_directories = {"/disk0"},
+                                .format_empty_disks = true};
+  for (const ServerNode* master : SelectNodes("master"))
+    options.master_addresses.push_back(master->GetName() + ":7000");
+  SimulatedProcess& process = host.StartProcess();
+  auto& clone =
+      process.CreateComponent<Chunkserver>(process.GetRuntime(), process.AddRuntime(),
+                                           *ClusterKeys::Create({std::string(32, 'k')}), options);
+  ASSERT_OK(GetWorld().RunTask(process, clone.Start()));
+
+  GetWorld().RunFor(1s);
+  EXPECT_FALSE(
+      WaitForStatus([](const auto& status) { return status.chunkservers().live() != 10; }));
+  EXPECT_EQ(get_registration_index(), registration_index);
 }
 
 TEST_F(ControlTest, DrainEmptiesARackInsideTheCapAndKeepsThreeRacks) {

@@ -123,7 +123,7 @@ TEST(PlacementPolicyTest, BoundsCopysetsAcrossLeadersAndAfterGrowth) {
   options.rack_sizes.push_back(10);
   ClusterModel grown_model(options);
   copysets.merge(SampleCopysets(grown_model, 50'000));
-  EXPECT_LE(copysets.size(), 210 * 24 / 6 * 1.15);
+  EXPECT_LE(copysets.size(), 1.15 * 210 * 24 / 6);
 }
 
 TEST(PlacementPolicyTest, OffersAFewStableSubstitutesInOtherRacks) {

@@ -78,6 +78,7 @@ void MeasureBalance(const char* name, const std::vector<size_t>& rack_sizes, boo
     copysets.insert(placement);
   }
   std::vector<double> fractions;
+  fractions.reserve(catalog.GetDiskCount());
   for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
     fractions.push_back(catalog.GetDisk(disk).GetUsedFraction());
   }

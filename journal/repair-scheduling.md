@@ -1,0 +1,81 @@
+# Scheduling repairs
+
+## Problem
+
+Repair must end within `dead timeout + one chunk's copy time + 1.25 x` the time of the narrowest resource
+at 25%. Tasks may reserve only 22.5% of a link, which already costs a factor of 1.11, so the bottleneck
+must be 89% busy to the end. A task's rate is fixed when it starts.
+
+All tables are modelled, from `policy_benchmark`: the real placement and scheduler, and tasks that take
+their nominal time plus 10 ms. A ratio is `(repair time - one chunk's copy time) / minimum time`, as
+median / worst of 20 seeds; the bound is 1.25. "5x2 disk" is five racks of two servers whose disks are the
+bottleneck, followed by the chunks in the cluster.
+
+## The rate of a task
+
+The first guess was that slow tasks pack better, with fast ones only near the end. It was wrong: a slow
+task on a large chunk is the tail. These runs reserved 23.6% including 5% overhead, also on disks.
+
+| Rate of a task | 5x2 disk, 4000 x 1 MiB | 5x2 host, 40 x 256 MiB | 12x6 uplink, 1000 x 64 MiB |
+|---|---|---|---|
+| A quarter of the capacity, more near the end | 1.16 / 1.18 | 1.33 / 1.58 | 1.27 / 1.31 |
+| Half, more near the end | 1.15 / 1.18 | 1.45 / 1.81 | 1.26 / 1.29 |
+| All that is free (chosen) | 1.14 / 1.16 | 1.10 / 1.25 | 1.19 / 1.24 |
+
+Three refinements:
+
+- **Use small gaps.** A task at the full link rate leaves a sixth of two disks free. Refusing gaps under a
+  quarter of the capacity gave 1.39 on the first column; accepting an eighth gave 1.14.
+- **Refuse a gap if the task would outlast the backlog**, unless the gap is 75% of the capacity. With 50%
+  instead, 5x2 disk with 40 x 256 MiB gave 1.24 / 1.47; with 75%, 1.19 / 1.35.
+- **Raise the least gap with the number of running tasks.** Reused gaps keep splitting: at 12,000 servers
+  the count grew to 12,237 tasks (25,611 at scatter width 1,000), each of which holds a connection. It now
+  peaks at 4,108 (5,146), and repair took 5,062 s instead of 5,132 s (2,998 s instead of 3,030 s).
+
+## Results
+
+| Cluster and bottleneck | Chunks | Ratio |
+|---|---|---|
+| 5x2 disk | 300 x 1 MiB | 1.21 / 1.24 |
+| 5x2 disk | 4,000 x 1 MiB | 1.10 / 1.11 |
+| 5x2 disk | 40 x 256 MiB | 1.19 / **1.34** |
+| 5x2 disk | 400 x 256 MiB | 1.10 / 1.12 |
+| 5x2 host | 300 x 1 MiB | 1.16 / 1.22 |
+| 5x2 host | 4,000 x 1 MiB | 1.15 / 1.18 |
+| 5x2 host | 40 x 256 MiB | 1.10 / **1.253** |
+| 5x2 host | 400 x 256 MiB | 1.15 / 1.20 |
+| 12x6 uplink | 4,000 x 1 MiB | 1.15 / 1.17 |
+| 12x6 uplink | 1,000 x 64 MiB | 1.10 / 1.19 |
+| 12x6 disk | 20,000 x 8 MiB | 1.14 / 1.16 |
+
+With three lost replicas per survivor, some seeds miss the bound: the greedy choice can need one more round
+of copies than a perfect matching. Lookahead was not tried.
+
+On real processes (ten servers, 20 MB/s links, 1 MiB chunks, client load), the scheduler with half-rate
+tasks took 7.71 s against a bound of 7.52 s. Full-rate tasks, together with a death verdict that no longer
+waits for the 300 ms lag of the other masters' views, gave 6.96, 7.16, 6.77 and 7.11 s against bounds of
+7.44, 7.80, 7.25 and 7.62 s on a busy machine. The two changes were not timed separately.
+
+## 12,000 servers
+
+400 racks of 30, 1 Gbit/s hosts, 10 Gbit/s uplinks, 1.12 million lost replicas of 256 MiB, one seed. An
+even spread over the uplinks takes 2,422 s at 25%.
+
+| Scatter width | Substitutes | Repair time | Minimum | Ratio |
+|---|---|---|---|---|
+| 200 | 1 | 16,395 s | 3,919 s | 4.18 |
+| 200 | 2 | 5,590 s | 3,919 s | 1.42 |
+| 200 | 3 (default) | 4,827 s | 3,919 s | 1.23 |
+| 200 | 6 | 4,633 s | 3,919 s | 1.18 |
+| 1,000 | 3 | 2,897 s | 2,422 s | 1.19 |
+| 1,000 | 6 | 2,826 s | 2,422 s | 1.16 |
+
+At width 200 the uplinks are not the limit. Each lost copyset is about 100 GB on two hosts, and a few hosts
+are sources of several; the minimum is the time of the densest such set of hosts. Repair therefore takes
+twice the even-spread time, and only a wider scatter changes that. Three substitutes are the fewest that
+meet the bound, and each further one creates more copysets.
+
+A first lower bound, from greedy peeling of the source graph, missed those sets and made the scheduler look
+worse than it is (1.38). A trace of the busiest host showed all of its partners running at their cap.
+
+The whole modelled run at width 200, including 30 million placements, used 85 s of CPU for 4,827 s of repair.
