@@ -89,6 +89,11 @@ void AddFleetCommand(Command& root) {
   });
 }
 
+// Overload refusals have no effect, and the report counts them.
+absl::Status IgnoreOverload(const absl::Status& status) {
+  return IsOverloaded(status) ? absl::OkStatus() : status;
+}
+
 absl::Status RunTeamLoad(const SyntheticLayout& layout, const NodeSetup& master,
                          uint64_t client_count, const MetadataLoad& load) {
   const std::stop_token stop_token = InterceptTerminationSignals();
@@ -101,13 +106,12 @@ absl::Status RunTeamLoad(const SyntheticLayout& layout, const NodeSetup& master,
   Json report;
   MetadataLoad warm_up = load;
   warm_up.duration = kWarmUpDuration;
-  RETURN_IF_ERROR(generator.RunLoad(warm_up, stop_token, report));
+  RETURN_IF_ERROR(IgnoreOverload(generator.RunLoad(warm_up, stop_token, report)));
   PrintLine("load started");
   RETURN_IF_ERROR(FlushOutput());
   const absl::Status status = generator.RunLoad(load, stop_token, report);
   PrintLine(report.dump());
-  // Overload refusals have no effect, and the report counts them.
-  if (!IsOverloaded(status)) RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(IgnoreOverload(status));
   return generator.VerifyAndCloseClients();
 }
 

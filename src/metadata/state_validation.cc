@@ -1,9 +1,11 @@
 #include "metadata/state_validation.h"
 
-#include <vector>
+#include <array>
+#include <functional>
 
 #include <absl/hash/hash.h>
 
+#include "common/parallel_ranges.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 
@@ -110,6 +112,15 @@ absl::Status RebuildTeamUsage(Tables& tables) {
   return absl::OkStatus();
 }
 
+absl::Status FinishNamespace(Tables& tables) {
+  RETURN_IF_ERROR(ValidateRoot(tables));
+  RETURN_IF_ERROR(ValidateLinks(tables.inodes));
+  tables.extents.FinishLoading();
+  if (!tables.inodes.RebuildIndexes()) return MakeSnapshotError("names and keys must be unique");
+  RETURN_IF_ERROR(ValidateTotals(tables.inodes));
+  return RebuildTeamUsage(tables);
+}
+
 }  // namespace
 
 absl::Status MakeSnapshotError(std::string_view invariant) {
@@ -117,14 +128,18 @@ absl::Status MakeSnapshotError(std::string_view invariant) {
 }
 
 absl::Status FinishLoading(Tables& tables) {
-  RETURN_IF_ERROR(tables.cluster.FinishLoading());
-  RETURN_IF_ERROR(ValidateChunkReferences(tables));
-  RETURN_IF_ERROR(ValidateRoot(tables));
-  RETURN_IF_ERROR(ValidateLinks(tables.inodes));
-  tables.extents.FinishLoading();
-  if (!tables.inodes.RebuildIndexes()) return MakeSnapshotError("names and keys must be unique");
-  RETURN_IF_ERROR(ValidateTotals(tables.inodes));
-  return RebuildTeamUsage(tables);
+  constexpr size_t kMinParallelInodeCount = 65536;
+  // No step reads what another one writes.
+  const std::array<std::function<absl::Status()>, 3> steps = {
+      [&] { return tables.cluster.FinishLoading(); },
+      [&] { return ValidateChunkReferences(tables); }, [&] { return FinishNamespace(tables); }};
+  std::array<absl::Status, steps.size()> results;
+  const bool is_large = tables.inodes.GetSlotCount() >= kMinParallelInodeCount;
+  RunParallelRanges(steps.size(), is_large ? 1 : steps.size(), [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) results[index] = steps[index]();
+  });
+  for (const absl::Status& result : results) RETURN_IF_ERROR(result);
+  return absl::OkStatus();
 }
 
 }  // namespace rackfs::metadata

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bench/report.h"
+#include "rackfs/errors.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/synchronization.h"
 
@@ -37,6 +38,11 @@ struct Outcomes {
   std::vector<Duration> mutation_latencies;
   uint64_t error_count = 0;
 };
+
+// A retryable error must not hide a wrong answer.
+void KeepWorstError(const absl::Status& status, absl::Status& worst_error) {
+  if (!status.ok() && (worst_error.ok() || IsRetryable(worst_error))) worst_error = status;
+}
 
 Task<> RunAndCountDown(Task<> task, std::latch& completion) {
   co_await task;
@@ -98,7 +104,7 @@ class MetadataLoadGenerator::Worker {
   Task<> RecordStatus(Task<absl::Status> task) { status_.Update(co_await task); }
 
   Task<> RunClosedLoop(MetadataLoadClient& client, const Schedule& schedule) {
-    while (status_.ok() && !schedule.IsOver(GetRuntime().GetTime())) {
+    while ((status_.ok() || IsRetryable(status_)) && !schedule.IsOver(GetRuntime().GetTime())) {
       co_await RunOperation(client, schedule.load, GetRuntime().GetTime());
     }
   }
@@ -108,7 +114,7 @@ class MetadataLoadGenerator::Worker {
     Task<absl::Status> operation = is_mutation ? client.SendMutation() : client.SendQuery();
     if (const absl::Status status = co_await operation; !status.ok()) {
       ++outcomes_.error_count;
-      status_.Update(status);
+      KeepWorstError(status, status_);
       co_return;
     }
     (is_mutation ? outcomes_.mutation_latencies : outcomes_.query_latencies)
@@ -188,7 +194,7 @@ absl::Status MetadataLoadGenerator::RunOnWorkers(
   }
   completion.wait();
   absl::Status status;
-  for (const auto& worker : workers_) status.Update(worker->TakeStatus());
+  for (const auto& worker : workers_) KeepWorstError(worker->TakeStatus(), status);
   return status;
 }
 

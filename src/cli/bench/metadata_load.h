@@ -51,7 +51,7 @@ class MetadataLoadGenerator {
   absl::Status PrepareClients();
   absl::Status VerifyAndCloseClients();
 
-  // Fills `report` with the rate and latency of the successful operations, and returns the first
+  // Fills `report` with the rate and latency of the successful operations, and returns the worst
   // error of the others. `stop_token` ends the load early.
   absl::Status RunLoad(const MetadataLoad& load, const std::stop_token& stop_token, Json& report);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/parallel_ranges.h"
 #include "common/replica_digest.h"
 
 namespace rackfs {
@@ -24,6 +25,15 @@ void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_me
 }
 
 }  // namespace
+
+template <typename Visitor>
+void ChunkTable::VisitIndexEntries(ChunkSlot slot, Visitor visitor) const {
+  const ChunkRecord& record = records_[slot];
+  const ChunkId chunk_id = GetChunkId(slot);
+  for (const Replica replica : GetReplicas(chunk_id)) {
+    visitor(IndexEntry{chunk_id, record.length, record.is_sealed, replica});
+  }
+}
 
 const ChunkRecord* ChunkTable::FindChunk(ChunkId chunk_id) const {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
@@ -122,10 +132,40 @@ void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
 void ChunkTable::LoadRecord(const ChunkRecord& record) {
   const ChunkSlot slot = records_.AddElement();
   records_.GetMutable(slot) = record;
-  if (record.IsFree()) {
-    ReleaseSlot(slot);
-  } else {
-    IndexReplicas(slot, /*is_addition=*/true);
+  if (record.IsFree()) ReleaseSlot(slot);
+}
+
+// Inserting in slot order would miss the cache for every replica. Instead each batch of slots is
+// partitioned by disk, and one thread fills the few inventories of each partition.
+void ChunkTable::BuildInventories(size_t disk_count) {
+  constexpr size_t kPartitionCount = 32;
+  constexpr size_t kSlotsPerRun = 32768;
+  const size_t slot_count = records_.GetSize();
+  const size_t min_range_size = slot_count > kSlotsPerRun ? 1 : kPartitionCount;
+  const auto disks_per_partition = static_cast<uint32_t>(disk_count / kPartitionCount + 1);
+  inventories_.resize(disk_count);
+
+  // A batch consists of kPartitionCount runs of consecutive slots.
+  std::vector<std::array<std::vector<IndexEntry>, kPartitionCount>> runs(kPartitionCount);
+  for (size_t start = 0; start < slot_count; start += runs.size() * kSlotsPerRun) {
+    RunParallelRanges(runs.size(), min_range_size, [&](size_t begin, size_t end) {
+      const size_t end_slot = std::min(start + end * kSlotsPerRun, slot_count);
+      for (size_t slot = start + begin * kSlotsPerRun; slot < end_slot; ++slot) {
+        if (records_[slot].IsFree()) continue;
+        auto& partitions = runs[(slot - start) / kSlotsPerRun];
+        VisitIndexEntries(slot, [&](const IndexEntry& entry) {
+          partitions[entry.replica.disk_index / disks_per_partition].push_back(entry);
+        });
+      }
+    });
+    RunParallelRanges(kPartitionCount, min_range_size, [&](size_t begin, size_t end) {
+      for (size_t partition = begin; partition < end; ++partition) {
+        for (auto& run : runs) {
+          for (const IndexEntry& entry : run[partition]) IndexReplica(entry, /*is_addition=*/true);
+          run[partition].clear();
+        }
+      }
+    });
   }
 }
 
@@ -144,20 +184,25 @@ void ChunkTable::SetExtraReplicas(ChunkSlot slot, std::span<const Replica> repli
 }
 
 void ChunkTable::IndexReplicas(ChunkSlot slot, bool is_addition) {
-  const ChunkRecord& record = records_[slot];
-  const ChunkId chunk_id = GetChunkId(slot);
-  const uint64_t hash = HashReplica(chunk_id, record.length);
-  for (const Replica& replica : GetReplicas(chunk_id)) {
-    if (replica.disk_index >= inventories_.size()) inventories_.resize(replica.disk_index + 1);
-    DiskInventory& inventory = inventories_[replica.disk_index];
-    SetMembership(inventory.slots, slot, is_addition);
-    if (replica.state != ReplicaState::kGood) SetMembership(inventory.bad_slots, slot, is_addition);
-    if (!record.is_sealed) {
-      SetMembership(inventory.open_slots, slot, is_addition);
-    } else if (replica.state != ReplicaState::kMissing) {
-      inventory.digest ^= hash;
-      inventory.sealed_bytes += is_addition ? record.length : -uint64_t{record.length};
+  VisitIndexEntries(slot, [&](const IndexEntry& entry) {
+    if (entry.replica.disk_index >= inventories_.size()) {
+      inventories_.resize(entry.replica.disk_index + 1);
     }
+    IndexReplica(entry, is_addition);
+  });
+}
+
+void ChunkTable::IndexReplica(const IndexEntry& entry, bool is_addition) {
+  DiskInventory& inventory = inventories_[entry.replica.disk_index];
+  const ChunkSlot slot = GetChunkSlot(entry.chunk_id);
+  const ReplicaState state = entry.replica.state;
+  SetMembership(inventory.slots, slot, is_addition);
+  if (state != ReplicaState::kGood) SetMembership(inventory.bad_slots, slot, is_addition);
+  if (!entry.is_sealed) {
+    SetMembership(inventory.open_slots, slot, is_addition);
+  } else if (state != ReplicaState::kMissing) {
+    inventory.digest ^= HashReplica(entry.chunk_id, entry.length);
+    inventory.sealed_bytes += is_addition ? entry.length : -uint64_t{entry.length};
   }
 }
 

@@ -110,14 +110,28 @@ class ChunkTable {
   Records::Capture CaptureRecords() { return records_.CaptureElements(); }
   ExtraReplicas::Capture CaptureExtraReplicas() { return extra_replicas_.CapturePages(); }
 
-  // Appends the next slot of a snapshot.
+  // To load a snapshot, append every slot, set the fourth and later replicas, and then call
+  // BuildInventories(), which uses all cores for a large table.
   void LoadRecord(const ChunkRecord& record);
+  void SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas);
+  void BuildInventories(size_t disk_count);
 
  private:
   static constexpr size_t kExtraReplicaShardCount = 256;
 
+  // What an inventory needs to know of one replica.
+  struct IndexEntry {
+    ChunkId chunk_id;
+    uint32_t length : 31;
+    bool is_sealed : 1;
+    Replica replica;
+  };
+
   void ReleaseSlot(ChunkSlot slot);
-  void SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas);
+
+  template <typename Visitor>
+  void VisitIndexEntries(ChunkSlot slot, Visitor visitor) const;
+  void IndexReplica(const IndexEntry& entry, bool is_addition);
 
   // Adds the replicas of a chunk to the inventories of their disks, or removes them.
   void IndexReplicas(ChunkSlot slot, bool is_addition);

@@ -85,7 +85,7 @@ absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chu
     ReplicaList replicas = chunks.GetReplicas(chunk_id);
     for (const uint32_t word : extra.replicas()) replicas.push_back(DecodeReplica(word));
     if (!AreReplicasValid(replicas, disk_count)) return MakeMalformedError("replica list");
-    chunks.SetReplicas(chunk_id, replicas);
+    chunks.SetExtraReplicas(extra.slot(), std::span(replicas).subspan(kReplicaCount));
   }
   return absl::OkStatus();
 }
@@ -136,6 +136,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
 }
 
 absl::Status ClusterState::FinishLoading() {
+  chunks_.BuildInventories(servers_.GetDiskCount());
   size_t open_replica_count = 0;
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     open_replica_count += chunks_.GetInventory(index).open_slots.size();
