@@ -28,13 +28,14 @@ absl::Status ValidateArguments(const ArchiveLayout& layout, const ArchiveLoad& l
 }
 
 absl::Status RunLoad(ArchiveDataset& dataset, const ArchiveLayout& layout, const ArchiveLoad& load,
-                     bool is_json) {
+                     bool verify_all, bool is_json) {
   const std::stop_token stop_token = InterceptTerminationSignals();
   RETURN_IF_ERROR(dataset.CreateFiles());
   // Scripts wait for this line before they inject a fault.
   PrintError("load started");
   Json report;
-  const absl::Status status = RunArchiveLoad(dataset, layout, load, stop_token, report);
+  absl::Status status = RunArchiveLoad(dataset, layout, load, stop_token, report);
+  if (verify_all) status.Update(dataset.VerifyAllRecords());
   report["is_verified"] = status.ok();
   PrintReport(report, is_json);
   return MarkPartiallyApplied(status, "the load has run");
@@ -56,6 +57,7 @@ void AddArchiveCommand(Command& bench) {
       command.AddSizeOption("--file-size", "Initial size of each file (default 32MiB)");
   const auto& record_bytes =
       command.AddSizeOption("--request-size", "Size of each read and append (default 4MiB)");
+  const auto& verify_all = command.AddFlag("--verify-all", "Read every record after the load");
   const auto& keep_files = command.AddFlag("--keep", "Keep the files and keys afterwards");
   const auto& is_json = command.AddJsonFlag();
   SetClientConfigAction(command, [&](ClientConfig config) {
@@ -65,7 +67,7 @@ void AddArchiveCommand(Command& bench) {
     RETURN_IF_ERROR(ValidateArguments(layout, load));
 
     ArchiveDataset dataset(std::move(config), layout, load.seed);
-    absl::Status status = RunLoad(dataset, layout, load, is_json);
+    absl::Status status = RunLoad(dataset, layout, load, verify_all, is_json);
     if (!keep_files) status.Update(dataset.RemoveFiles());
     return status;
   });

@@ -131,6 +131,22 @@ absl::Status ArchiveDataset::VerifyFileSizes() {
   return absl::OkStatus();
 }
 
+absl::Status ArchiveDataset::VerifyAllRecords() {
+  for (size_t team_index = 0; team_index < layout_.team_count; ++team_index) {
+    for (size_t file_index = 0; file_index < layout_.files_per_team; ++file_index) {
+      File& file = teams_[team_index].files[file_index];
+      const size_t record_count = [&] {
+        const MutexLock lock(file.mutex);
+        return file.offsets.size();
+      }();
+      for (size_t index = 0; index < record_count; ++index) {
+        RETURN_IF_ERROR(ReadRecord(team_index, file_index, index));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ArchiveDataset::AddRecord(File& file, uint64_t offset, uint64_t stream_key) {
   const MutexLock lock(file.mutex);
   if (!file.stream_keys.emplace(offset, stream_key).second) {

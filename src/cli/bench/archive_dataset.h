@@ -45,6 +45,9 @@ class ArchiveDataset {
   // Checks that each file consists of exactly its acknowledged records, by size.
   absl::Status VerifyFileSizes();
 
+  // Reads and verifies every acknowledged record. No append may be running.
+  absl::Status VerifyAllRecords();
+
  private:
   struct File {
     std::string path;
