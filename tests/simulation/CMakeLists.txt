@@ -6,4 +6,18 @@ rackfs_add_module(simulation
 add_executable(rackfs_simulate simulate_main.cc)
 target_link_libraries(rackfs_simulate PRIVATE rackfs_simulation CLI11::CLI11)
 
-add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100)
+# The two longest tests run beside the others. ThreadSanitizer has nothing to find in a simulation,
+# which uses one thread.
+set(record_test SimulationTest.RecordsOf64Writers*)
+set(model_test SimulationTest.RandomOperationSequences*)
+set_tests_properties(simulation_test PROPERTIES ENVIRONMENT GTEST_FILTER=-${record_test}:${model_test})
+if(NOT RACKFS_SANITIZERS STREQUAL "thread")
+  add_test(NAME simulation_record_test COMMAND simulation_test --gtest_filter=${record_test})
+  add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
+  add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100)
+
+  # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
+  foreach(seed 794 1409 2374 3027 3749 4443)
+    add_test(NAME simulation_seed_${seed} COMMAND rackfs_simulate --seed ${seed})
+  endforeach()
+endif()

@@ -72,6 +72,7 @@ void FaultInjector::ScheduleNextFault() {
 
 void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
   if (next_fault_time_ == kNoDeadline) return;
+  ++record_.fault_count;
   duration_ =
       random_.GetDuration(0s, options_.max_duration / random_.ChooseValue({1, 1, 4, 16, 256}));
   if (kind == kKillLeader) {

@@ -36,10 +36,11 @@ int RunSeed(uint64_t seed, const Arguments& arguments) {
   const OperationCounts& counts = result.counts;
   if (is_single_seed) {
     absl::PrintF(
-        "seed=%d trace_hash=%016x simulated_seconds=%.1f acknowledged=%d refused=%d "
+        "seed=%d trace_hash=%016x simulated_seconds=%.1f faults=%d acknowledged=%d refused=%d "
         "outcome_unknown=%d successful_reads=%d failed_reads=%d\n",
-        seed, result.trace_hash, ToSeconds(result.simulated_time), counts.acknowledged,
-        counts.refused, counts.outcome_unknown, counts.successful_reads, counts.failed_reads);
+        seed, result.trace_hash, ToSeconds(result.simulated_time), result.fault_count,
+        counts.acknowledged, counts.refused, counts.outcome_unknown, counts.successful_reads,
+        counts.failed_reads);
   }
   if (result.status.ok()) return 0;
   const std::string message = result.status.ToString();

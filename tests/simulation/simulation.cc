@@ -52,7 +52,8 @@ class Simulation {
       if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
     }
     return {context_.GetViolation(), world_.GetTraceHash(),
-            world_.GetTime() - EventQueue::kStartTime, context_.GetCounts()};
+            world_.GetTime() - EventQueue::kStartTime, fault_record_.fault_count,
+            context_.GetCounts()};
   }
 
  private:
@@ -94,9 +95,7 @@ class Simulation {
   // Checks that the clients that experienced the faults can write, and reads with a new client.
   absl::Status VerifyFiles() {
     for (const ClientNode& client : clients_) {
-      RETURN_IF_ERROR(RunStep(client,
-                              WriteProbeFile(*client.core, client.process->GetHost().GetName()),
-                              "service did not return"));
+      RETURN_IF_ERROR(RunStep(client, WriteProbeFile(client), "service did not return"));
       RETURN_IF_ERROR(CloseClient(client));
     }
     const ClientNode client = cluster_.StartClient("verifier");
@@ -120,17 +119,20 @@ class Simulation {
     return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty);
   }
 
-  // Retries, because the timeout of `client` may be shorter than the recovery.
-  Task<absl::Status> WriteProbeFile(ClientCore& client, std::string name) {
-    const TimePoint deadline = world_.GetTime() + 1min;
+  // Retries for a minute, because the timeout of `client` may be shorter than the recovery, and the
+  // masters refuse writes at once until they learn that a disk has space again.
+  static Task<absl::Status> WriteProbeFile(ClientNode client) {
+    Runtime& runtime = client.process->GetRuntime();
+    const std::string& name = client.process->GetHost().GetName();
+    const TimePoint deadline = runtime.GetTime() + 1min;
     const PublishOptions target{
         .path = "/probes/" + name, .overwrite = true, .create_parents = true};
-    absl::Status status;
-    for (int attempt = 0; attempt < 100 && world_.GetTime() < deadline; ++attempt) {
-      status = (co_await client.WriteFile(target, Buffer::CopyFrom(name))).status();
-      if (status.ok()) break;
+    while (true) {
+      const absl::Status status =
+          (co_await client.core->WriteFile(target, Buffer::CopyFrom(name))).status();
+      if (status.ok() || runtime.GetTime() >= deadline) co_return status;
+      co_await runtime.Sleep(100ms);
     }
-    co_return status;
   }
 
   static Task<absl::Status> PurgeAllFiles(ClientCore& client) {

@@ -15,6 +15,7 @@ struct SimulationResult {
   absl::Status status;
   uint64_t trace_hash = 0;
   Duration simulated_time{0};
+  uint64_t fault_count = 0;
   OperationCounts counts;
 };
 

@@ -46,6 +46,7 @@ TEST(SimulationTest, RecordsOf64WritersAppearOnceWhileRacksAndLeadersFail) {
                      .min_acknowledged_count = 100'000});
   EXPECT_OK(result.status);
   EXPECT_GE(result.counts.acknowledged, 100'000);
+  EXPECT_GE(result.fault_count, 10);
 }
 
 }  // namespace

@@ -279,8 +279,9 @@ Task<absl::Status> SimulatedDisk::PerformOperation(SimulatedRuntime& runtime,
   const Duration transfer_time(byte_count * std::nano::den / conditions_.bytes_per_second);
   busy_until_ =
       std::max(busy_until_, events_.GetTime()) + transfer_time * conditions_.slowdown_factor;
-  if (operations_until_trigger_ > 0 && --operations_until_trigger_ == 0) {
-    events_.ScheduleAfter(events_.GetRandom().GetDuration(0s, 2 * latency), std::move(trigger_));
+  if (trigger_ && --operations_until_trigger_ == 0) {
+    events_.ScheduleAfter(events_.GetRandom().GetDuration(0s, 2 * latency),
+                          std::exchange(trigger_, nullptr));
   }
   co_await runtime.SleepUntil(busy_until_ +
                               runtime.AddJitter(latency * conditions_.slowdown_factor));

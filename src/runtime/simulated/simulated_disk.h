@@ -73,7 +73,7 @@ class SimulatedDisk {
   absl::Status RemoveFile(const std::string& path) { return file_system_.DestroyFile(path); }
 
   // Schedules `callback` once, at a random time during the `operation_count`-th operation from now
-  // or just after it. Replaces an earlier trigger.
+  // or just after it. `operation_count` must be positive. Replaces an earlier trigger.
   void SetTrigger(uint64_t operation_count, EventQueue::Callback callback);
 
   // Drops the cached data that failed syncs never wrote.
