@@ -11,7 +11,7 @@ packages=(
 )
 if [[ ${1:-} == lint ]]; then
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
-    shellcheck spin)
+    libcurl4-openssl-dev librados-dev shellcheck spin)
 fi
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)

@@ -6,6 +6,7 @@ void AddBenchCommands(Command& root) {
   Command& bench = root.AddCommand("bench", "Run a benchmark against the cluster");
   AddArchiveCommand(bench);
   AddMetadataCommand(bench);
+  AddStreamCommand(bench);
 }
 
 }  // namespace rackfs

@@ -10,5 +10,6 @@ void AddBenchCommands(Command& root);
 // Each adds one subcommand to `bench`.
 void AddArchiveCommand(Command& bench);
 void AddMetadataCommand(Command& bench);
+void AddStreamCommand(Command& bench);
 
 }  // namespace rackfs

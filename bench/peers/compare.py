@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Runs the workloads of `rackfs bench stream` on rackfs and its peers in turn, each on a new
+cluster, and prints the figures of every round. Needs root and install.sh."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
+from local_cluster import wait_until  # noqa: E402
+from systems import SYSTEMS, MooseFs, System, run_program  # noqa: E402
+
+WORKLOADS = ["single", "parallel", "append", "range", "small", "empty"]
+UNSUPPORTED_WORKLOADS = {("rackfs-s3", "append"), ("seaweedfs-blob", "empty")}
+MAX_REPAIR_SECONDS = 120
+
+# The interface, the name of the figure and its value.
+Sample = tuple[str, str, float]
+
+
+def extract_samples(interface: str, report: dict[str, Any]) -> Iterator[Sample]:
+    for phase, result in report.items():
+        if "bytes_per_second" in result:
+            yield interface, f"{phase} MB/s", round(result["bytes_per_second"] / 1e6)
+            yield interface, f"{phase} CPU s/GiB", result["machine_cpu_seconds_per_gib"]
+        elif phase in ("append", "range_read"):
+            yield interface, f"{phase} p50 ms", round(result["latency"]["p50_ms"], 2)
+            yield interface, f"{phase} p99 ms", round(result["latency"]["p99_ms"], 2)
+        else:
+            yield interface, f"{phase} per s", result["operations_per_second"]
+
+
+def measure_roofline(parent_directory: str) -> Iterator[Sample]:
+    """Direct I/O on new files. A replicated write can reach a third of the device's rate."""
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
+        for direction, copy_count in (("write", 3), ("read", 1)):
+            report = json.loads(run_program(
+                "fio", "--name=roofline", f"--directory={directory}", f"--rw={direction}",
+                "--bs=4M", "--direct=1", "--numjobs=16", "--size=256M", "--fallocate=none",
+                "--end_fsync=1", "--group_reporting", "--output-format=json"))
+            rate = report["jobs"][0][direction]["bw_bytes"] / copy_count
+            yield "roofline", f"{direction} MB/s", round(rate / 1e6)
+
+
+@contextlib.contextmanager
+def run_system(name: str, parent_directory: str, rack_count: int) -> Iterator[System]:
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
+        system = SYSTEMS[name](Path(directory, "data"), rack_count)
+        system.directory.mkdir()
+        try:
+            system.start_cluster()
+            yield system
+        finally:
+            system.stop_cluster()
+
+
+def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
+    with run_system(name, arguments.directory, rack_count=3) as system:
+        for interface, command in system.interfaces.items():
+            for workload in arguments.workloads:
+                if (interface, workload) in UNSUPPORTED_WORKLOADS:
+                    continue
+                # One stream gets more objects in flight from the peers that stripe files.
+                is_striped = workload == "single" and {"rados", "blob"} & set(command)
+                size = {"parallel": "2GiB", "range": "256MiB"}.get(workload, "1GiB")
+                yield from extract_samples(interface, json.loads(run_program(
+                    *command, "--json", f"--workload={workload}", f"--size={size}",
+                    f"--duration={arguments.duration}", *(["--depth=16"] if is_striped else []))))
+
+
+def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
+    """Runs the mixed load from the loss of one of four racks until full redundancy."""
+    with run_system(name, arguments.directory, rack_count=4) as system:
+        command = [*map(str, system.interfaces[name]), "--json", "--workload=mixed",
+                   "--duration=1h"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
+            assert load.stderr is not None
+            try:
+                if b"load started" not in (line := load.stderr.readline()):
+                    sys.exit(line.decode())
+                start_time = time.monotonic()
+                system.kill_rack()
+                wait_until(system.is_fully_redundant, MAX_REPAIR_SECONDS)
+                yield name, "repair s", round(time.monotonic() - start_time, 1)
+            finally:
+                load.send_signal(signal.SIGINT)
+            report = json.loads(load.communicate()[0])
+        yield from extract_samples(name, report)
+        for figure in ("p99_ms", "max_ms"):
+            yield name, f"mixed {figure}", round(report["mixed"]["latency"][figure])
+
+
+def measure_round(arguments: argparse.Namespace) -> Iterator[Sample]:
+    yield from measure_roofline(arguments.directory)
+    for name in arguments.systems or (["rackfs", "ceph"] if arguments.rack_loss else SYSTEMS):
+        yield from (measure_rack_loss if arguments.rack_loss else measure_workloads)(name, arguments)
+
+
+def enter_private_namespaces() -> None:
+    """Leaves only a loopback interface, and ends all processes and mounts with this script."""
+    if os.getpid() != 1:
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child",
+                              sys.executable, *sys.argv])
+    run_program("ip", "link", "set", "lo", "up")
+    run_program("ip", "address", "add", MooseFs.NETWORK, "dev", "lo")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", default="/var/tmp", help="on ext4 or tmpfs; needs 30 GB")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--duration", default="1s", help="of each phase with small operations")
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS)
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
+    parser.add_argument("--rack-loss", action="store_true",
+                        help="instead, kill a rack of rackfs and of Ceph under the mixed load")
+    arguments = parser.parse_args()
+    enter_private_namespaces()
+
+    results: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for _ in range(arguments.rounds):
+        for interface, figure, value in measure_round(arguments):
+            print(interface, figure, value, sep="\t", file=sys.stderr)
+            results[figure, interface].append(value)
+    for (figure, interface), values in sorted(results.items()):
+        print(f"{figure:22}{interface:18}", *values)
+
+
+if __name__ == "__main__":
+    main()
