@@ -10,6 +10,7 @@ packages=(
   liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
 )
 if [[ ${1:-} == lint ]]; then
+  packages+=(iproute2 nftables python3-nftables)
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
     libcurl4-openssl-dev librados-dev shellcheck spin)
 fi

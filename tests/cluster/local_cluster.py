@@ -53,15 +53,18 @@ class CommandLine:
     def __init__(self, config_file: Path | None = None) -> None:
         self.config_file = config_file
         self.environment = {**os.environ, "RACKFS_CONFIG": str(config_file or "")}
+        # The arguments that precede those of each command.
+        self.program = [BINARY]
 
     def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
-        return subprocess.Popen([BINARY, *map(str, arguments)], env=self.environment, **options)
+        return subprocess.Popen([*self.program, *map(str, arguments)], env=self.environment,
+                                **options)
 
     def try_command(self, *arguments: object, stdin: bytes = b"",
                     stdout: int | IO[bytes] = subprocess.PIPE
                     ) -> subprocess.CompletedProcess[bytes]:
         return subprocess.run(
-            [BINARY, *map(str, arguments)], env=self.environment, input=stdin, stdout=stdout,
+            [*self.program, *map(str, arguments)], env=self.environment, input=stdin, stdout=stdout,
             stderr=subprocess.PIPE, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
 
     def run_command(self, *arguments: object, stdin: bytes = b"") -> bytes:

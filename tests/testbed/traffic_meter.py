@@ -1,0 +1,129 @@
+"""Measures the total and the repair traffic of every link with nftables counters.
+
+Repair is recognized without help from the product. Between two chunkservers, a write chain sends
+its data from the connecting side to the listening side, and only a repair fetches data the other
+way. So a connection between chunkservers counts as repair, in both directions, from the first
+full-sized segment that its listening side sends.
+"""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from shaped_network import FABRIC, ShapedNetwork
+from topology import FRAME_BYTES, SEGMENT_PAYLOAD_BYTES
+
+SAMPLES_PER_SECOND = 20
+IP_AND_TCP_HEADER_BYTES = 52
+# The ephemeral ports of a new network namespace start here.
+FIRST_EPHEMERAL_PORT = 32768
+
+
+def estimate_wire_bytes(ip_bytes: int, packet_count: int) -> float:
+    """Returns an upper bound on the Ethernet bytes of packets that the kernel counts unsegmented."""
+    payload_bytes = ip_bytes - IP_AND_TCP_HEADER_BYTES * packet_count
+    segment_count = payload_bytes / SEGMENT_PAYLOAD_BYTES + packet_count
+    return payload_bytes + segment_count * (FRAME_BYTES - SEGMENT_PAYLOAD_BYTES)
+
+
+@dataclass
+class Sample:
+    # The counters were read between these Unix times.
+    start_time: float
+    end_time: float
+    # By (kind, link), where kind is "total" or "repair".
+    wire_bytes: dict[tuple[str, str], float]
+
+
+def parse_sample(line: str) -> Sample:
+    start_time, end_time, output = line.split(maxsplit=2)
+    counters = [item["counter"] for item in json.loads(output)["nftables"] if "counter" in item]
+    return Sample(float(start_time), float(end_time), {
+        tuple(counter["name"].split("_", 1)): estimate_wire_bytes(counter["bytes"],
+                                                                  counter["packets"])
+        for counter in counters})
+
+
+@dataclass
+class TrafficRecord:
+    # By link: HOST_in, HOST_out, RACK_in and RACK_out.
+    bandwidths: dict[str, int]
+    samples: list[Sample]
+
+    def get_bytes(self, kind: str, link: str) -> float:
+        return self.samples[-1].wire_bytes[kind, link] - self.samples[0].wire_bytes[kind, link]
+
+    def get_mean_share(self, kind: str, links: list[str]) -> float:
+        """Returns the fraction of the bandwidth of `links` that traffic of `kind` has used."""
+        seconds = self.samples[-1].end_time - self.samples[0].start_time
+        return (sum(self.get_bytes(kind, link) for link in links)
+                / sum(self.bandwidths[link] for link in links) / seconds)
+
+    def find_peak_repair_share(self) -> tuple[float, str]:
+        """Returns the highest share of repair in a one-second window, and its link."""
+        return max(
+            ((last.wire_bytes["repair", link] - first.wire_bytes["repair", link])
+             / bandwidth / max(1, last.end_time - first.start_time), link)
+            for first, last in zip(self.samples, self.samples[SAMPLES_PER_SECOND:])
+            for link, bandwidth in self.bandwidths.items())
+
+
+class TrafficMeter:
+    """Samples the counters from its construction until stop_sampling(). One runs at a time."""
+
+    def __init__(self, network: ShapedNetwork) -> None:
+        self.network = network
+        self.sample_file = network.directory / "traffic_samples"
+        self.bandwidths: dict[str, int] = {}
+        network.run_script(FABRIC, "nft", self.build_ruleset())
+        with self.sample_file.open("w") as output:
+            self.sampler = subprocess.Popen(
+                [*network.get_command_prefix(FABRIC), "/usr/bin/python3",
+                 Path(__file__).with_name("counter_sampler.py"), str(1 / SAMPLES_PER_SECOND)],
+                stdin=subprocess.PIPE, stdout=output)
+
+    def build_ruleset(self) -> list[str]:
+        topology = self.network.topology
+        # A packet is counted after it has crossed a link. Only HOST_in is counted before its queue,
+        # and so includes what the queue drops.
+        links_by_port: dict[str, dict[str, str]] = {"iifname": {}, "oifname": {}}
+        for host in topology.list_hosts():
+            name = host.get_name()
+            links_by_port["iifname"][name] = f"{name}_out"
+            links_by_port["oifname"][name] = f"{name}_in"
+            self.bandwidths |= dict.fromkeys([f"{name}_in", f"{name}_out"], topology.host_bandwidth)
+        for rack in topology.list_racks():
+            links_by_port["iifname"] |= {f"{rack}-core": f"{rack}_out", f"{rack}-top": f"{rack}_in"}
+            self.bandwidths |= dict.fromkeys([f"{rack}_in", f"{rack}_out"], topology.rack_bandwidth)
+
+        def format_counting_rules(kind: str) -> list[str]:
+            return [f"counter name {key} map {{ "
+                    + ", ".join(f'"{port}" : "{kind}_{link}"' for port, link in links.items()) + " }"
+                    for key, links in links_by_port.items()]
+
+        servers = ", ".join(host.get_address() for host in topology.list_hosts()
+                            if host.chunkserver_count > 0)
+        source_first = "ip saddr . tcp sport . ip daddr . tcp dport"
+        destination_first = "ip daddr . tcp dport . ip saddr . tcp sport"
+        return [
+            "table ip traffic {",
+            *(f"counter {kind}_{link} {{}}" for kind in ("total", "repair")
+              for link in self.bandwidths),
+            "set repair_connections { type ipv4_addr . inet_service . ipv4_addr . inet_service;"
+            " size 1000000; flags dynamic; }",
+            "chain repair {", *format_counting_rules("repair"), "}",
+            "chain forward { type filter hook forward priority 1;",
+            *format_counting_rules("total"),
+            f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp sport < {FIRST_EPHEMERAL_PORT} "
+            f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @repair_connections {{ {source_first} }}",
+            f"{source_first} @repair_connections goto repair",
+            f"{destination_first} @repair_connections goto repair",
+            "}", "}"]
+
+    def stop_sampling(self) -> TrafficRecord:
+        self.sampler.communicate()
+        assert self.sampler.returncode == 0, f"the sampler exited with {self.sampler.returncode}"
+        self.network.run_script(FABRIC, "nft", ["delete table ip traffic"])
+        with self.sample_file.open() as lines:
+            return TrafficRecord(self.bandwidths, [parse_sample(line) for line in lines])
