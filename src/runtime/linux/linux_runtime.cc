@@ -8,6 +8,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <openssl/rand.h>
 
+#include "common/buffer_pool.h"
 #include "runtime/linux/linux_disk.h"
 #include "runtime/linux/linux_network.h"
 #include "runtime/linux/thread_pool.h"
@@ -18,6 +19,17 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr size_t kMaxOffloadThreadCount = 8;
+constexpr Duration kBufferReleasePeriod = 5s;
+
+// Returns idle buffer memory to the kernel periodically, until `timer` is destroyed.
+void ScheduleBufferRelease(asio::steady_timer& timer) {
+  timer.expires_after(kBufferReleasePeriod);
+  timer.async_wait([&timer](boost::system::error_code error) {
+    if (error) return;
+    BufferPool::GetInstance().ReleaseIdleSegments();
+    ScheduleBufferRelease(timer);
+  });
+}
 
 Task<> RunAndSetFlag(Task<> task, bool& is_complete) {
   co_await task;
@@ -33,6 +45,7 @@ struct LinuxRuntime::State {
   asio::io_context io_context{/*concurrency_hint=*/1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   asio::steady_timer timer{io_context};
+  asio::steady_timer buffer_release_timer{io_context};
   TimePoint timer_expiry = kNoDeadline;
   bool is_stop_requested = false;
   std::mt19937_64 random_generator;
@@ -45,6 +58,7 @@ LinuxRuntime::LinuxRuntime() : state_(std::make_unique<State>(*this)) {
   uint64_t seed = 0;
   LinuxRuntime::FillSecureRandom({reinterpret_cast<char*>(&seed), sizeof(seed)});
   state_->random_generator.seed(seed);
+  ScheduleBufferRelease(state_->buffer_release_timer);
 }
 
 LinuxRuntime::~LinuxRuntime() {
