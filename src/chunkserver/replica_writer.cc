@@ -13,6 +13,10 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
 constexpr size_t kMaxBatchPartCount = 512;
 
+// A batch up to this size is synced by the operation that writes it, unless more records wait. A
+// larger one is probably part of a stream, whose next write should overlap the sync.
+constexpr uint64_t kMaxSyncedBatchBytes = 256 * kKiB;
+
 }  // namespace
 
 absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause) {
@@ -132,8 +136,16 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
     batch.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
-  CO_RETURN_IF_ERROR(co_await device_.Run(replica_->file->Write(file_offset, std::move(parts))));
-  written_length_ = batch.back().record.GetChunkEnd();
+  const Record& last_record = batch.back().record;
+  // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
+  const bool should_sync = !is_syncing_ && is_directory_synced_ && queue_.empty() &&
+                           last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
+  File& file = *replica_->file;
+  Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
+                                         : file.Write(file_offset, std::move(parts));
+  CO_RETURN_IF_ERROR(co_await device_.Run(std::move(write)));
+  written_length_ = last_record.GetChunkEnd();
+  if (should_sync) replica_->length = written_length_;
   co_return absl::OkStatus();
 }
 

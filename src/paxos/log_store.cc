@@ -104,8 +104,7 @@ Task<absl::Status> LogStore::AppendToOpenSegment(std::string payload) {
     parts.push_back(Buffer::AllocateZeroed(fill_bytes));
     zeroed_length_ = length_ + record_bytes + fill_bytes;
   }
-  absl::Status status = co_await file_->Write(length_, std::move(parts));
-  if (status.ok()) status = co_await file_->Sync();
+  const absl::Status status = co_await file_->WriteAndSync(length_, std::move(parts));
   if (!status.ok()) {
     file_.reset();
     co_return status;

@@ -35,6 +35,13 @@ class File {
   // entry. After an error those writes may be lost, even if a later Sync() succeeds.
   virtual Task<absl::Status> Sync() = 0;
 
+  // Equals Write() followed by Sync(), but can save a handoff between threads.
+  virtual Task<absl::Status> WriteAndSync(uint64_t offset, std::vector<Buffer> parts) {
+    const absl::Status status = co_await Write(offset, std::move(parts));
+    if (!status.ok()) co_return status;
+    co_return co_await Sync();
+  }
+
   virtual Task<absl::Status> Truncate(uint64_t size) = 0;
 
   // Reserves space for the range without changing the size, if the file system supports that.

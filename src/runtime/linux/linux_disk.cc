@@ -99,6 +99,10 @@ struct BlockingFile {
     return absl::OkStatus();
   }
 
+  absl::Status SyncData() const {
+    return CheckResult(fdatasync(descriptor.GetValue()), "sync", path);
+  }
+
   FileDescriptor descriptor;
   std::string path;
   bool use_direct_io;
@@ -210,9 +214,16 @@ class LinuxFile : public File {
   }
 
   Task<absl::Status> Sync() override {
-    return RunOperation(pool_, root_, file_, [](const BlockingFile& file) {
-      return CheckResult(fdatasync(file.descriptor.GetValue()), "sync", file.path);
-    });
+    return RunOperation(pool_, root_, file_,
+                        [](const BlockingFile& file) { return file.SyncData(); });
+  }
+
+  Task<absl::Status> WriteAndSync(uint64_t offset, std::vector<Buffer> parts) override {
+    return RunOperation(pool_, root_, file_,
+                        [offset, parts = std::move(parts)](const BlockingFile& file) mutable {
+                          RETURN_IF_ERROR(file.WriteParts(offset, std::move(parts)));
+                          return file.SyncData();
+                        });
   }
 
   Task<absl::Status> Truncate(uint64_t size) override {
