@@ -148,7 +148,7 @@ class ScaleCluster:
     def start_master(self, name: str) -> None:
         with (self.directory / f"{name}.log").open("w") as log:
             self.masters[name] = self.start_process(
-                RACKFS, "master", "--config", self.get_config_path(name), stderr=log)
+                RACKFS, "master", "--format", "--config", self.get_config_path(name), stderr=log)
 
     def count_log_lines(self, name: str, text: str) -> int:
         """Counts the occurrences of `text` in the log of the running master `name`."""

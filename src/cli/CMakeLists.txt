@@ -6,6 +6,7 @@ set_source_files_properties(command.cc PROPERTIES
 
 add_subdirectory(node)
 add_subdirectory(local_cluster)
+add_subdirectory(topology)
 add_subdirectory(commands)
 add_subdirectory(bench)
 

@@ -47,6 +47,7 @@ void AddCommands(Command& root) {
 
   root.BeginSection("Servers");
   AddClusterCommands(root);
+  AddInitCommand(root);
   AddServerCommands(root);
   AddMasterStateCommands(root);
   AddMountCommand(root);

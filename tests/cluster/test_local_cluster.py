@@ -128,7 +128,7 @@ def test_empty_disk_is_not_formatted_without_option(cluster):
     shutil.rmtree(node.data_directory)
     Path(node.data_directory).mkdir()
 
-    assert "--format" in cluster.get_error("chunkserver", "--config", node.config_file)
+    assert "rackfs format" in cluster.get_error("chunkserver", "--config", node.config_file)
     assert not any(path.is_file() and path.stat().st_size
                    for path in Path(node.data_directory).rglob("*"))
 

@@ -28,7 +28,8 @@ void AddMountCommand(Command& root);
 void AddS3Command(Command& root);
 // cluster up, ps, down
 void AddClusterCommands(Command& root);
-// master, chunkserver, settings
+void AddInitCommand(Command& root);
+// master, chunkserver, format, settings
 void AddServerCommands(Command& root);
 // master-state backup, restore, inspect, recover
 void AddMasterStateCommands(Command& root);

@@ -1,16 +1,34 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands/commands.h"
+#include "cli/node/data_directories.h"
 #include "cli/node/node_runner.h"
+#include "cli/node/node_setup.h"
 #include "cli/output.h"
+#include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-void SetNodeAction(Command& command, NodeRole role, const bool* format_empty_disks) {
-  const auto& config_path = command.AddConfigOption("Configuration file of the node; required");
-  command.SetAction([&config_path, role, format_empty_disks] {
-    return RunNode(role, config_path, format_empty_disks != nullptr && *format_empty_disks);
+constexpr const char* kConfigDescription = "Configuration file of the node; required";
+
+void AddNodeCommand(Command& root, NodeRole role) {
+  Command& command =
+      root.AddCommand(GetRoleName(role), "Run a " + GetRoleName(role) + " in the foreground");
+  const auto& config_path = command.AddConfigOption(kConfigDescription);
+  const auto& should_format =
+      command.AddFlag("--format", "Format empty data directories, even if a mount is missing");
+  command.SetAction([&, role] { return RunNode(role, config_path, should_format); });
+}
+
+void AddFormatCommand(Command& root) {
+  Command& command = root.AddCommand("format", "Format the new data directories of a stopped node");
+  const auto& config_path = command.AddConfigOption(kConfigDescription);
+  const auto& allow_root =
+      command.AddFlag("--allow-root-file-system", "Accept a chunkserver disk without a mount");
+  command.SetAction([&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const NodeSetup node, LoadNodeSetup(std::nullopt, config_path));
+    return FormatDataDirectories(node.config, allow_root);
   });
 }
 
@@ -31,12 +49,9 @@ void PrintSettings(bool is_json) {
 }  // namespace
 
 void AddServerCommands(Command& root) {
-  SetNodeAction(root.AddCommand("master", "Run a master in the foreground"), NodeRole::kMaster,
-                nullptr);
-
-  Command& chunkserver = root.AddCommand("chunkserver", "Run a chunkserver in the foreground");
-  SetNodeAction(chunkserver, NodeRole::kChunkserver,
-                &chunkserver.AddFlag("--format", "Format disks that are empty, then run"));
+  AddNodeCommand(root, NodeRole::kMaster);
+  AddNodeCommand(root, NodeRole::kChunkserver);
+  AddFormatCommand(root);
 
   Command& settings = root.AddCommand("settings", "List the server settings and their defaults");
   const auto& is_json = settings.AddJsonFlag();

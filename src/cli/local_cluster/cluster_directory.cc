@@ -9,6 +9,7 @@
 #include "cli/local_cluster/port_range.h"
 #include "cli/local_file.h"
 #include "cli/node/key_file.h"
+#include "cli/node/node_setup.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -17,9 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxChunkserverCount = 1000;
-constexpr uint64_t kFullMasterCount = 5;
 constexpr size_t kClusterIdBytes = 8;
-constexpr const char* kKeyFileName = "cluster.key";
 
 // All nodes share one disk, so each gets a fraction of what a fast disk provides.
 const SettingValues kLocalSettings = {{"disk.bandwidth", "250MB/s"},
@@ -66,14 +65,6 @@ absl::StatusOr<std::vector<NodeConfig>> BuildNodeConfigs(const ClusterShape& sha
     node.settings = settings;
   }
   return nodes;
-}
-
-ClientConfig BuildAdministratorConfig(const NodeConfig& node, const ClusterKeys& keys) {
-  const PresharedKey key = keys.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId);
-  ClientConfig config = {
-      .access_key = key.identity, .secret_key = key.secret, .encryption = node.encryption};
-  for (const Member& master : node.masters) config.masters.push_back(master.address);
-  return config;
 }
 
 }  // namespace

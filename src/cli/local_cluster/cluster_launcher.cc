@@ -77,10 +77,8 @@ absl::StatusOr<FileDescriptor> SpawnNode(const LocalNode& node) {
   RETURN_IF_ERROR(CreateLocalDirectories(node.data_directory));
   fs::create_directory(fs::path(node.log_path).parent_path());
   fs::create_directory(fs::path(node.lock_path).parent_path());
-  std::vector<std::string> arguments = {GetRoleName(node.config.role), "--config",
-                                        node.config_path};
-  if (node.config.role == NodeRole::kChunkserver) arguments.emplace_back("--format");
-  return SpawnNodeProcess(arguments, node.lock_path, node.log_path);
+  return SpawnNodeProcess({GetRoleName(node.config.role), "--config", node.config_path, "--format"},
+                          node.lock_path, node.log_path);
 }
 
 std::string ReadLastLine(const std::string& path) {

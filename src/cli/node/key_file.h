@@ -11,6 +11,8 @@
 
 namespace rackfs {
 
+inline constexpr const char* kKeyFileName = "cluster.key";
+
 // Returns `byte_count` cryptographically random bytes in hexadecimal.
 std::string GenerateRandomHex(size_t byte_count);
 

@@ -7,26 +7,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
-#include "common/config_file.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 128;
-
-std::string ReadIdentifier(ConfigFile& file, const std::string& key) {
-  std::string identifier = file.GetString(key);
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-           character == '.';
-  };
-  if (identifier.empty() || identifier.size() > kMaxIdentifierBytes ||
-      !std::ranges::all_of(identifier, is_allowed)) {
-    file.RejectValue(key, "expected 1 to 128 letters, digits, '-', '_' or '.'");
-  }
-  return identifier;
-}
 
 Address ReadAddress(ConfigFile& file, const std::string& key,
                     const std::optional<Address>& default_address = std::nullopt) {
@@ -60,6 +46,26 @@ absl::StatusOr<std::vector<Member>> ReadMasters(ConfigFile& file) {
 }
 
 }  // namespace
+
+std::string ReadIdentifier(ConfigFile& file, const std::string& key) {
+  std::string identifier = file.GetString(key);
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (identifier.empty() || identifier.size() > kMaxIdentifierBytes ||
+      !std::ranges::all_of(identifier, is_allowed)) {
+    file.RejectValue(key, "expected 1 to 128 letters, digits, '-', '_' or '.'");
+  }
+  return identifier;
+}
+
+SettingValues ReadSettings(ConfigFile& file) {
+  NodeSettings settings;
+  SettingsRegistry registry;
+  settings.Register(registry);
+  return file.ApplySettings(registry);
+}
 
 std::string GetRoleName(NodeRole role) {
   return role == NodeRole::kMaster ? "master" : "chunkserver";
@@ -98,11 +104,7 @@ absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path) {
     config.directories = {file.GetString("data_directory")};
   }
   ASSIGN_OR_RETURN(config.masters, ReadMasters(file));
-
-  NodeSettings settings;
-  SettingsRegistry registry;
-  settings.Register(registry);
-  config.settings = file.ApplySettings(registry);
+  config.settings = ReadSettings(file);
   RETURN_IF_ERROR(file.Validate());
   return config;
 }

@@ -7,10 +7,14 @@
 #include <absl/status/statusor.h>
 
 #include "chunkserver/chunkserver_options.h"
+#include "common/config_file.h"
 #include "common/settings.h"
 #include "master/master_options.h"
 
 namespace rackfs {
+
+// The size of the master group of a cluster with at least that many racks.
+inline constexpr uint64_t kFullMasterCount = 5;
 
 enum class NodeRole { kMaster, kChunkserver };
 
@@ -31,6 +35,10 @@ struct NodeSettings {
 };
 
 absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values);
+
+// Getters in the manner of ConfigFile. An identifier is the name of a cluster, node or rack.
+std::string ReadIdentifier(ConfigFile& file, const std::string& key);
+SettingValues ReadSettings(ConfigFile& file);
 
 // The configuration file of one master or chunkserver.
 struct NodeConfig {

@@ -16,6 +16,7 @@
 #include "chunkserver/chunkserver.h"
 #include "cli/exit_status.h"
 #include "cli/local_file.h"
+#include "cli/node/data_directories.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "common/status.h"
@@ -34,10 +35,6 @@ void ConfigureLogging(const NodeSettings& settings) {
 }
 
 absl::Status OpenAuditLog(const std::string& data_directory) {
-  // spdlog would create the directory, and thereby hide a missing mount.
-  if (access(data_directory.c_str(), W_OK) != 0) {
-    return MakeLocalError("cannot use data_directory", data_directory);
-  }
   try {
     spdlog::basic_logger_mt("audit", data_directory + "/audit.log")->flush_on(spdlog::level::info);
     return absl::OkStatus();
@@ -98,7 +95,7 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   const absl::Status error = absl::FailedPreconditionError(
       absl::StrFormat("cannot start %s: %s", config.name, start_status.message()));
   const bool lacks_disk = config.role == NodeRole::kChunkserver && absl::IsNotFound(start_status);
-  return AddHint(error, lacks_disk ? "check the mounts, or pass --format for new disks" : "");
+  return AddHint(error, lacks_disk ? kFormatHint : "");
 }
 
 MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings) {
@@ -155,6 +152,8 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
     return RunServer<Chunkserver>(config, keys,
                                   BuildChunkserverOptions(config, settings, format_empty_disks));
   }
+  if (format_empty_disks) RETURN_IF_ERROR(FormatMasterDirectory(config.directories.front()));
+  RETURN_IF_ERROR(CheckMasterDirectory(config.directories.front()));
   RETURN_IF_ERROR(OpenAuditLog(config.directories.front()));
   return RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
 }

@@ -5,13 +5,15 @@
 
 namespace rackfs {
 
-absl::StatusOr<NodeSetup> LoadNodeSetup(NodeRole role, const std::string& config_path) {
+absl::StatusOr<NodeSetup> LoadNodeSetup(std::optional<NodeRole> role,
+                                        const std::string& config_path) {
   if (config_path.empty()) {
     return absl::InvalidArgumentError(
-        absl::StrFormat("--config FILE is required: the configuration of a %s", GetRoleName(role)));
+        absl::StrFormat("--config FILE is required: the configuration of a %s",
+                        role ? GetRoleName(*role) : "node"));
   }
   ASSIGN_OR_RETURN(NodeConfig config, LoadNodeConfig(config_path));
-  if (config.role != role) {
+  if (role && config.role != *role) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "%s configures a %s; a master has the key data_directory, and a chunkserver the key disks",
         config_path, GetRoleName(config.role)));
@@ -21,6 +23,14 @@ absl::StatusOr<NodeSetup> LoadNodeSetup(NodeRole role, const std::string& config
   ASSIGN_OR_RETURN(const NodeSettings settings, ParseNodeSettings(config.settings));
   ASSIGN_OR_RETURN(const ClusterKeys keys, LoadKeyFile(config.key_file));
   return NodeSetup{config, settings, keys};
+}
+
+ClientConfig BuildAdministratorConfig(const NodeConfig& node, const ClusterKeys& keys) {
+  const PresharedKey key = keys.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId);
+  ClientConfig config = {
+      .access_key = key.identity, .secret_key = key.secret, .encryption = node.encryption};
+  for (const Member& master : node.masters) config.masters.push_back(master.address);
+  return config;
 }
 
 }  // namespace rackfs

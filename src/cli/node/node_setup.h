@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include <absl/status/statusor.h>
 
 #include "cli/node/node_config.h"
+#include "rackfs/client_config.h"
 #include "rpc/credentials.h"
 
 namespace rackfs {
@@ -16,7 +18,11 @@ struct NodeSetup {
   ClusterKeys keys;
 };
 
-// Returns InvalidArgument if `config_path` is empty or describes a node with another role.
-absl::StatusOr<NodeSetup> LoadNodeSetup(NodeRole role, const std::string& config_path);
+// Returns InvalidArgument if `config_path` is empty or describes a node with another `role`.
+absl::StatusOr<NodeSetup> LoadNodeSetup(std::optional<NodeRole> role,
+                                        const std::string& config_path);
+
+// Returns the client configuration with the initial administrator's key of the cluster of `node`.
+ClientConfig BuildAdministratorConfig(const NodeConfig& node, const ClusterKeys& keys);
 
 }  // namespace rackfs

@@ -1,0 +1,1 @@
+rackfs_add_module(cli_topology DEPENDS rackfs_cli_node)

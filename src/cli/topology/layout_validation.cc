@@ -1,0 +1,120 @@
+#include "cli/topology/layout_validation.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+template <typename... Arguments>
+absl::Status MakeLayoutError(const absl::FormatSpec<Arguments...>& format,
+                             const Arguments&... arguments) {
+  return absl::InvalidArgumentError(absl::StrFormat(format, arguments...));
+}
+
+bool IsLoopbackNode(const NodeConfig& node) {
+  return node.host == "localhost" || node.host == "::1" || node.host.starts_with("127.");
+}
+
+absl::Status ValidateMasters(const std::vector<Member>& masters) {
+  if (masters.size() < kReplicaCount || masters.size() % 2 == 0) {
+    return MakeLayoutError("found %d masters; expected 5, or another odd number of at least 3",
+                           masters.size());
+  }
+  std::map<std::string, std::string> masters_by_rack;
+  for (const Member& master : masters) {
+    const auto [position, is_new] = masters_by_rack.emplace(master.rack, master.name);
+    if (is_new) continue;
+    return MakeLayoutError(
+        "masters %s and %s are both in rack %s, so they fail together; put each in its own rack",
+        position->second, master.name, master.rack);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateAddresses(const std::vector<NodeConfig>& nodes) {
+  const auto loopback_node = std::ranges::find_if(nodes, IsLoopbackNode);
+  const auto other_node = std::ranges::find_if_not(nodes, IsLoopbackNode);
+  if (loopback_node == nodes.end() || other_node == nodes.end()) return absl::OkStatus();
+  return MakeLayoutError("host %s is a loopback address, which host %s cannot reach",
+                         loopback_node->host, other_node->host);
+}
+
+absl::Status ValidateNodeChange(const NodeConfig& previous, const NodeConfig& node) {
+  if (previous.role != node.role) {
+    return MakeLayoutError("%s was a %s; choose a new name", node.name, GetRoleName(previous.role));
+  }
+  if (node.role == NodeRole::kMaster &&
+      (previous.rack != node.rack || previous.address != node.address)) {
+    return MakeLayoutError(
+        "master %s was at %s in rack %s; a master that moves needs a new name and `rackfs "
+        "replace-master`",
+        node.name, previous.address, previous.rack);
+  }
+  if (previous.rack != node.rack) {
+    return MakeLayoutError(
+        "chunkserver %s was in rack %s, and moving it to %s could put two replicas in one rack; "
+        "drain and remove it first, then add it with empty disks",
+        node.name, previous.rack, node.rack);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateChange(const std::vector<NodeConfig>& previous_nodes,
+                            const std::vector<NodeConfig>& nodes) {
+  std::map<std::string, const NodeConfig*> nodes_by_name;
+  for (const NodeConfig& node : nodes) nodes_by_name[node.name] = &node;
+  for (const NodeConfig& previous : previous_nodes) {
+    if (previous.cluster_id != nodes.front().cluster_id) {
+      return MakeLayoutError("cluster_id was \"%s\"; a new cluster needs a new output directory",
+                             previous.cluster_id);
+    }
+    const auto position = nodes_by_name.find(previous.name);
+    if (position == nodes_by_name.end()) continue;
+    RETURN_IF_ERROR(ValidateNodeChange(previous, *position->second));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> ValidateLayout(
+    const std::vector<NodeConfig>& nodes, const std::vector<NodeConfig>& previous_nodes) {
+  std::set<std::string> racks;
+  for (const NodeConfig& node : nodes) {
+    if (node.role == NodeRole::kChunkserver) racks.insert(node.rack);
+  }
+  if (racks.size() < kReplicaCount) {
+    return MakeLayoutError("every chunk is stored in 3 racks, but chunkservers are in only %d",
+                           racks.size());
+  }
+  const NodeConfig& first_node = nodes.front();
+  RETURN_IF_ERROR(ValidateMasters(first_node.masters));
+  RETURN_IF_ERROR(ValidateAddresses(nodes));
+  RETURN_IF_ERROR(ValidateChange(previous_nodes, nodes));
+
+  std::vector<std::string> warnings;
+  if (first_node.masters.size() < kFullMasterCount) {
+    const std::string risk =
+        "3 masters can lose acknowledged changes if one restarts with an old disk";
+    // A running cluster adds the racks before it can add masters in them.
+    if (racks.size() >= kFullMasterCount && previous_nodes.empty()) {
+      return MakeLayoutError("%s; with %d racks, use 5 masters", risk, racks.size());
+    }
+    warnings.push_back(risk + "; use 5 masters in 5 racks");
+  }
+  if (racks.size() == kReplicaCount) {
+    warnings.emplace_back(
+        "with chunkservers in only 3 racks, the loss of one stops writes and repair");
+  }
+  if (!first_node.encryption) warnings.emplace_back("encryption is off");
+  if (!previous_nodes.empty() && previous_nodes.front().encryption != first_node.encryption) {
+    warnings.emplace_back("encryption has changed, so all nodes and clients must switch together");
+  }
+  return warnings;
+}
+
+}  // namespace rackfs

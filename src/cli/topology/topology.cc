@@ -1,0 +1,241 @@
+#include "cli/topology/topology.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include "cli/node/key_file.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int64_t kDefaultMasterPort = 7000;
+constexpr int64_t kDefaultChunkserverPort = 7100;
+constexpr size_t kMaxNodeCount = 100'000;
+constexpr size_t kMaxHostDirectoryCount = 1000;
+// Leaves room for a port in the name of a chunkserver.
+constexpr size_t kMaxHostBytes = 120;
+
+bool IsIpAddress(int family, const std::string& host) {
+  in6_addr address{};
+  return inet_pton(family, host.c_str(), &address) == 1;
+}
+
+bool IsValidHost(const std::string& host) {
+  if (host == "0.0.0.0" || host == "::") return false;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  return IsIpAddress(AF_INET6, host) ||
+         (!host.empty() && host.size() <= kMaxHostBytes && absl::ascii_isalnum(host.front()) &&
+          std::ranges::all_of(host, is_allowed));
+}
+
+// Host names are case-insensitive.
+std::string NormalizeHost(const std::string& host) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(host));
+}
+
+Address FormatAddress(const std::string& host, int64_t port) {
+  return absl::StrCat(absl::StrContains(host, ':') ? "[" + host + "]" : host, ":", port);
+}
+
+// Both paths are in normal form.
+bool AreNested(const std::string& first_path, const std::string& second_path) {
+  return (first_path + "/").starts_with(second_path + "/") ||
+         second_path.starts_with(first_path + "/");
+}
+
+int64_t ReadPort(ConfigFile& table, int64_t default_port) {
+  const int64_t port = table.GetInteger("port", default_port);
+  if (port < 1 || port > UINT16_MAX) table.RejectValue("port", "expected 1 to 65535");
+  return port;
+}
+
+std::string NormalizeDirectory(ConfigFile& table, const std::string& key, const std::string& text) {
+  const fs::path path = (fs::path(text) / "").lexically_normal().parent_path();
+  if (!path.is_absolute() || path == "/" || absl::StripAsciiWhitespace(text) != text) {
+    table.RejectValue(key, absl::StrFormat("expected an absolute path below /, got \"%s\"", text));
+  }
+  return path;
+}
+
+// Records each error in the table that causes it.
+class TopologyReader {
+ public:
+  absl::StatusOr<std::vector<NodeConfig>> ReadNodes(ConfigFile& file) {
+    common_config_.cluster_id = ReadIdentifier(file, "cluster_id");
+    common_config_.key_file = kKeyFileName;
+    common_config_.encryption = file.GetFlag("encryption", true);
+    common_config_.settings = ReadSettings(file);
+    if (file.HasKey("listen_host")) listen_host_ = file.GetString("listen_host");
+    std::vector<ConfigFile> racks = file.GetTables("racks");
+    std::vector<ConfigFile> masters = file.GetTables("masters");
+    std::vector<ConfigFile> chunkservers = file.GetTables("chunkservers");
+    if (masters.size() > kMaxMasterCount) file.RejectValue("masters", "expected at most 9 masters");
+    RETURN_IF_ERROR(file.Validate());
+
+    for (ConfigFile& table : racks) RETURN_IF_ERROR(ReadRack(table));
+    for (ConfigFile& table : masters) RETURN_IF_ERROR(ReadMaster(table));
+    for (ConfigFile& table : chunkservers) RETURN_IF_ERROR(ReadChunkservers(table));
+    for (NodeConfig& node : nodes_) node.masters = masters_;
+    return std::move(nodes_);
+  }
+
+ private:
+  static constexpr size_t kMaxMasterCount = 9;
+
+  struct Host {
+    std::string rack;
+    std::map<int64_t, std::string> nodes_by_port;
+    std::vector<std::string> directories;
+  };
+
+  absl::Status ReadRack(ConfigFile& table) {
+    const std::string rack = ReadIdentifier(table, "name");
+    ReserveName(table, "name", rack);
+    for (const std::string& text : table.GetStrings("hosts")) {
+      const std::string host = NormalizeHost(text);
+      const auto [position, is_new] = hosts_.try_emplace(host, Host{.rack = rack});
+      if (!IsValidHost(host)) {
+        table.RejectValue("hosts",
+                          absl::StrFormat("expected the name or IP address of one machine, "
+                                          "without a port, got \"%.200s\"",
+                                          text));
+      } else if (!is_new) {
+        table.RejectValue(
+            "hosts", absl::StrCat("host ", host, " is already in rack ", position->second.rack));
+      }
+      hosts_by_rack_[rack].push_back(host);
+    }
+    return table.Validate();
+  }
+
+  absl::Status ReadMaster(ConfigFile& table) {
+    const std::string name = ReadIdentifier(table, "name");
+    const std::string host = NormalizeHost(table.GetString("host"));
+    const int64_t port = ReadPort(table, kDefaultMasterPort);
+    const std::string directory =
+        NormalizeDirectory(table, "data_directory", table.GetString("data_directory"));
+    AddNode(table, NodeRole::kMaster, name, host, port, {directory});
+    RETURN_IF_ERROR(table.Validate());
+    masters_.push_back({name, nodes_.back().address, nodes_.back().rack});
+    return absl::OkStatus();
+  }
+
+  absl::Status ReadChunkservers(ConfigFile& table) {
+    const int64_t port = ReadPort(table, kDefaultChunkserverPort);
+    std::vector<std::string> disks = table.GetStrings("disks");
+    for (std::string& disk : disks) disk = NormalizeDirectory(table, "disks", disk);
+    for (const std::string& host : SelectHosts(table)) {
+      RETURN_IF_ERROR(table.Validate());
+      std::string name = absl::StrReplaceAll(host, {{":", "_"}});
+      if (port != kDefaultChunkserverPort) absl::StrAppend(&name, "-", port);
+      AddNode(table, NodeRole::kChunkserver, name, host, port, disks);
+    }
+    return table.Validate();
+  }
+
+  std::vector<std::string> SelectHosts(ConfigFile& table) {
+    std::vector<std::string> hosts;
+    if (table.HasKey("hosts")) {
+      for (const std::string& host : table.GetStrings("hosts"))
+        hosts.push_back(NormalizeHost(host));
+    }
+    if (table.HasKey("racks")) {
+      const std::vector<std::string> racks = table.GetStrings("racks");
+      for (const std::string& rack : std::set(racks.begin(), racks.end())) {
+        if (!hosts_by_rack_.contains(rack)) table.RejectValue("racks", "unknown rack " + rack);
+        std::ranges::copy(hosts_by_rack_[rack], std::back_inserter(hosts));
+      }
+    } else if (!table.HasKey("hosts")) {
+      for (const auto& [name, host] : hosts_) hosts.push_back(name);
+    }
+    return hosts;
+  }
+
+  // Commands such as `drain` take the name of either a rack or a server.
+  void ReserveName(ConfigFile& table, const std::string& key, const std::string& name) {
+    if (names_.insert(absl::AsciiStrToLower(name)).second) return;
+    table.RejectValue(key, "another rack, master or chunkserver has the name " + name);
+  }
+
+  static void ReserveDirectory(ConfigFile& table, const std::string& key,
+                               const std::string& host_name, Host& host, const std::string& path) {
+    if (host.directories.size() >= kMaxHostDirectoryCount) {
+      return table.RejectValue(
+          key, absl::StrCat("a host has at most ", kMaxHostDirectoryCount, " disks"));
+    }
+    for (const std::string& other_path : host.directories) {
+      if (!AreNested(path, other_path)) continue;
+      table.RejectValue(key, absl::StrCat(path, " overlaps ", other_path, " on host ", host_name));
+    }
+    host.directories.push_back(path);
+  }
+
+  void AddNode(ConfigFile& table, NodeRole role, const std::string& name,
+               const std::string& host_name, int64_t port,
+               const std::vector<std::string>& directories) {
+    const bool is_master = role == NodeRole::kMaster;
+    const std::string host_key = is_master ? "host" : "hosts";
+    if (!hosts_.contains(host_name)) {
+      return table.RejectValue(host_key, absl::StrCat("host ", host_name, " is in no rack"));
+    }
+    if (nodes_.size() >= kMaxNodeCount) {
+      return table.RejectValue(host_key,
+                               absl::StrCat("a cluster has at most ", kMaxNodeCount, " nodes"));
+    }
+    Host& host = hosts_.at(host_name);
+    if (const auto [position, is_new] = host.nodes_by_port.emplace(port, name); !is_new) {
+      table.RejectValue("port", absl::StrFormat("%s already uses port %d on host %s",
+                                                position->second, port, host_name));
+    }
+    ReserveName(table, is_master ? "name" : "hosts", name);
+    for (const std::string& path : directories) {
+      ReserveDirectory(table, is_master ? "data_directory" : "disks", host_name, host, path);
+    }
+    NodeConfig& node = nodes_.emplace_back(common_config_);
+    node.role = role;
+    node.name = name;
+    node.rack = host.rack;
+    node.host = host_name;
+    node.address = FormatAddress(host_name, port);
+    node.listen_address = FormatAddress(SelectListenHost(host_name), port);
+    node.directories = directories;
+  }
+
+  // On Debian a machine's own name resolves to 127.0.1.1, which others cannot reach.
+  std::string SelectListenHost(const std::string& host) const {
+    const bool is_bindable =
+        host == "localhost" || IsIpAddress(AF_INET, host) || IsIpAddress(AF_INET6, host);
+    return listen_host_.value_or(is_bindable ? host : "0.0.0.0");
+  }
+
+  NodeConfig common_config_;
+  std::optional<std::string> listen_host_;
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, std::vector<std::string>> hosts_by_rack_;
+  std::set<std::string> names_;
+  std::vector<Member> masters_;
+  std::vector<NodeConfig> nodes_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<NodeConfig>> ReadTopology(ConfigFile& file) {
+  return TopologyReader().ReadNodes(file);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,138 @@
+"""rackfs init and rackfs format."""
+
+import json
+import os
+import stat
+import tomllib
+
+import pytest
+
+from local_cluster import REPOSITORY, CommandLine
+
+EXAMPLE = (REPOSITORY / "examples/topology.toml").read_text()
+RACK5 = '  { name = "rack5", hosts = ["store51", "store52"] },\n'
+RACK6 = '  { name = "rack6", hosts = ["store61"] },\n'
+MASTER4, MASTER5 = (line for line in EXAMPLE.splitlines(keepends=True)
+                    if "master4" in line or "master5" in line)
+
+
+def run_init(directory, text, **encoding):
+    (directory / "topology.toml").write_text(text, **encoding)
+    return CommandLine().try_command("init", directory / "topology.toml", directory / "output",
+                                     "--json")
+
+
+def get_changes(directory, text, **encoding):
+    result = run_init(directory, text, **encoding)
+    assert result.returncode == 0, result.stderr.decode()
+    return json.loads(result.stdout)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.glob("output/**/*") if path.is_file()}
+
+
+def test_each_host_gets_its_nodes_and_a_private_key(tmp_path):
+    assert len(get_changes(tmp_path, EXAMPLE)["added"]) == 17
+
+    host_directory = tmp_path / "output/hosts/store51"
+    assert sorted(os.listdir(host_directory)) == [
+        "cluster.key", "master5.toml", "store51-7101.toml", "store51.toml"]
+    config = tomllib.loads((host_directory / "store51-7101.toml").read_text())
+    assert {"rack": "rack5", "host": "store51", "address": "store51:7101", "encryption": True,
+            "disks": ["/mnt/disk3", "/mnt/disk4"]}.items() <= config.items()
+    assert config["network"]["host_bandwidth"] == "10Gbit"
+    assert {stat.S_IMODE(path.stat().st_mode) for path, content in read_files(tmp_path).items()
+            if b"secret" in content} == {0o600}
+
+
+def test_extended_topology_keeps_existing_files(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+    previous_files = read_files(tmp_path)
+
+    changes = get_changes(tmp_path, EXAMPLE.replace(RACK5, RACK5 + RACK6))
+
+    assert changes == {"added": ["store61"], "changed": [], "removed": []}
+    assert previous_files.items() < read_files(tmp_path).items()
+    assert get_changes(tmp_path, EXAMPLE)["removed"] == ["store61"]
+    assert read_files(tmp_path) == previous_files
+
+
+def test_windows_encoding_and_host_case_change_nothing(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+    variant = EXAMPLE.replace('"store12"', '"Store12"').replace('disk1"', 'disk1/"')
+
+    changes = get_changes(tmp_path, variant, encoding="utf-8-sig", newline="\r\n")
+
+    assert changes == {"added": [], "changed": [], "removed": []}
+
+
+@pytest.mark.parametrize("old_text, new_text, expected_error", [
+    ("[[chunkservers]]\ndisks", '[[chunkservers]]\nracks = ["rack1"]\ndisks', "in only 2"),
+    ('host = "store21"', 'host = "store12"', "both in rack rack1"),
+    (MASTER5, "", "found 4 masters"),
+    (MASTER4 + MASTER5, "", "use 5 masters"),
+    ('"store22"', '"STORE12"', "store12 is already in rack rack1"),
+    ('"store22"', '"127.0.0.1"', "loopback"),
+    ('"store22"', '"store22:7100"', "without a port"),
+    ('"store22"', '"../store22"', "name or IP address"),
+    ('host = "store21"', 'host = "store99"', "store99 is in no rack"),
+    ('racks = ["rack5"]', 'racks = ["rack9"]', "unknown rack rack9"),
+    ("port = 7101", "port = 7000", "master5 already uses port 7000"),
+    ("port = 7101", "port = 70000", "1 to 65535"),
+    ("/mnt/disk3", "/mnt/disk1/more", "overlaps /mnt/disk1"),
+    ("/mnt/disk3", "disk3", "absolute path"),
+    ('name = "master1"', 'name = "rack2"', "has the name rack2"),
+    ('"10Gbit"', '"10G"', "topology.toml:4"),
+    ("port = 7101", "prot = 7101", 'unknown key "prot"'),
+])
+def test_unsafe_topology_is_refused(tmp_path, old_text, new_text, expected_error):
+    result = run_init(tmp_path, EXAMPLE.replace(old_text, new_text))
+
+    assert result.returncode == 1 and expected_error in result.stderr.decode()
+    assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("new_topology, expected_error", [
+    (EXAMPLE.replace('"archive"', '"other"'), 'cluster_id was "archive"'),
+    (EXAMPLE.replace('host = "store11"', 'host = "store12"'), "needs a new name"),
+    (EXAMPLE.replace(', "store12"', "").replace('"store22"', '"store12"'), "was in rack rack1"),
+], ids=["cluster_id", "moved_master", "moved_chunkserver"])
+def test_unsafe_change_is_refused(tmp_path, new_topology, expected_error):
+    get_changes(tmp_path, EXAMPLE)
+    previous_files = read_files(tmp_path)
+
+    assert expected_error in run_init(tmp_path, new_topology).stderr.decode()
+    assert read_files(tmp_path) == previous_files
+
+
+def test_lost_key_is_not_replaced(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+    (tmp_path / "output/cluster.key").unlink()
+
+    assert "cluster.key is missing" in run_init(tmp_path, EXAMPLE).stderr.decode()
+
+
+def test_12000_chunkservers_are_configured(tmp_path):
+    racks = "".join(
+        f'{{ name = "r{rack}", hosts = {[f"r{rack}h{index}" for index in range(30)]} }},\n'
+        for rack in range(400))
+
+    assert len(get_changes(tmp_path, EXAMPLE.replace(RACK5, RACK5 + racks))["added"]) == 12017
+
+
+@pytest.mark.parametrize("role, name", [("master", "master1"), ("chunkserver", "127.0.0.1")])
+def test_empty_directory_is_refused_until_it_is_formatted(tmp_path, role, name):
+    get_changes(tmp_path, EXAMPLE.replace('"store11"', '"127.0.0.1"').replace('"store', '"127.0.0.')
+                .replace("/var/lib/rackfs", f"{tmp_path}/master").replace("/mnt", str(tmp_path)))
+    directories = [tmp_path / directory for directory in ("master", "disk1", "disk2")]
+    for directory in directories:
+        directory.mkdir()
+    config = ("--config", tmp_path / f"output/hosts/127.0.0.1/{name}.toml")
+    command_line = CommandLine()
+
+    assert "mount may be missing" in command_line.get_error(role, *config)
+    assert not any(os.listdir(directory) for directory in directories)
+    for expected_result in [b": formatted", b": already formatted"]:
+        assert expected_result in command_line.run_command("format", *config,
+                                                           "--allow-root-file-system")
