@@ -6,8 +6,10 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/repair_job.h"
+#include "chunkserver/replica_assembler.h"
 #include "chunkserver/replica_inspector.h"
 #include "chunkserver/replica_sealer.h"
+#include "common/error_proto.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -242,11 +244,20 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(ServerContext& server, RequestConte
   co_return reply;
 }
 
+Reply<proto::AssembleReplicaResponse> AssembleReplica(
+    ServerContext& server, RequestContext context, Message<proto::AssembleReplicaRequest> request) {
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, request.header));
+  ReplicaAssembler assembler(server, *disk, request.header, context.deadline);
+  const absl::StatusOr<proto::AssembleReplicaResponse> response = co_await assembler.AppendPieces();
+  Message reply{response.value_or(proto::AssembleReplicaResponse())};
+  if (!response.ok()) *reply.header.mutable_error() = EncodeError(response.status());
+  co_return reply;
+}
+
 // Ends the work of a request early enough for its outcomes to reach the leader.
-template <typename Request>
+template <typename Request, typename Response>
 auto WithReplyMargin(ServerContext& server,
-                     Reply<proto::ReplicaOutcomes> (*handler)(ServerContext&, RequestContext,
-                                                              Message<Request>)) {
+                     Reply<Response> (*handler)(ServerContext&, RequestContext, Message<Request>)) {
   return [&server, handler](RequestContext context, Message<Request> request) {
     context.deadline -= std::min<Duration>((context.deadline - server.runtime.GetTime()) / 16, 1s);
     return handler(server, context, std::move(request));
@@ -260,6 +271,7 @@ void RegisterLeaderHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kGetRegistrationMethod, bind_server(GetRegistration));
   rpc_server.RegisterHandler(kListReplicasMethod, bind_server(ListReplicas));
   rpc_server.RegisterHandler(kCollectFindingsMethod, bind_server(CollectFindings));
+  rpc_server.RegisterHandler(kAssembleReplicaMethod, WithReplyMargin(server, AssembleReplica));
   rpc_server.RegisterHandler(kSealReplicasMethod, WithReplyMargin(server, SealReplicas));
   rpc_server.RegisterHandler(kDeleteReplicasMethod, WithReplyMargin(server, DeleteReplicas));
   rpc_server.RegisterHandler(kVerifyReplicasMethod, WithReplyMargin(server, VerifyReplicas));

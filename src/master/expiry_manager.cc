@@ -65,7 +65,10 @@ Task<> ExpiryManager::ExpireIdleSessions() {
 
     std::vector<proto::Command> commands;
     for (const SessionId session_id : log_.GetState().ListSessionIds()) {
-      if (renewed_sessions.contains(session_id) || !idle_counter.Observe(session_id, 0)) continue;
+      if (renewed_sessions.contains(session_id) || pinned_sessions_.contains(session_id) ||
+          !idle_counter.Observe(session_id, 0)) {
+        continue;
+      }
       if (commands.empty() ||
           commands.back().expire_sessions().session_ids_size() == kMaxIdsPerCommand) {
         commands.emplace_back();
@@ -91,7 +94,8 @@ Task<> ExpiryManager::SealIdleChunks() {
       for (int count = 0; count < kMaxIdsPerCommand && chunk != cluster.GetOpenChunks().end();
            ++count, ++chunk) {
         cursor = chunk->first;
-        if (idle_counter.Observe(cursor, cluster.GetChunks().FindChunk(cursor)->length)) {
+        if (!pinned_sessions_.contains(chunk->second) &&
+            idle_counter.Observe(cursor, cluster.GetChunks().FindChunk(cursor)->length)) {
           command.mutable_seal_chunks()->add_chunk_ids(cursor);
         }
       }

@@ -24,6 +24,10 @@ class ExpiryManager {
   // Restarts the timer of a session. Ignores an unknown one.
   void RenewSession(SessionId session_id);
 
+  // Neither a pinned session nor its open chunks expire under this leader.
+  void PinSession(SessionId session_id) { pinned_sessions_.insert(session_id); }
+  void UnpinSession(SessionId session_id) { pinned_sessions_.erase(session_id); }
+
   Duration GetSessionTimeout() const { return settings_.session_timeout; }
 
  private:
@@ -36,6 +40,7 @@ class ExpiryManager {
   const MasterSettings& settings_;
   // The sessions that sent a request since the last tick.
   absl::flat_hash_set<SessionId> renewed_sessions_;
+  absl::flat_hash_set<SessionId> pinned_sessions_;
 };
 
 }  // namespace rackfs

@@ -5,6 +5,7 @@
 #include "master/chunk_locator.h"
 #include "master/client_service.h"
 #include "master/command_log.h"
+#include "master/compactor.h"
 #include "master/control/cluster_controller.h"
 #include "master/control/liveness.h"
 #include "master/expiry_manager.h"
@@ -50,6 +51,7 @@ struct Master::Components {
                    options.settings.control),
         locator(runtime, keys, state, liveness, options.settings),
         expiry_manager(runtime, log, options.settings),
+        compactor(runtime, log, controller, expiry_manager, options.settings),
         team_load(runtime),
         client_service(rpc_server, keys, log, controller, locator, expiry_manager, team_load),
         administration_service(rpc_server, log, controller, team_load) {}
@@ -64,6 +66,7 @@ struct Master::Components {
   ClusterController controller;
   ChunkLocator locator;
   ExpiryManager expiry_manager;
+  Compactor compactor;
   TeamLoadTracker team_load;
   ClientService client_service;
   AdministrationService administration_service;
@@ -87,6 +90,7 @@ Task<absl::Status> Master::Start() {
   CO_RETURN_IF_ERROR(co_await components_->liveness.Start(options_.listen_address));
   components_->controller.Start();
   components_->expiry_manager.Start();
+  components_->compactor.Start();
   co_return absl::OkStatus();
 }
 

@@ -15,6 +15,10 @@ void MasterSettings::Register(SettingsRegistry& registry) {
                        "Time for which deleted and overwritten files can be restored");
   registry.AddDuration("staging.lifetime", &staging_lifetime,
                        "Time for which an interrupted upload can be resumed");
+  registry.AddDuration("compaction.interval", &compaction_interval,
+                       "Least time between two searches for fragmented files and mostly "
+                       "unreferenced chunks. A file is compacted only after being unchanged for "
+                       "this long.");
   control.Register(registry);
   paxos.Register(registry);
 }

@@ -22,6 +22,7 @@ struct MasterSettings {
   Duration token_lifetime = 15min;
   Duration trash_lifetime = 3 * 24h;
   Duration staging_lifetime = 7 * 24h;
+  Duration compaction_interval = 1min;
   ControlSettings control;
   PaxosSettings paxos;
 

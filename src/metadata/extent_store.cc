@@ -59,6 +59,10 @@ void ExtentStore::VisitExtents(const ExtentList& list, uint64_t offset, uint64_t
   }
 }
 
+uint32_t ExtentStore::GetShareCount(const ExtentList& list, uint64_t offset) const {
+  return segments_[list.segments[FindSegment(list, offset)].slot].reference_count;
+}
+
 bool ExtentStore::ContainsHole(const ExtentList& list) const {
   return std::ranges::any_of(list.segments, [&](const SegmentReference& reference) {
     return segments_[reference.slot].has_hole;

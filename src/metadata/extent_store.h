@@ -75,6 +75,9 @@ class ExtentStore {
     __builtin_prefetch(&segments_[list.segments.back().slot].extents.back());
   }
 
+  // Returns the number of references to the segment at `offset`, which must lie within `list`.
+  uint32_t GetShareCount(const ExtentList& list, uint64_t offset) const;
+
   // Takes time proportional to the number of segments.
   bool ContainsHole(const ExtentList& list) const;
 

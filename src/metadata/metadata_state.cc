@@ -143,6 +143,12 @@ bool MetadataState::VisitExtents(
   return true;
 }
 
+uint32_t MetadataState::GetShareCount(FileId file_id, uint64_t file_offset) const {
+  const std::optional<metadata::InodeSlot> slot = metadata::FindLiveInode(*tables_, file_id);
+  if (!slot) return 0;
+  return tables_->extents.GetShareCount(tables_->inodes[*slot].GetFile().extents, file_offset);
+}
+
 uint64_t MetadataState::ScanFiles(uint64_t cursor, size_t slot_count,
                                   absl::FunctionRef<void(const proto::FileInfo&)> visitor) const {
   const metadata::InodeTable& inodes = tables_->inodes;

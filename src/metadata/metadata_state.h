@@ -70,6 +70,10 @@ class MetadataState : public StateMachine {
       FileId file_id, uint64_t file_offset,
       absl::FunctionRef<bool(uint64_t file_offset, const proto::Extent&)> visitor) const;
 
+  // Returns how often snapshots and concatenations use the stored extent at `file_offset`, this use
+  // included. ChunkRecord::referenced_bytes counts those uses once. The byte must exist.
+  uint32_t GetShareCount(FileId file_id, uint64_t file_offset) const;
+
   // Calls `visitor` for the files, including staged and trashed ones, in `slot_count` slots of the
   // inode table from `cursor` on. Returns the next cursor, or zero, the first one, at the end.
   uint64_t ScanFiles(uint64_t cursor, size_t slot_count,

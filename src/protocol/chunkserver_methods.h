@@ -28,5 +28,7 @@ inline constexpr Method<proto::FetchReplicaRequest, proto::ReadChunkResponse> kF
     316, "FetchReplica", MethodAccess::kServer};
 inline constexpr Method<proto::CollectFindingsRequest, proto::CollectFindingsResponse>
     kCollectFindingsMethod{317, "CollectFindings", MethodAccess::kServer};
+inline constexpr Method<proto::AssembleReplicaRequest, proto::AssembleReplicaResponse>
+    kAssembleReplicaMethod{318, "AssembleReplica", MethodAccess::kServer};
 
 }  // namespace rackfs

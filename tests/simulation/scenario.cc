@@ -60,6 +60,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.record_weight = random.GetInRange(0, 2);
   scenario.append_weight = random.GetInRange(0, 2);
   scenario.duration = random.GetDuration(10s, 40s);
+  scenario.cluster.master.compaction_interval = random.ChooseValue<Duration>({50ms, 300ms, 2s});
   return scenario;
 }
 

@@ -57,14 +57,14 @@ class ClusterController {
   // Ends a freeze by starting an epoch above every one that a chunkserver has seen.
   Task<absl::Status> AcceptRestore();
 
+  // Returns the current term if it is ready.
+  absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
+
  private:
   Task<> FollowLeadership();
 
   // Replaces `term_` if the leadership has changed.
   void UpdateTerm();
-
-  // Returns the current term if it is ready.
-  absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
 
   Runtime& runtime_;
   RpcClient& rpc_client_;

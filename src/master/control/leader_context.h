@@ -111,6 +111,7 @@ class LeaderContext : public ControlEnvironment {
   // Returns OK once the server of `disk` has accepted this leader's stamp.
   Task<absl::Status> SendStamp(DiskIndex disk);
 
+  absl::Status CheckActive() const;
   absl::Status CheckCallable(DiskIndex disk) const;
   RequestFailures& GetRequestFailures(ServerIndex server);
 
@@ -119,7 +120,6 @@ class LeaderContext : public ControlEnvironment {
                       google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
  private:
-  absl::Status CheckActive() const;
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
   proto::LeaderStamp CreateStamp() const;

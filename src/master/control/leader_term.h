@@ -23,6 +23,8 @@ class LeaderTerm final : public ClusterObserver {
   LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership);
 
   LeaderContext& GetContext() { return context_; }
+  BandwidthBudget& GetBudget() { return budget_; }
+  bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
 
   // Returns Unavailable with a retry delay until the state of every chunkserver has been derived.

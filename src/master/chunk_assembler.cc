@@ -1,0 +1,139 @@
+#include "master/chunk_assembler.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/crc32c.h"
+#include "common/error_proto.h"
+#include "common/replica_digest.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kMaxRequestBytes = 1 * kMiB;
+constexpr int kMaxRequestPieceCount = 128;
+// A request carries the bytes of one second divided by this, within the size limits.
+constexpr uint64_t kRequestsPerSecond = 8;
+// A request starts only with this fraction of the capacity of its narrowest resource.
+constexpr double kMinRateFraction = 0.25;
+constexpr Duration kBudgetPollInterval = 20ms;
+
+}  // namespace
+
+std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
+                                        uint64_t salt) {
+  if (context.GetChunks().FindChunk(chunk_id) == nullptr) return std::nullopt;
+  const DiskCatalog& catalog = context.GetCatalog();
+  DiskList disks;
+  for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
+    if (replica.state == ReplicaState::kGood && replica.disk_index < catalog.GetDiskCount() &&
+        catalog.GetDisk(replica.disk_index).condition == DiskCondition::kHealthy) {
+      disks.push_back(DiskIndex{replica.disk_index});
+    }
+  }
+  if (disks.empty()) return std::nullopt;
+  return disks[HashReplica(chunk_id, salt) % disks.size()];
+}
+
+double GetCompactionRateFraction(LeaderTerm& term) {
+  const LeaderContext& context = term.GetContext();
+  if (!context.IsActive() || context.IsFrozen() || term.HasWaitingRepairs()) return 0;
+  const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();
+  return GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
+}
+
+ChunkAssembler::ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex destination,
+                               std::vector<Source> sources)
+    : term_(term),
+      context_(term.GetContext()),
+      chunk_id_(chunk_id),
+      destination_(destination),
+      sources_(std::move(sources)),
+      crc32cs_(sources_.size()) {}
+
+Task<absl::StatusOr<std::vector<uint32_t>>> ChunkAssembler::WriteReplica() {
+  while (source_index_ < sources_.size()) CO_RETURN_IF_ERROR(co_await SendNextRequest());
+  co_return crc32cs_;
+}
+
+Task<absl::StatusOr<uint64_t>> ChunkAssembler::ReserveRate(const ResourceList& resources) {
+  const auto capacity =
+      static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
+  while (true) {
+    const double fraction = GetCompactionRateFraction(term_);
+    if (fraction == 0) co_return absl::AbortedError("compaction is paused or yields to repair");
+    const uint64_t rate = term_.GetBudget().GetAvailableRate(resources, fraction);
+    if (static_cast<double>(rate) > capacity * fraction * kMinRateFraction) {
+      term_.GetBudget().ReserveRate(resources, rate);
+      co_return rate;
+    }
+    co_await context_.Sleep(kBudgetPollInterval);
+  }
+}
+
+std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
+    uint64_t max_bytes) const {
+  proto::AssembleReplicaRequest request;
+  request.set_disk_id(context_.GetDiskId(destination_));
+  request.set_chunk_id(chunk_id_);
+  request.set_offset(chunk_offset_);
+  DiskList disks;
+  for (size_t index = source_index_;
+       index < sources_.size() && max_bytes > 0 && request.pieces_size() < kMaxRequestPieceCount;
+       ++index) {
+    const auto& [extent, disk] = sources_[index];
+    const uint64_t copied_bytes = index == source_index_ ? source_offset_ : 0;
+    proto::AssembleReplicaRequest::Piece& piece = *request.add_pieces();
+    piece.set_chunk_id(extent.chunk_id());
+    piece.set_offset(extent.chunk_offset() + copied_bytes);
+    piece.set_length(std::min(extent.length() - copied_bytes, max_bytes));
+    piece.mutable_source()->set_disk_id(context_.GetDiskId(disk));
+    piece.mutable_source()->set_address(context_.GetServers().GetServerOfDisk(disk).address);
+    max_bytes -= piece.length();
+    if (std::ranges::find(disks, disk) == disks.end()) disks.push_back(disk);
+  }
+  return {std::move(request), std::move(disks)};
+}
+
+Task<absl::Status> ChunkAssembler::SendNextRequest() {
+  CO_RETURN_IF_ERROR(context_.CheckCallable(destination_));
+  // The size of the request follows from the rate, so the largest one determines the resources.
+  const ResourceList resources =
+      term_.GetBudget().ListResources(BuildRequest(kMaxRequestBytes).second, destination_);
+  CO_ASSIGN_OR_RETURN(const uint64_t rate, co_await ReserveRate(resources));
+  const uint64_t max_bytes =
+      std::clamp(std::bit_floor(rate / kRequestsPerSecond), kBlockBytes, kMaxRequestBytes);
+  proto::AssembleReplicaRequest request = BuildRequest(max_bytes).first;
+  request.set_bytes_per_second(rate);
+
+  const TimePoint nominal_end_time =
+      context_.GetTime() + FromSeconds(static_cast<double>(max_bytes) / static_cast<double>(rate));
+  const auto reply = co_await context_.CallServerOfDisk(
+      kAssembleReplicaMethod, destination_, request,
+      GetTransferTimeout(max_bytes, request.pieces_size(), rate));
+  // The destination may still be fetching at the reserved rate.
+  if (!reply.ok()) co_await context_.Sleep(nominal_end_time - context_.GetTime());
+  term_.GetBudget().ReleaseRate(resources, rate);
+  CO_RETURN_IF_ERROR(reply.status());
+  CO_RETURN_IF_ERROR(DecodeError(reply->error()));
+  if (reply->crc32cs_size() != request.pieces_size()) {
+    co_return absl::InternalError(absl::StrFormat("malformed reply: piece_count=%d crc32c_count=%d",
+                                                  request.pieces_size(), reply->crc32cs_size()));
+  }
+  for (int index = 0; index < request.pieces_size(); ++index) {
+    RecordPiece(request.pieces(index).length(), reply->crc32cs(index));
+  }
+  co_return absl::OkStatus();
+}
+
+void ChunkAssembler::RecordPiece(uint64_t length, uint32_t crc32c) {
+  crc32cs_[source_index_] = CombineCrc32c(crc32cs_[source_index_], crc32c, length);
+  chunk_offset_ += length;
+  source_offset_ += length;
+  if (source_offset_ < sources_[source_index_].extent.length()) return;
+  ++source_index_;
+  source_offset_ = 0;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "master/command_log.h"
+#include "master/compaction_planner.h"
+#include "master/control/leader_term.h"
+#include "master/expiry_manager.h"
+
+namespace rackfs {
+
+// Rewrites file ranges into one new chunk. To the state machine it is an ordinary writer with a
+// session, so the rules that seal a client's chunk, or collect an abandoned one, cover it too.
+//
+// Lifetime: `term`, `log` and `expiry_manager` must outlive the job, and the job its call.
+class CompactionJob {
+ public:
+  CompactionJob(LeaderTerm& term, CommandLog& log, ExpiryManager& expiry_manager,
+                std::vector<CompactionRange> ranges);
+
+  // Skips ranges that have changed since they were planned. A failure leaves each range either
+  // unchanged or completely replaced.
+  Task<absl::Status> RewriteRanges();
+
+ private:
+  Task<absl::Status> RewriteInSession();
+  Task<absl::StatusOr<proto::AllocatedChunk>> AllocateChunk();
+
+  // Sets the length and CRC of `chunk_`, and returns the CRC32C of each extent of `ranges_`.
+  Task<absl::StatusOr<std::vector<uint32_t>>> WriteFirstReplica(DiskIndex disk);
+
+  Task<absl::Status> CopyReplica(DiskIndex source, DiskIndex destination);
+  Task<> SwapRanges(std::vector<uint32_t> extent_crc32cs);
+  Task<> SwapRange(const CompactionRange& range, proto::Extent replacement);
+
+  // Returns the error of the state machine as the status.
+  Task<absl::StatusOr<proto::MutationResponse>> Mutate(proto::MutationRequest request);
+
+  LeaderTerm& term_;
+  LeaderContext& context_;
+  CommandLog& log_;
+  ExpiryManager& expiry_manager_;
+  std::vector<CompactionRange> ranges_;
+  SessionId session_id_ = 0;
+  uint64_t last_sequence_ = 0;
+  absl::btree_set<uint64_t> pending_sequences_;
+  proto::ChunkSummary chunk_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "master/command_log.h"
+#include "master/compaction_planner.h"
+#include "master/control/cluster_controller.h"
+#include "master/expiry_manager.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// On the leader, periodically searches all files for ranges to compact, and packs those into jobs
+// of one chunk each. docs/design/compaction.md describes the protocol.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class Compactor {
+ public:
+  Compactor(Runtime& runtime, CommandLog& log, ClusterController& controller,
+            ExpiryManager& expiry_manager, const MasterSettings& settings)
+      : runtime_(runtime),
+        log_(log),
+        controller_(controller),
+        expiry_manager_(expiry_manager),
+        settings_(settings),
+        jobs_(runtime) {}
+
+  void Start() { runtime_.Spawn(RunPasses()); }
+
+ private:
+  struct Batch {
+    std::vector<CompactionRange> ranges;
+    uint64_t byte_count = 0;
+    size_t extent_count = 0;
+  };
+
+  Task<> RunPasses();
+
+  // Returns the number of slices of the search.
+  Task<int64_t> RunPass(LeaderTerm& term);
+
+  // Waits until compaction may use bandwidth and a job slot is free.
+  Task<> StartJob(LeaderTerm& term, Batch batch);
+  Task<> RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges);
+
+  Runtime& runtime_;
+  CommandLog& log_;
+  ClusterController& controller_;
+  ExpiryManager& expiry_manager_;
+  const MasterSettings& settings_;
+  TaskGroup jobs_;
+  // The highest file version of the previous pass. All files draw their versions from one counter,
+  // so a file with no higher version has been unchanged for at least one interval.
+  uint64_t idle_version_ = 0;
+};
+
+}  // namespace rackfs
