@@ -60,11 +60,10 @@ class ShapedCluster(LocalCluster):
     def start_processes(self) -> None:
         """Starts the nodes that are not running, and waits until all chunkservers are live."""
         for node in self.get_nodes(pid=None):
-            options = ["--format"] if node.role == "chunkserver" else []
             with open(node.log_file, "ab") as log:
                 self.processes[node.name] = subprocess.Popen(
                     [*self.network.get_command_prefix(self.hosts[node.name].get_name()), BINARY,
-                     node.role, "--config", node.config_file, *options],
+                     node.role, "--config", node.config_file, "--format"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         chunkserver_count = len(self.get_nodes(role="chunkserver"))
         wait_until(lambda: self.get_report("status")["chunkservers"]["live"] == chunkserver_count)
