@@ -105,6 +105,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
       ExpireCall(call);
       continue;
     }
+    if (call.options.is_assured) stream_->MarkAsAssured();
     batch.AppendFrame({.kind = FrameKind::kRequest,
                        .method_id = call.method_id,
                        .team_id = call.options.team_id,

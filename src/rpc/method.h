@@ -9,7 +9,8 @@ namespace rackfs {
 enum class MethodAccess {
   // Any authenticated party may call the method, subject to admission control.
   kClient,
-  // Only holders of the cluster key may call the method. It is exempt from admission control.
+  // Only holders of the cluster key may call the method. It is exempt from admission control,
+  // and both sides apply Stream::MarkAsAssured() to its connection.
   kServer,
 };
 

@@ -31,6 +31,8 @@ struct CallOptions {
   Buffer payload;
   // For a server that forwards a client's request: the team to which admission control charges it.
   uint32_t team_id = 0;
+  // Set by RpcClient::Call() for kServer methods.
+  bool is_assured = false;
 };
 
 // Multiplexes calls over a bounded pool of authenticated connections.
@@ -50,6 +52,7 @@ class RpcClient {
                                                std::type_identity_t<Request> request,
                                                CallOptions options) {
     Message<Response> reply;
+    options.is_assured = method.access == MethodAccess::kServer;
     CO_ASSIGN_OR_RETURN(reply.payload,
                         co_await CallUntyped(method.id, method.name, std::move(address), request,
                                              reply.header, std::move(options)));

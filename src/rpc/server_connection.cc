@@ -130,7 +130,10 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
                               kFramePrefixBytes + prefix.header_bytes + prefix.payload_bytes,
                               /*is_forwarded=*/principal_.is_server, call.ticket);
   }
-  if (principal_.is_server) return absl::OkStatus();
+  if (principal_.is_server) {
+    stream_->MarkAsAssured();
+    return absl::OkStatus();
+  }
   return absl::PermissionDeniedError(
       absl::StrFormat("method requires the cluster key: method=%s team_id=%d",
                       call.method->GetName(), principal_.team_id));

@@ -44,6 +44,10 @@ class Stream {
   // Idempotent. Also called on destruction.
   virtual void Close() = 0;
 
+  // Marks the packets that this side sends from now on with DSCP AF11 (assured forwarding), for
+  // which a network can reserve bandwidth. Idempotent. Other networks ignore it.
+  virtual void MarkAsAssured() {}
+
   // The identity of the key with which the connecting side authenticated.
   virtual const std::string& GetIdentity() const = 0;
 };

@@ -1,6 +1,7 @@
 #include "runtime/linux/tcp_stream.h"
 
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -63,6 +64,14 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     transport_.reset();
   }
 
+  void MarkAsAssured() override {
+    if (!socket_->CheckOpen().ok() || std::exchange(is_assured_, true)) return;
+    socket_->SetOption(IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
+    socket_->SetOption(IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
+    // IP_TOS has selected the band of pfifo_fast that waits for all other traffic.
+    socket_->SetOption(SOL_SOCKET, SO_PRIORITY, 0);
+  }
+
   const std::string& GetIdentity() const override { return identity_; }
 
  private:
@@ -84,6 +93,7 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   std::shared_ptr<Transport> transport_;
   std::string identity_;
   size_t wakeup_threshold_bytes_ = 1;
+  bool is_assured_ = false;
 };
 
 }  // namespace
