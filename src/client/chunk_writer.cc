@@ -24,10 +24,9 @@ constexpr uint64_t kMaxUnpacedBytes = 2 * kBlockBytes;
 // Far above the stall timeout, so that a late reply still corrects the latency estimate.
 constexpr Duration kWriteCallTimeout = 30s;
 
-// The least time without progress before the replicas are probed, and the least time that a replica
-// has to answer after another one did.
-constexpr Duration kMinProbeDelay = 150ms;
-constexpr Duration kMinProbeTimeout = 250ms;
+// The time without progress before the replicas are probed. It does not follow the latency of
+// frames, which includes their queueing behind bulk data.
+constexpr Duration kProbeDelay = 150ms;
 constexpr Duration kProbeCallTimeout = 5s;
 
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
@@ -38,10 +37,13 @@ constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
     0, "Probe", MethodAccess::kClient};
 
 Task<bool> ProbeServer(ClientContext& context, Address address) {
-  const auto reply = co_await context.rpc.Call(
-      kProbeMethod, std::move(address), {},
-      {.deadline = context.runtime.GetTime() + kProbeCallTimeout, .lane = kControlLane});
-  co_return !IsRetryable(reply.status());
+  const TimePoint start_time = context.runtime.GetTime();
+  const auto reply =
+      co_await context.rpc.Call(kProbeMethod, std::move(address), {},
+                                {.deadline = start_time + kProbeCallTimeout, .lane = kControlLane});
+  if (IsRetryable(reply.status())) co_return false;
+  context.write_health.RecordProbe(context.runtime.GetTime() - start_time);
+  co_return true;
 }
 
 }  // namespace
@@ -231,8 +233,7 @@ void ChunkWriter::ScheduleResend() {
 TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
-  const Duration probe_delay = std::max(kMinProbeDelay, health.GetLatencyBound());
-  if (pending_call_count_ == 0 && is_frame_waiting_) return now + probe_delay;
+  if (pending_call_count_ == 0 && is_frame_waiting_) return now + kProbeDelay;
   const TimePoint stall_time =
       progress_time_ + health.GetStallTimeout(progress_time_) *
                            (resend_time_ > progress_time_ ? kOverloadStallFactor : 1);
@@ -244,14 +245,14 @@ TimePoint ChunkWriter::CheckProgress() {
         "the replica chain is overloaded or stalled: chunk_id=%016x address=%s stall_time=%s",
         chunk_.chunk_id(), chunk_.replicas(0).address(), FormatDuration(now - progress_time_))));
   }
-  if (now >= std::max(progress_time_, probe_time_) + probe_delay) {
+  if (now >= std::max(progress_time_, probe_time_) + kProbeDelay) {
     probe_time_ = now;
     if (status_.ok() && pending_call_count_ > 0 && !std::exchange(is_probing_, true)) {
       context_.runtime.Spawn(ProbeReplicas(shared_from_this()));
     }
   }
   return std::min(std::max(stall_time, resend_time_),
-                  std::max(progress_time_, probe_time_) + probe_delay);
+                  std::max(progress_time_, probe_time_) + kProbeDelay);
 }
 
 // Distinguishes a silent server, which is left at once, from a slow chain.
@@ -269,9 +270,8 @@ Task<> ChunkWriter::ProbeReplicas([[maybe_unused]] std::shared_ptr<ChunkWriter> 
     if (!completion) break;
     has_answered[completion->target_index] = completion->result;
     if (completion->result && deadline == kNoDeadline) {
-      deadline =
-          runtime.GetTime() + std::max({kMinProbeTimeout, 4 * (runtime.GetTime() - start_time),
-                                        context_.write_health.GetLatencyBound()});
+      deadline = runtime.GetTime() + std::max(context_.write_health.GetProbeTimeout(),
+                                              4 * (runtime.GetTime() - start_time));
     }
   }
   is_probing_ = false;

@@ -19,6 +19,9 @@ constexpr uint64_t kMinSlowWriteUs = 20'000;
 constexpr uint64_t kSlowWriteFactor = 8;
 constexpr int kSlowWriteLimit = 3;
 
+// Allows for one TCP retransmission.
+constexpr Duration kMinProbeTimeout = 300ms;
+
 constexpr Duration kInitialStallTimeout = 3s;
 constexpr Duration kMinStallTimeout = 1s;
 constexpr int kMaxStallTimeoutDoublings = 4;
@@ -103,8 +106,12 @@ std::vector<DiskId> WriteHealth::GetAvoidedDisks() const {
   return disk_ids;
 }
 
+Duration WriteHealth::GetProbeTimeout() const {
+  return std::max(kMinProbeTimeout, probe_latency_.GetUpperBound());
+}
+
 Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
-  const Duration timeout = latency_.HasSample() ? std::max(kMinStallTimeout, 2 * GetLatencyBound())
+  const Duration timeout = latency_.HasSample() ? std::max(kMinStallTimeout, 2 * latency_.GetUpperBound())
                                                 : kInitialStallTimeout;
   if (newest_completed_send_time_ > progress_time) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));

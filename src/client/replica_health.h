@@ -41,8 +41,9 @@ class WriteHealth {
   bool HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const;
   std::vector<DiskId> GetAvoidedDisks() const;
 
-  // A time within which most frames are acknowledged.
-  Duration GetLatencyBound() const { return latency_.GetUpperBound(); }
+  void RecordProbe(Duration latency) { probe_latency_.RecordLatency(latency); }
+  // The time that a live server has to answer a probe after another server did.
+  Duration GetProbeTimeout() const;
 
   // Returns how long a chain that last made progress at `progress_time` may stall. Unless a frame
   // sent since then has completed, the cause may be common to all chains, and so the result doubles
@@ -71,6 +72,7 @@ class WriteHealth {
   std::map<std::string, Avoidance> racks_;
   TimePoint last_avoidance_end_ = TimePoint::min();
   LatencyEstimator latency_{50ms};
+  LatencyEstimator probe_latency_{0ms};
   TimePoint newest_completed_send_time_ = TimePoint::min();
   int abandoned_chain_count_ = 0;
 };
