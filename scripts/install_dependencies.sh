@@ -10,12 +10,12 @@ packages=(
   liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
 )
 if [[ ${1:-} == lint ]]; then
-  packages+=(iproute2 nftables python3-nftables)
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
     libcurl4-openssl-dev librados-dev shellcheck spin)
 fi
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
+  packages+=(iproute2 nftables procps python3-nftables)
   packages+=(awscli openssl python3-boto3 rclone restic samtools)
   command -v npm >/dev/null || packages+=(npm)
 fi

@@ -14,6 +14,7 @@ from topology import CLIENT_ADDRESS, REPAIR_SHARE, Topology
 FABRIC = "fabric"
 CLIENTS = "clients"
 CORE_TABLE = 1000
+BLKIO_DIRECTORY = Path("/sys/fs/cgroup/blkio")
 
 # With one hardware address on all interfaces, no link needs ARP.
 LINK_OPTIONS = "address 02:00:00:00:00:01 arp off"
@@ -25,25 +26,29 @@ AF11_TYPE_OF_SERVICE = 0x28
 # Waits for the end of its standard input, which also comes when the parent is killed.
 CLEANUP_SCRIPT = """
 cat
-namespaces=$(ip netns list | cut -d' ' -f1 | grep "^$1-")
+namespaces=$(ls /run/netns | grep "^$1-")
 while pids=$(for name in $namespaces; do ip netns pids "$name"; done); [ -n "$pids" ]; do
   kill -KILL $pids 2>/dev/null
   sleep 0.1
 done
 for name in $namespaces; do echo "netns delete $name"; done | ip -batch -
+findmnt --list --noheadings --output TARGET | grep "^$2/" | xargs --no-run-if-empty umount --lazy
+[ ! -d "$3" ] || rmdir "$3"
 rm -rf "$2"
 """
 
 
 class ShapedNetwork:
-    """Owns the namespaces, the processes in them and `directory`, until remove_resources()."""
+    """Until remove_resources(), owns the namespaces and the processes in them, `directory` and the
+    mounts below it, and the blkio control group `name` if there is one."""
 
     def __init__(self, topology: Topology, parent_directory: Path) -> None:
         self.topology = topology
         self.name = f"rackfs-{uuid.uuid4().hex[:8]}"
         self.directory = parent_directory / self.name
         self.cleaner = subprocess.Popen(
-            ["sh", "-c", CLEANUP_SCRIPT, "cleanup", self.name, self.directory],
+            ["sh", "-c", CLEANUP_SCRIPT, "cleanup", self.name, self.directory,
+             BLKIO_DIRECTORY / self.name],
             stdin=subprocess.PIPE, start_new_session=True)
 
     def remove_resources(self) -> None:

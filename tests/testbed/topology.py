@@ -1,5 +1,6 @@
 """The hosts, racks and link rates of a testbed, and the throughput that they allow."""
 
+import argparse
 from dataclasses import dataclass
 
 MEGABIT = 1_000_000 // 8
@@ -80,3 +81,15 @@ class Topology:
         slowest_server_bandwidth = self.host_bandwidth / max(self.chunkserver_counts)
         return (chunk_bytes / slowest_server_bandwidth
                 + 1.25 * rack_bytes / self.get_rack_capacity()) / REPAIR_SHARE
+
+
+def add_topology_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--host-mbit", type=int, default=200, help="rate of a host link in Mbit/s")
+    parser.add_argument("--rack-mbit", type=int, default=400, help="rate of an uplink in Mbit/s")
+    parser.add_argument("--repair-queue", action="store_true",
+                        help="give DSCP AF11 its own queue on every link")
+
+
+def build_topology(arguments: argparse.Namespace) -> Topology:
+    return Topology(arguments.host_mbit * MEGABIT, arguments.rack_mbit * MEGABIT,
+                    has_repair_queue=arguments.repair_queue)
