@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/experiment.h"
 
 namespace rackfs {
 namespace {
@@ -14,7 +15,7 @@ std::shared_ptr<char> MapMemory(size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   RACKFS_CHECK(address != MAP_FAILED);
   // Only a hint, which fails on a kernel without transparent huge pages.
-  madvise(address, size, MADV_HUGEPAGE);
+  if (GetExperiment("X_HUGE", 1)) madvise(address, size, MADV_HUGEPAGE);
   return {static_cast<char*>(address), [size](char* memory) { munmap(memory, size); }};
 }
 

@@ -7,12 +7,13 @@
 #include "cli/client_command.h"
 #include "cli/exit_status.h"
 #include "common/constants.h"
+#include "common/experiment.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kWriteBytes = 1 * kMiB;
+const uint64_t kWriteBytes = GetExperiment("X_FRAME", 1024) * kKiB;
 
 class LibraryClient : public StorageClient {
  public:
