@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/replica_format.h"
-#include "common/experiment.h"
 
 namespace rackfs {
 namespace {
@@ -121,9 +120,6 @@ Task<absl::Status> ReplicaWriter::CreateFile() {
   const ReplicaName name{.chunk_id = replica_->chunk_id};
   CO_ASSIGN_OR_RETURN(replica_->file,
                       co_await device_.OpenFile(name.FormatPath(), OpenMode::kCreateNew));
-  if (GetExperiment("X_PREALLOCATE")) {
-    CO_RETURN_IF_ERROR(co_await device_.Run(replica_->file->Preallocate(0, 258 * kMiB)));
-  }
   co_return absl::OkStatus();
 }
 

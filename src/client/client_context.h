@@ -8,7 +8,6 @@
 #include "client/retry.h"
 #include "client/send_window.h"
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
@@ -16,7 +15,7 @@
 namespace rackfs {
 
 // The usual size of one WriteChunk or ReadChunk request. A frame always fits into an empty chunk.
-inline const uint64_t kFrameBytes = GetExperiment("X_FRAME", 1024) * kKiB;
+inline constexpr uint64_t kFrameBytes = kMinChunkBytes;
 
 // Separate connections keep bulk data from delaying small requests.
 inline constexpr uint32_t kControlLane = 0;

@@ -46,13 +46,10 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
   const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
-  const auto reply = co_await context.rpc.Call(
-      kReadChunkMethod, replica.address(), std::move(request),
-      {.deadline = start_time + timeout,
-       .lane = length <= kBlockBytes
-                   ? kSmallReadLane
-                   : static_cast<uint32_t>(16 + chunk_offset / kFrameBytes %
-                                                    GetExperiment("X_LANES", 1))});
+  const auto reply =
+      co_await context.rpc.Call(kReadChunkMethod, replica.address(), std::move(request),
+                                {.deadline = start_time + timeout,
+                                 .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane});
   if (!reply.ok()) {
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();

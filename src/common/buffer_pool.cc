@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/experiment.h"
 
 namespace rackfs {
 namespace {
@@ -15,7 +14,7 @@ std::shared_ptr<char> MapMemory(size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   RACKFS_CHECK(address != MAP_FAILED);
   // Only a hint, which fails on a kernel without transparent huge pages.
-  if (GetExperiment("X_HUGE", 1)) madvise(address, size, MADV_HUGEPAGE);
+  madvise(address, size, MADV_HUGEPAGE);
   return {static_cast<char*>(address), [size](char* memory) { munmap(memory, size); }};
 }
 

@@ -7,13 +7,12 @@
 #include "cli/client_command.h"
 #include "cli/exit_status.h"
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-const uint64_t kWriteBytes = GetExperiment("X_FRAME", 1024) * kKiB;
+constexpr uint64_t kWriteBytes = 1 * kMiB;
 
 class LibraryClient : public StorageClient {
  public:

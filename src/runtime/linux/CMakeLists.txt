@@ -1,1 +1,1 @@
-rackfs_add_module(linux_runtime DEPENDS rackfs_runtime OpenSSL::SSL uring)
+rackfs_add_module(linux_runtime DEPENDS rackfs_runtime OpenSSL::SSL)

@@ -11,10 +11,8 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "common/experiment.h"
 #include "common/status.h"
 #include "runtime/linux/buffer_cursor.h"
-#include "runtime/linux/io_ring.h"
 #include "runtime/linux/system_call.h"
 #include "runtime/linux/thread_pool.h"
 
@@ -148,8 +146,8 @@ absl::StatusOr<std::shared_ptr<BlockingFile>> OpenBlockingFile(const RootDirecto
   ASSIGN_OR_RETURN(FileDescriptor descriptor, root.OpenPath(path, GetOpenFlags(options.mode)));
   const std::string full_path = root.GetFullPath(path);
   // Passing O_DIRECT to open() would create the file and then fail where it is unsupported.
-  if (options.use_direct_io && !(GetExperiment("X_BUFFERED") && path.starts_with("replicas")) &&
-      fcntl(descriptor.GetValue(), F_SETFL, O_DIRECT) < 0 && errno != EINVAL) {
+  if (options.use_direct_io && fcntl(descriptor.GetValue(), F_SETFL, O_DIRECT) < 0 &&
+      errno != EINVAL) {
     return MakeDiskError("enable direct I/O on", full_path);
   }
   return std::make_shared<BlockingFile>(std::move(descriptor), full_path, options.use_direct_io);
@@ -221,7 +219,6 @@ class LinuxFile : public File {
   }
 
   Task<absl::Status> WriteAndSync(uint64_t offset, std::vector<Buffer> parts) override {
-    if (GetExperiment("X_SEPARATE_SYNC")) return File::WriteAndSync(offset, std::move(parts));
     return RunOperation(pool_, root_, file_,
                         [offset, parts = std::move(parts)](const BlockingFile& file) mutable {
                           RETURN_IF_ERROR(file.WriteParts(offset, std::move(parts)));
@@ -264,65 +261,15 @@ class LinuxFile : public File {
   std::shared_ptr<BlockingFile> file_;
 };
 
-// Reads, writes and syncs through io_uring. Supports only aligned parts and complete writes.
-class RingFile : public LinuxFile {
- public:
-  RingFile(std::shared_ptr<ThreadPool> pool, std::shared_ptr<RootDirectory> root,
-           std::shared_ptr<BlockingFile> file, IoRing& ring)
-      : LinuxFile(pool, root, file), descriptor_(file->descriptor.GetValue()), ring_(ring) {}
-
-  Task<absl::StatusOr<Buffer>> Read(uint64_t offset, size_t length) override {
-    const Buffer buffer = Buffer::Allocate(length);
-    const int result = co_await ring_.Run([&](io_uring_sqe* entry) {
-      io_uring_prep_read(entry, descriptor_, buffer.data(), length, offset);
-    });
-    CO_RETURN_IF_ERROR(CheckResult(result, "read", "replica"));
-    co_return buffer.Slice(0, result);
-  }
-
-  Task<absl::Status> Write(uint64_t offset, std::vector<Buffer> parts) override {
-    return WriteWithFlags(offset, std::move(parts), 0);
-  }
-
-  Task<absl::Status> WriteAndSync(uint64_t offset, std::vector<Buffer> parts) override {
-    return WriteWithFlags(offset, std::move(parts), RWF_DSYNC);
-  }
-
-  Task<absl::Status> Sync() override {
-    const int result = co_await ring_.Run([&](io_uring_sqe* entry) {
-      io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC);
-    });
-    co_return CheckResult(result, "sync", "replica");
-  }
-
- private:
-  Task<absl::Status> WriteWithFlags(uint64_t offset, std::vector<Buffer> parts, int flags) {
-    std::vector<iovec> vectors;
-    size_t length = 0;
-    for (const Buffer& part : parts) {
-      vectors.push_back({part.data(), part.size()});
-      length += part.size();
-    }
-    const int result = co_await ring_.Run([&](io_uring_sqe* entry) {
-      io_uring_prep_writev2(entry, descriptor_, vectors.data(), vectors.size(), offset, flags);
-    });
-    co_return CheckResult(std::cmp_equal(result, length) ? 0 : -1, "write", "replica");
-  }
-
-  int descriptor_;
-  IoRing& ring_;
-};
-
 class LinuxDisk : public Disk {
  public:
   LinuxDisk(const EventLoop& loop, std::shared_ptr<RootDirectory> root)
       : pool_(std::make_shared<ThreadPool>(loop, "rackfs-disk", kMaxThreadsPerDisk)),
-        root_(std::move(root)),
-        ring_(GetExperiment("X_URING") ? new IoRing(loop) : nullptr) {}
+        root_(std::move(root)) {}
 
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path,
                                                        OpenOptions options) override {
-    return OpenLinuxFile(pool_, root_, std::move(path), options, ring_);
+    return OpenLinuxFile(pool_, root_, std::move(path), options);
   }
 
   Task<absl::Status> CreateDirectory(std::string path) override {
@@ -382,18 +329,14 @@ class LinuxDisk : public Disk {
  private:
   static Task<absl::StatusOr<std::shared_ptr<File>>> OpenLinuxFile(
       std::shared_ptr<ThreadPool> pool, std::shared_ptr<RootDirectory> root, std::string path,
-      OpenOptions options, IoRing* ring) {
+      OpenOptions options) {
     CO_ASSIGN_OR_RETURN(std::shared_ptr<BlockingFile> file,
                         co_await pool->Run([=] { return OpenBlockingFile(*root, path, options); }));
-    if (ring != nullptr && path.starts_with("replicas")) {
-      co_return std::make_shared<RingFile>(pool, root, std::move(file), *ring);
-    }
     co_return std::make_shared<LinuxFile>(pool, root, std::move(file));
   }
 
   std::shared_ptr<ThreadPool> pool_;
   std::shared_ptr<RootDirectory> root_;
-  IoRing* ring_;
 };
 
 }  // namespace

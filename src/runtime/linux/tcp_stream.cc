@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "common/status.h"
 #include "runtime/linux/tls_transport.h"
 
@@ -16,7 +15,7 @@ namespace {
 
 // OpenSSL can already hold this much of the missing bytes, in an incomplete record.
 constexpr size_t kTlsRecordBytes = SSL3_RT_MAX_PACKET_SIZE;
-const size_t kMaxWakeupThresholdBytes = GetExperiment("X_LOWAT", 256) * kKiB;
+constexpr size_t kMaxWakeupThresholdBytes = 256 * kKiB;
 
 class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> {
  public:
