@@ -17,6 +17,7 @@ if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
   packages+=(iproute2 nftables procps python3-nftables)
   packages+=(awscli openssl python3-boto3 rclone restic samtools)
+  packages+=(chromium chromium-driver prometheus python3-selenium)
   command -v npm >/dev/null || packages+=(npm)
 fi
 

@@ -3,11 +3,20 @@
 
 #include <climits>
 
+#include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
 #include "fuse/read_cursor.h"
 
 namespace rackfs {
+namespace {
+
+prometheus::Counter& GetByteCounter(const std::string& kind) {
+  return GetCounter("rackfs_mount_bytes_total", "Bytes read or written through the mount",
+                    {{"kind", kind}});
+}
+
+}  // namespace
 
 struct FileSystem::Descriptor {
   std::shared_ptr<WriteQueue> writes;
@@ -58,6 +67,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   std::vector<iovec> vectors;
   vectors.reserve(parts.size());
   for (const Buffer& part : parts) vectors.push_back({part.data(), part.size()});
+  static prometheus::Counter& read_bytes = GetByteCounter("read");
+  for (const iovec& vector : vectors) read_bytes.Increment(static_cast<double>(vector.iov_len));
   fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
   return absl::OkStatus();
 }
@@ -74,6 +85,8 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, con
   if ((file->flags & O_DSYNC) != 0) {
     RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
   }
+  static prometheus::Counter& written_bytes = GetByteCounter("write");
+  written_bytes.Increment(static_cast<double>(size));
   fuse_reply_write(request, size);
   return absl::OkStatus();
 }

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/constants.h"
+#include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
 
@@ -23,6 +24,9 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
   const absl::Status status = (file_system->*kOperation)(request, parameters...);
   if (status.ok()) return;
   const int error_number = ConvertToErrno(status);
+  GetCounter("rackfs_mount_errors_total", "File system requests that failed",
+             {{"errno", strerrorname_np(error_number)}})
+      .Increment();
   if (error_number == EIO) spdlog::error("operation failed with EIO: {}", status.ToString());
   fuse_reply_err(request, error_number);
 }

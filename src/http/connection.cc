@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <vector>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <openssl/err.h>
 
 #include "common/check.h"
@@ -23,11 +24,22 @@ using std::chrono::steady_clock;
 
 constexpr Duration kLingerTimeout = 5s;
 
+bool HasLocalPeer(int socket) {
+  boost::asio::ip::tcp::endpoint local;
+  boost::asio::ip::tcp::endpoint peer;
+  socklen_t local_size = local.capacity();
+  socklen_t peer_size = peer.capacity();
+  return getsockname(socket, local.data(), &local_size) == 0 &&
+         getpeername(socket, peer.data(), &peer_size) == 0 &&
+         (peer.address().is_loopback() || peer.address() == local.address());
+}
+
 }  // namespace
 
 Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout)
     : socket_(std::move(socket)),
       tls_(tls_context != nullptr ? SSL_new(tls_context) : nullptr, SSL_free),
+      is_confidential_(tls_context != nullptr || HasLocalPeer(socket_.GetValue())),
       timeout_(timeout),
       wait_budget_(timeout) {
   if (tls_context == nullptr) return;

@@ -32,6 +32,9 @@ class Connection {
   // Writes `first` and then `second`.
   absl::Status WriteAll(std::string_view first, std::string_view second = {});
 
+  // True if the connection uses TLS, or if its peer is on this host.
+  bool IsConfidential() const { return is_confidential_; }
+
   void ResetTimeout() { wait_budget_ = timeout_; }
 
   // Ends the output and discards input for a few seconds. Closing with unread input would reset the
@@ -50,6 +53,7 @@ class Connection {
 
   const FileDescriptor socket_;
   const std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
+  const bool is_confidential_;
   const Duration timeout_;
   Duration wait_budget_;
 };

@@ -25,6 +25,8 @@ struct Request {
   Fields headers;
   // Unknown for a chunked body.
   std::optional<uint64_t> body_size;
+  // See Connection::IsConfidential().
+  bool is_confidential = false;
 };
 
 // One request and its response. All calls block, within the timeout of the connection. If a handler

@@ -41,6 +41,7 @@ class ConnectionExchange : public Exchange {
   // Returns InvalidArgument for a malformed or oversized header.
   absl::Status ReadHeader() {
     while (!parser_.is_header_done()) RETURN_IF_ERROR(ParseSome());
+    request_.is_confidential = connection_.IsConfidential();
     request_.method = parser_.get().method_string();
     request_.target = parser_.get().target();
     for (const auto& field : parser_.get()) {

@@ -98,10 +98,11 @@ class ThreadedServer : public Server {
 
  private:
   void AcceptConnections(const std::stop_token& stop_token) {
-    // OpenSSL writes without MSG_NOSIGNAL. The workers inherit this mask.
+    // OpenSSL writes without MSG_NOSIGNAL, and a termination signal must interrupt a thread of the
+    // owner. The workers inherit this mask.
     sigset_t blocked_signals;
     sigemptyset(&blocked_signals);
-    sigaddset(&blocked_signals, SIGPIPE);
+    for (const int number : {SIGPIPE, SIGHUP, SIGINT, SIGTERM}) sigaddset(&blocked_signals, number);
     pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
 
     while (!stop_token.stop_requested()) {

@@ -53,7 +53,7 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
 
 Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::HandleDrain(
     RequestContext context, Message<proto::DrainRequest> request) {
-  CO_RETURN_IF_ERROR(co_await Authorize(context));
+  CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
   const std::string encoded_request = request.header.SerializeAsString();
   if (std::exchange(last_audited_drain_, encoded_request) != encoded_request) {
     WriteAuditRecord(log_.GetState(), context.principal, request.header);
@@ -68,7 +68,7 @@ Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::Handl
 Task<absl::StatusOr<Message<proto::AdministrationResponse>>>
 AdministrationService::HandleAdministration(RequestContext context,
                                             Message<proto::AdministrationRequest> request) {
-  CO_RETURN_IF_ERROR(co_await Authorize(context));
+  CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
   WriteAuditRecord(log_.GetState(), context.principal, request.header);
   const absl::Status status = co_await ExecuteOperation(request.header, context.deadline);
   if (status.ok()) co_return Message<proto::AdministrationResponse>();
@@ -84,6 +84,14 @@ Task<absl::Status> AdministrationService::Authorize(RequestContext context) {
     co_return absl::PermissionDeniedError("this command requires the administrator's key");
   }
   co_return log_.CheckLeadership();
+}
+
+Task<absl::Status> AdministrationService::AuthorizeChange(
+    RequestContext context, const google::protobuf::Message& request) {
+  const absl::Status status = co_await Authorize(context);
+  if (absl::IsPermissionDenied(status))
+    WriteAuditRecord(log_.GetState(), context.principal, request, status);
+  co_return status;
 }
 
 Task<absl::Status> AdministrationService::ExecuteOperation(proto::AdministrationRequest request,

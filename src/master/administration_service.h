@@ -27,6 +27,9 @@ class AdministrationService {
 
   // Confirms with a quorum that this master leads, and that the caller is the administrator.
   Task<absl::Status> Authorize(RequestContext context);
+  // Also writes a refusal to the audit log. `request` must outlive the call.
+  Task<absl::Status> AuthorizeChange(RequestContext context,
+                                     const google::protobuf::Message& request);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
 
   CommandLog& log_;

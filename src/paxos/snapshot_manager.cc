@@ -23,6 +23,11 @@ constexpr Duration kMaxCheckpointInterval = 1h;
 constexpr size_t kTransferPieceBytes = 1 * kMiB;
 constexpr Duration kUploadIdleTimeout = 60s;
 
+// Exported from the start, so that an alert sees the first increment.
+prometheus::Counter& divergence_counter =
+    GetCounter("rackfs_paxos_state_divergences_total",
+               "Times that the state of this master differed from that of the majority");
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(CoreDriver& driver, Applier& applier, LogStore& store, Disk& disk,
@@ -220,9 +225,6 @@ void SnapshotManager::RecordDigest() {
 }
 
 void SnapshotManager::CompareDigests() {
-  static prometheus::Counter& divergences =
-      GetCounter("rackfs_paxos_state_divergences_total",
-                 "Times that the state of this master differed from that of the majority");
   if (agreed_digest_.index() != snapshot_.last.index ||
       agreed_digest_.crc32c() == snapshot_.digest) {
     return;
@@ -231,7 +233,7 @@ void SnapshotManager::CompareDigests() {
       "master state differs from the majority and must be fetched: name={} log_index={} "
       "expected_digest={:08x} actual_digest={:08x}",
       driver_.GetOptions().name, snapshot_.last.index, agreed_digest_.crc32c(), snapshot_.digest);
-  divergences.Increment();
+  divergence_counter.Increment();
   core_.SetDiverged(true);
   driver_.NotifyChange();
 }

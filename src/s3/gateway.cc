@@ -4,6 +4,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "common/metrics.h"
 #include "common/units.h"
 #include "http/encoding.h"
 #include "s3/client_pool.h"
@@ -20,6 +21,9 @@ constexpr Duration kMaxClientTimeout = 25s;
 void ReportError(http::Exchange& exchange, const absl::Status& status) {
   const ErrorCode code = GetErrorCode(status);
   const http::Request& request = exchange.GetRequest();
+  GetCounter("rackfs_s3_errors_total", "S3 requests that failed",
+             {{"code", std::string(code.name)}})
+      .Increment();
   // The query is omitted because a presigned URL is a credential.
   const bool is_failure = code.name == "InternalError" && !absl::IsAborted(status);
   spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}",
@@ -78,8 +82,13 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartGateway(GatewayOptions option
   options.client.timeout = std::min(options.client.timeout, kMaxClientTimeout);
   ASSIGN_OR_RETURN(std::shared_ptr<Client> client, Client::Create(options.client));
   const auto gateway = std::make_shared<Gateway>(options, std::move(client));
-  options.server.handler = [gateway](http::Exchange& exchange) {
+  prometheus::Histogram& latency =
+      GetLatencyHistogram("rackfs_s3_request_seconds", "Time to serve an S3 request");
+  options.server.handler = [gateway, &latency](http::Exchange& exchange) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
     const absl::Status status = gateway->ServeRequest(exchange);
+    latency.Observe(
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
     if (!status.ok()) ReportError(exchange, status);
   };
   options.server.overload_handler = [](http::Exchange& exchange) {

@@ -106,6 +106,7 @@ class Node:
     pid: int | None
     data_directory: str
     address: str
+    http_address: str
     config_file: str
     log_file: str
 

@@ -2,8 +2,8 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/status_report.h"
 #include "cli/output.h"
+#include "cli/status_report.h"
 #include "client/administration.h"
 #include "common/status.h"
 #include "common/units.h"

@@ -11,6 +11,22 @@
 namespace rackfs {
 namespace {
 
+absl::Status PrintDashboardUrl(const ClusterDirectory& directory) {
+  ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, directory.LoadNodes());
+  for (const LocalNode& node : nodes) {
+    const NodeConfig& config = node.config;
+    if (config.role != NodeRole::kMaster || config.http_address.empty() ||
+        !FindLockHolder(node.lock_path)) {
+      continue;
+    }
+    PrintLine("Dashboard (log in with access_key and secret_key from client.toml):");
+    PrintLine(absl::StrCat(config.http_certificate_file.empty() ? "  http://" : "  https://",
+                           config.http_address, "/"));
+    break;
+  }
+  return absl::OkStatus();
+}
+
 void AddUpCommand(Command& cluster) {
   Command& command = cluster.AddCommand("up", "Create a cluster, or start its stopped nodes");
   const auto& path = command.AddArgument("DIR", "Directory for configuration, logs and data");
@@ -38,6 +54,7 @@ void AddUpCommand(Command& cluster) {
           absl::StrCat("  AWS_SHARED_CREDENTIALS_FILE=", QuoteShellWord(gateway.credentials_path),
                        " aws --region us-east-1 --endpoint-url ", gateway.url, " s3 ls"));
     }
+    RETURN_IF_ERROR(PrintDashboardUrl(directory));
     PrintLine("To stop it:");
     PrintLine("  rackfs cluster down " + QuoteShellWord(directory.GetPath()));
     return absl::OkStatus();
@@ -59,6 +76,7 @@ void PrintNodes(const std::vector<LocalNode>& nodes, bool is_json) {
                       {"pid", pid ? Json(*pid) : Json()},
                       {"data_directory", node.data_directory},
                       {"address", config.address},
+                      {"http_address", config.http_address},
                       {"config_file", node.config_path},
                       {"log_file", node.log_path}});
   }

@@ -1,7 +1,9 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "common/status.h"
 #include "fuse/mount.h"
+#include "monitoring/monitoring_server.h"
 
 namespace rackfs {
 
@@ -10,7 +12,12 @@ void AddMountCommand(Command& root) {
   const auto& mount_point = command.AddArgument("MOUNTPOINT", "Existing local directory");
   const auto& path = command.AddOption("--path", "PATH", "Directory to mount (default /)");
   const auto& is_read_only = command.AddFlag("--read-only", "Refuse changes");
-  SetClientAction(command, [&](Client& client) {
+  const auto& metrics_address =
+      command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    ASSIGN_OR_RETURN(const auto metrics_server,
+                     monitoring::StartMonitoringServer(
+                         {.address = metrics_address.value_or(""), .role = "mount"}));
     const auto print_instructions = [&] {
       PrintError("mounted; unmount with: fusermount3 -u " + QuoteShellWord(mount_point));
     };

@@ -7,17 +7,20 @@
 #include "cli/node/node_runner.h"
 #include "cli/output.h"
 #include "common/status.h"
+#include "monitoring/monitoring_server.h"
 #include "s3/gateway.h"
 
 namespace rackfs {
 namespace {
 
-absl::Status RunGateway(s3::GatewayOptions options) {
+absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_address) {
   if (options.server.max_connection_count == 0 || options.server.timeout <= 0s) {
     return absl::InvalidArgumentError("--max-connections and --idle-timeout must be positive");
   }
   RaiseDescriptorLimit();
   const std::stop_token stop_token = InterceptTerminationSignals();
+  ASSIGN_OR_RETURN(const auto metrics_server,
+                   monitoring::StartMonitoringServer({.address = metrics_address, .role = "s3"}));
   ASSIGN_OR_RETURN(const auto server, s3::StartGateway(std::move(options)));
   PrintError("serving S3 on " + server->GetUrl());
   PrintError("with a team's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, run: aws --endpoint-url " +
@@ -46,6 +49,8 @@ void AddS3Command(Command& root) {
       command.AddDurationOption("--idle-timeout", "For idle and slow connections (default 60s)");
   const auto& memory_limit =
       command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 2GiB)");
+  const auto& metrics_address =
+      command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
   SetClientConfigAction(command, [&](ClientConfig config) {
     s3::GatewayOptions options{.client = std::move(config)};
     http::ServerOptions& server = options.server;
@@ -56,7 +61,7 @@ void AddS3Command(Command& root) {
     server.timeout = idle_timeout.value_or(server.timeout);
     if (!domains.empty()) options.domains = domains;
     options.memory_limit_bytes = memory_limit.value_or(options.memory_limit_bytes);
-    return RunGateway(std::move(options));
+    return RunGateway(std::move(options), metrics_address.value_or(""));
   });
 }
 

@@ -3,7 +3,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/status_report.h"
+#include "cli/status_report.h"
 #include "client/administration.h"
 #include "common/status.h"
 #include "common/units.h"

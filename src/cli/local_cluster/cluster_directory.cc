@@ -49,11 +49,14 @@ std::vector<NodeConfig> ListNodes(const ClusterShape& shape) {
 absl::StatusOr<std::vector<NodeConfig>> BuildNodeConfigs(const ClusterShape& shape,
                                                          SettingValues settings) {
   std::vector<NodeConfig> nodes = ListNodes(shape);
-  ASSIGN_OR_RETURN(uint32_t port, ReservePortRange(nodes.size()));
+  ASSIGN_OR_RETURN(uint32_t port, ReservePortRange(2 * nodes.size()));
   std::vector<Member> masters;
   for (NodeConfig& node : nodes) {
     node.address = node.listen_address = absl::StrCat("127.0.0.1:", port++);
-    if (node.role == NodeRole::kMaster) masters.push_back({node.name, node.address, node.rack});
+    node.http_address = absl::StrCat("127.0.0.1:", port++);
+    if (node.role != NodeRole::kMaster) continue;
+    node.audit_log_file = absl::StrCat("../audit/", node.name, ".log");
+    masters.push_back({node.name, node.address, node.rack});
   }
   const std::string cluster_id = GenerateRandomHex(kClusterIdBytes);
   settings.insert(kLocalSettings.begin(), kLocalSettings.end());

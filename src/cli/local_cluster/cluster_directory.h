@@ -30,6 +30,7 @@ struct LocalNode {
 // rack can be a file system of its own.
 //
 //   client.toml   cluster.key   config/NODE.toml   logs/NODE.log   run/NODE.lock   RACK/NODE/
+//   audit/MASTER.log
 class ClusterDirectory {
  public:
   explicit ClusterDirectory(const std::string& path)

@@ -1,1 +1,1 @@
-rackfs_add_module(cli_node DEPENDS rackfs_cli rackfs_chunkserver rackfs_master)
+rackfs_add_module(cli_node DEPENDS rackfs_cli rackfs_chunkserver rackfs_master rackfs_monitoring)

@@ -97,11 +97,15 @@ absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path) {
   config.address = ReadAddress(file, "address");
   config.listen_address = ReadAddress(file, "listen_address", config.address);
   config.host = file.GetString("host", config.address.substr(0, config.address.rfind(':')));
+  if (file.HasKey("http_address")) config.http_address = ReadAddress(file, "http_address");
+  config.http_certificate_file = file.GetString("http_certificate_file", "");
+  config.http_private_key_file = file.GetString("http_private_key_file", "");
   if (file.HasKey("disks")) {
     config.role = NodeRole::kChunkserver;
     config.directories = file.GetStrings("disks");
   } else {
     config.directories = {file.GetString("data_directory")};
+    config.audit_log_file = file.GetString("audit_log_file", "");
   }
   ASSIGN_OR_RETURN(config.masters, ReadMasters(file));
   config.settings = ReadSettings(file);
@@ -127,6 +131,12 @@ std::string FormatNodeConfig(const NodeConfig& config) {
   add_string("host", config.host);
   add_string("address", config.address);
   if (config.listen_address != config.address) add_string("listen_address", config.listen_address);
+  for (const auto& [key, value] : {std::pair{"http_address", config.http_address},
+                                   {"http_certificate_file", config.http_certificate_file},
+                                   {"http_private_key_file", config.http_private_key_file},
+                                   {"audit_log_file", config.audit_log_file}}) {
+    if (!value.empty()) add_string(key, value);
+  }
   if (config.role == NodeRole::kMaster) {
     add_string("data_directory", config.directories.front());
   } else {

@@ -51,6 +51,11 @@ struct NodeConfig {
   std::string host;
   Address address;
   Address listen_address;
+  // Serves the metrics and the dashboard. These four fields are empty if their key is absent.
+  Address http_address;
+  std::string http_certificate_file;
+  std::string http_private_key_file;
+  std::string audit_log_file;
   // The data directory of a master, or the disks of a chunkserver.
   std::vector<std::string> directories;
   std::vector<Member> masters;

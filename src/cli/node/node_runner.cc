@@ -9,7 +9,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
-#include <spdlog/sinks/basic_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -17,6 +16,7 @@
 #include "cli/exit_status.h"
 #include "cli/local_file.h"
 #include "cli/node/data_directories.h"
+#include "cli/node/node_monitoring.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "common/status.h"
@@ -32,15 +32,6 @@ void ConfigureLogging(const NodeSettings& settings) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("rackfs"));
   spdlog::set_pattern(kLogPattern, spdlog::pattern_time_type::utc);
   spdlog::set_level(settings.log_debug_messages ? spdlog::level::debug : spdlog::level::info);
-}
-
-absl::Status OpenAuditLog(const std::string& data_directory) {
-  try {
-    spdlog::basic_logger_mt("audit", data_directory + "/audit.log")->flush_on(spdlog::level::info);
-    return absl::OkStatus();
-  } catch (const spdlog::spdlog_ex& error) {
-    return absl::InternalError(error.what());
-  }
 }
 
 void AnnounceReadiness(const NodeConfig& config) {
@@ -74,6 +65,8 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   pthread_sigmask(SIG_BLOCK, &termination_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
 
+  ASSIGN_OR_RETURN(const auto http_server, StartNodeMonitoring(config, keys));
+  if (http_server) spdlog::info("monitoring endpoint: {}", http_server->GetUrl());
   RuntimeThread heartbeat_thread;
   RuntimeThread server_thread;
   Runtime& runtime = server_thread.GetRuntime();
@@ -154,7 +147,7 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
   }
   if (format_empty_disks) RETURN_IF_ERROR(FormatMasterDirectory(config.directories.front()));
   RETURN_IF_ERROR(CheckMasterDirectory(config.directories.front()));
-  RETURN_IF_ERROR(OpenAuditLog(config.directories.front()));
+  RETURN_IF_ERROR(OpenAuditLog(config.audit_log_file));
   return RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
 }
 

@@ -20,6 +20,10 @@ absl::StatusOr<NodeSetup> LoadNodeSetup(std::optional<NodeRole> role,
   }
   for (std::string& path : config.directories) path = ResolveConfigPath(config_path, path);
   config.key_file = ResolveConfigPath(config_path, config.key_file);
+  for (std::string* path :
+       {&config.http_certificate_file, &config.http_private_key_file, &config.audit_log_file}) {
+    if (!path->empty()) *path = ResolveConfigPath(config_path, *path);
+  }
   ASSIGN_OR_RETURN(const NodeSettings settings, ParseNodeSettings(config.settings));
   ASSIGN_OR_RETURN(const ClusterKeys keys, LoadKeyFile(config.key_file));
   return NodeSetup{config, settings, keys};

@@ -77,8 +77,12 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
     for (const DiskIndex disk : server.disks) {
       pending_deletion_count += context.GetState().GetPendingDeletions(disk).size();
       if (!monitor.IsLive(index)) continue;
-      AddSpace(GetDiskView(context, disk), status);
-      AddSpace(GetDiskView(context, disk), *rack);
+      const DiskView view = GetDiskView(context, disk);
+      AddSpace(view, status);
+      AddSpace(view, *rack);
+      const std::string_view state = GetDiskStateName(servers.GetDisk(disk), view);
+      if (state == "failed" || state == "unhealthy")
+        status.set_faulty_disks(status.faulty_disks() + 1);
     }
     if (includes_servers) DescribeServer(context, monitor, index, *status.add_servers());
   }
@@ -120,6 +124,10 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   set_gauge("scrub_age_seconds", "Age of the oldest unverified replica",
             status.scrub().oldest_unverified_age_seconds());
   set_gauge("scrub_period_seconds", "The value of scrub.period", status.scrub().period_seconds());
+  set_gauge("faulty_disks", "Disks of live servers that are failed or unhealthy",
+            status.faulty_disks());
+  set_gauge("damaged_replicas", "Damaged replicas found since this master became the leader",
+            status.scrub().damaged_replicas_found());
   set_gauge("writable_racks", "Racks that accept new chunks", status.writable_racks());
   set_gauge("capacity_bytes", "Raw space of the live chunkservers", status.capacity_bytes());
   set_gauge("available_bytes", "Free raw space of the live chunkservers", status.available_bytes());

@@ -1,4 +1,4 @@
-#include "cli/commands/status_report.h"
+#include "cli/status_report.h"
 
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>

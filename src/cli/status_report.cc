@@ -1,4 +1,4 @@
-#include "cli/commands/status_report.h"
+#include "cli/status_report.h"
 
 #include <algorithm>
 
@@ -35,27 +35,6 @@ std::string FormatSeconds(uint64_t seconds) {
   return FormatDuration(std::chrono::seconds(seconds));
 }
 
-std::string FormatSafety(const proto::ClusterStatus& status) {
-  const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  if (chunks.lost() > 0) {
-    return absl::StrFormat(
-        "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
-        FormatCount(chunks.lost(), "chunk"));
-  }
-  if (chunks.single_replica() > 0) {
-    return absl::StrFormat(
-        "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
-        FormatCount(chunks.single_replica(), "chunk"));
-  }
-  if (chunks.under_replicated() > 0) {
-    return absl::StrFormat(
-        "Data is safe but degraded: only two racks hold %s. It survives 1 more "
-        "rack failure.",
-        FormatCount(chunks.under_replicated(), "chunk"));
-  }
-  return "Data is safe: every chunk is in three racks. It survives any 2 rack failures.";
-}
-
 std::string FormatMasters(const proto::ClusterStatus& status) {
   std::string text = absl::StrFormat(
       "%d of %d available, leader %s; service survives %s",
@@ -81,9 +60,24 @@ std::string FormatChunkservers(const proto::ClusterStatus& status) {
   return text;
 }
 
+// An unset rate is the full rate.
+proto::BackgroundPolicy FillDefaultRates(const proto::BackgroundPolicy& policy) {
+  proto::BackgroundPolicy result;
+  result.set_repair_rate(1);
+  result.set_rebalance_rate(1);
+  result.set_scrub_rate(1);
+  result.set_deletion_rate(1);
+  result.MergeFrom(policy);
+  return result;
+}
+
 std::string FormatRepair(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Repair& repair = status.repair();
   if (repair.is_held()) return "restricted to last replicas, because many servers are silent";
+  if (FillDefaultRates(status.background_policy()).repair_rate() == 0) {
+    return "PAUSED by the background policy; " + FormatSize(repair.remaining_bytes()) +
+           " remaining";
+  }
   if (repair.remaining_bytes() == 0 && repair.running_tasks() == 0) {
     return status.chunks().under_replicated() > 0 && status.chunkservers().suspect() > 0
                ? "starts if the suspect servers do not return within liveness.dead_timeout"
@@ -150,28 +144,50 @@ Json ConvertMessageToJson(const Message& message) {
   return object;
 }
 
-// An unset rate is the full rate.
-proto::BackgroundPolicy FillDefaultRates(const proto::BackgroundPolicy& policy) {
-  proto::BackgroundPolicy result;
-  result.set_repair_rate(1);
-  result.set_rebalance_rate(1);
-  result.set_scrub_rate(1);
-  result.set_deletion_rate(1);
-  result.MergeFrom(policy);
-  return result;
-}
-
 }  // namespace
 
-std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
-  std::vector<std::string> lines = {FormatSafety(status)};
-  if (!status.freeze_reason().empty()) {
-    lines.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
-                                 ". See `rackfs accept-restore`."));
+std::string FormatSafety(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  if (chunks.lost() > 0) {
+    return absl::StrFormat(
+        "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
+        FormatCount(chunks.lost(), "chunk"));
   }
-  lines.emplace_back();
-  const auto add_line = [&](std::string_view label, const std::string& text) {
-    lines.push_back(absl::StrFormat("%-14s%s", label, text));
+  if (chunks.single_replica() > 0) {
+    return absl::StrFormat(
+        "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
+        FormatCount(chunks.single_replica(), "chunk"));
+  }
+  if (chunks.under_replicated() > 0) {
+    return absl::StrFormat(
+        "Data is safe but degraded: only two racks hold %s. It survives 1 more "
+        "rack failure.",
+        FormatCount(chunks.under_replicated(), "chunk"));
+  }
+  return "Data is safe: every chunk is in three racks. It survives any 2 rack failures.";
+}
+
+std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  if (!status.freeze_reason().empty()) {
+    warnings.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
+                                    ". See `rackfs accept-restore`."));
+  }
+  if (status.faulty_disks() > 0) {
+    warnings.push_back(absl::StrFormat("Failed or unhealthy: %s. See `rackfs status --servers`.",
+                                       FormatCount(status.faulty_disks(), "disk")));
+  }
+  if (status.scrub().oldest_unverified_age_seconds() > status.scrub().period_seconds()) {
+    warnings.emplace_back("The scrub is overdue: some data was not verified within scrub.period.");
+  }
+  return warnings;
+}
+
+std::vector<std::pair<std::string, std::string>> ListStatusDetails(
+    const proto::ClusterStatus& status) {
+  std::vector<std::pair<std::string, std::string>> lines;
+  const auto add_line = [&](const char* label, const std::string& text) {
+    lines.emplace_back(label, text);
   };
   add_line("Masters", FormatMasters(status));
   add_line("Chunkservers", FormatChunkservers(status));
@@ -190,6 +206,16 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
                            FormatRate(status.traffic().client_write())));
   for (int index = 0; index < status.busiest_teams_size(); ++index) {
     add_line(index == 0 ? "Busiest teams" : "", FormatTeamLoad(status.busiest_teams(index)));
+  }
+  return lines;
+}
+
+std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
+  std::vector<std::string> lines = ListStatusWarnings(status);
+  lines.insert(lines.begin(), FormatSafety(status));
+  lines.emplace_back();
+  for (const auto& [label, text] : ListStatusDetails(status)) {
+    lines.push_back(absl::StrFormat("%-14s%s", label, text));
   }
   return lines;
 }

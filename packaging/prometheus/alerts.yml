@@ -1,0 +1,153 @@
+# Alert rules for rackfs. Scrape each cluster as one job whose name starts with "rackfs".
+# Only the leader has current rackfs_cluster_* values, so those rules select it.
+groups:
+  - name: rackfs
+    rules:
+      - alert: RackfsChunksUnavailable
+        expr: |
+          max by (job) ((rackfs_cluster_lost_chunks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Chunks have no good replica on a live server. Run `rackfs fsck`.
+
+      - alert: RackfsChunksInOneRack
+        expr: |
+          max by (job) ((rackfs_cluster_single_replica_chunks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: One more failure can lose data. Stop all maintenance.
+
+      - alert: RackfsChunksUnderReplicated
+        expr: |
+          max by (job) ((rackfs_cluster_under_replicated_chunks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Repair has not finished for 2 hours. See `rackfs status`.
+
+      - alert: RackfsRepairRestricted
+        expr: |
+          max by (job) ((rackfs_cluster_repair_held == 1)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Many servers are silent, so only last replicas are copied.
+
+      - alert: RackfsScrubOverdue
+        expr: |
+          max by (job) ((rackfs_cluster_scrub_age_seconds > rackfs_cluster_scrub_period_seconds)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some data was not verified within scrub.period.
+
+      - alert: RackfsClusterFrozen
+        expr: |
+          max by (job) ((rackfs_cluster_frozen == 1)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Changes are refused. See `rackfs status`.
+
+      - alert: RackfsNoLeader
+        expr: max by (job) (rackfs_paxos_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The masters have no quorum, and no request is served.
+
+      - alert: RackfsMasterUnavailable
+        expr: |
+          max by (job) ((rackfs_cluster_voting_masters < rackfs_cluster_masters)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A master is unreachable or recovering.
+
+      - alert: RackfsQuorumAtRisk
+        expr: |
+          max by (job) (((rackfs_cluster_voting_masters - 1) * 2 <= rackfs_cluster_masters)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: One more master failure stops the cluster.
+
+      - alert: RackfsMasterNotVoting
+        expr: rackfs_paxos_is_voting == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: This master is recovering, or its log disk fails.
+
+      - alert: RackfsMasterDiverged
+        expr: increase(rackfs_paxos_state_divergences_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The state of this master differed from that of the majority.
+
+      - alert: RackfsMasterDigestConflict
+        expr: max by (job) (rackfs_paxos_digest_conflict) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The states of two masters differ.
+
+      - alert: RackfsDiskFailed
+        expr: |
+          max by (job) ((rackfs_cluster_faulty_disks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Disks are failed or unhealthy. See `rackfs status --servers`.
+
+      - alert: RackfsChunkserverDead
+        expr: |
+          max by (job) ((rackfs_cluster_chunkservers{state="dead"} > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Chunkservers are dead. See `rackfs status --servers`.
+
+      - alert: RackfsWritesRefused
+        expr: |
+          max by (job) ((rackfs_cluster_writable_racks < 3)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than three racks accept new chunks.
+
+      - alert: RackfsCapacityLow
+        expr: |
+          max by (job) ((rackfs_cluster_available_bytes < 0.15 * rackfs_cluster_capacity_bytes)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 15% of the raw space is free.
+
+      - alert: RackfsProcessDown
+        expr: up{job=~"rackfs.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot scrape this process.
+
+      - alert: RackfsMastersNotScraped
+        expr: absent(rackfs_paxos_is_leader)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No master answers, so the other alerts cannot fire.
