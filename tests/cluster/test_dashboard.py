@@ -67,7 +67,7 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     follower = next(node for node in cluster.get_nodes(role="master") if node != leader)
     page.open_dashboard(cluster, follower)
     page.wait_for_text("#headline", "every chunk is in three racks")
-    assert len(page.get_texts(".rack.live")) == 5
+    wait_until(lambda: len(page.get_texts(".rack.live")) == 5)
 
     cluster.signal_nodes(rack=leader.rack)
 

@@ -46,8 +46,16 @@ void AnnounceReadiness(const NodeConfig& config) {
 }
 
 template <typename Server>
-Task<> StartServer(Server& server, const NodeConfig& config, absl::Status& start_status) {
-  start_status = co_await server.Start();
+Task<absl::Status> StartServices(Server& server, const NodeConfig& config, const ClusterKeys& keys,
+                                 std::unique_ptr<http::Server>& http_server) {
+  CO_RETURN_IF_ERROR(co_await server.Start());
+  CO_ASSIGN_OR_RETURN(http_server, StartNodeMonitoring(config, keys));
+  if (http_server) spdlog::info("monitoring endpoint: {}", http_server->GetUrl());
+  co_return absl::OkStatus();
+}
+
+Task<> ReportStart(Task<absl::Status> start, const NodeConfig& config, absl::Status& start_status) {
+  start_status = co_await start;
   if (start_status.ok()) {
     AnnounceReadiness(config);
   } else {
@@ -65,8 +73,7 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   pthread_sigmask(SIG_BLOCK, &termination_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
 
-  ASSIGN_OR_RETURN(const auto http_server, StartNodeMonitoring(config, keys));
-  if (http_server) spdlog::info("monitoring endpoint: {}", http_server->GetUrl());
+  std::unique_ptr<http::Server> http_server;
   RuntimeThread heartbeat_thread;
   RuntimeThread server_thread;
   Runtime& runtime = server_thread.GetRuntime();
@@ -74,7 +81,8 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   absl::Status start_status;
   runtime.Post([&] {
     server.emplace(runtime, heartbeat_thread.GetRuntime(), keys, options);
-    runtime.Spawn(StartServer(*server, config, start_status));
+    runtime.Spawn(
+        ReportStart(StartServices(*server, config, keys, http_server), config, start_status));
   });
 
   int signal_number = 0;
