@@ -72,6 +72,7 @@ def test_master_is_replaced_under_load(cluster):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     identity, separator, rest = Path(old.config_file).read_text().partition("masters = [")
+    identity = identity.replace(f'http_address = "{old.http_address}"', "")
     (cluster.directory / "config/new.toml").write_text(
         identity.replace(old.name, "new").replace(old.address, address) + separator + rest)
     cluster.try_command("cluster", "up", cluster.directory, "--timeout=1s")
