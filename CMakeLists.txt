@@ -38,3 +38,5 @@ foreach(directory
     add_subdirectory(${directory})
   endif()
 endforeach()
+
+include(cmake/Packaging.cmake)

@@ -7,7 +7,7 @@ BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure test lint demo clean
+.PHONY: all configure test package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -21,7 +21,17 @@ test: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
 	RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest tests \
-		--numprocesses $(PYTEST_WORKERS) $(PYTEST_FLAGS)
+		--ignore tests/package --numprocesses $(PYTEST_WORKERS) $(PYTEST_FLAGS)
+
+package: configure
+	@scripts/install_dependencies.sh package
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs rackfs_library
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
+
+# Includes a second build, from a clone of the last commit.
+test-package: package
+	@scripts/install_dependencies.sh test
+	/usr/bin/python3 -m pytest tests/package
 
 lint: configure
 	@scripts/install_dependencies.sh lint

@@ -8,3 +8,21 @@ find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+find_package(ZLIB REQUIRED)
+
+# Executables link Abseil and Protobuf statically, which saves the loading of 30 shared objects in
+# each command. The shared client library must use the same Abseil as the program that loads it.
+set(is_shared_library $<STREQUAL:$<TARGET_PROPERTY:TYPE>,SHARED_LIBRARY>)
+
+# lld needs no particular order of archives.
+file(GLOB abseil_archives ${absl_DIR}/../../libabsl_*.a)
+list(FILTER abseil_archives EXCLUDE REGEX "test|flags|scoped_set_env")
+add_library(rackfs_abseil INTERFACE)
+target_link_libraries(rackfs_abseil INTERFACE
+  "$<${is_shared_library}:absl::flat_hash_map;absl::statusor;absl::str_format;absl::time>"
+  "$<$<NOT:${is_shared_library}>:${abseil_archives}>")
+
+find_library(RACKFS_PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)
+add_library(rackfs_protobuf INTERFACE)
+target_link_libraries(rackfs_protobuf INTERFACE
+  $<IF:${is_shared_library},protobuf::libprotobuf,${RACKFS_PROTOBUF_ARCHIVE}> ZLIB::ZLIB)

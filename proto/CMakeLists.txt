@@ -15,4 +15,4 @@ add_custom_command(
 
 add_library(rackfs_proto STATIC ${generated_files})
 target_include_directories(rackfs_proto SYSTEM PUBLIC ${generated_directory})
-target_link_libraries(rackfs_proto PUBLIC protobuf::libprotobuf)
+target_link_libraries(rackfs_proto PUBLIC rackfs_protobuf)

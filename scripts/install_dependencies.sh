@@ -1,18 +1,19 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages for the binary, and with the argument "test" or "lint"
-# also those for the tests, or for the linters, sanitizers and model checker.
+# Installs the missing Debian 12 packages for the binary, and with the argument "test", "package" or
+# "lint" also those for the tests, the Debian package, or the linters, sanitizers and model checker.
 set -euo pipefail
 
 packages=(
   clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev
-  libprotobuf-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  liburing-dev libbenchmark-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
+  libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev
+  liburing-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3
 )
 if [[ ${1:-} == lint ]]; then
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
     libcurl4-openssl-dev librados-dev shellcheck spin)
 fi
+[[ ${1:-} != package ]] || packages+=(dpkg-dev file g++ git)
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
   packages+=(iproute2 nftables procps python3-nftables)
@@ -36,6 +37,6 @@ if ((${#missing_packages[@]} > 0)); then
 fi
 
 sdk_directory=$(dirname "$0")/../tests/cluster/s3_sdk
-if [[ -n ${1:-} && ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
+if [[ ${1:-} =~ test|lint && ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
   npm ci --prefix "$sdk_directory" --ignore-scripts --no-audit --no-fund
 fi
