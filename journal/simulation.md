@@ -63,6 +63,7 @@ The three misses were gaps of the simulator. Only they were run again after thes
 |---|---|---|---|
 | 1409, 2374 | A disk that was slow at start-up stayed unused until the next start | The chunkserver adds it once it loads | `DiskThatWasStalledOrFailingAtStartUpIsAddedAfterRecovery` |
 | 4443 | After a passing EIO, a repair's temporary file stayed until the next start | Removals are retried | `TemporaryFileOfAFailedRepairIsRemovedAfterTheDiskRecovers` |
+| 7342 | An EIO that lasted 0.6 s at start-up made an intact master discard its state as damaged. With a lost rack and one empty disk, no leader was ever elected | A read error counts as damage only after a minute | `PassingReadErrorsDuringStartDoNotDiscardState` |
 | 794 | Wrong check: a server whose start-up outlasted a slow-disk fault counted as live | Start-up counts as silence; a disk fault no longer does | |
 | 3027, 3749 | Wrong check: the probe after the faults spent its 100 attempts on immediate refusals, before a heartbeat reported the freed space | It retries for its whole minute, 100 ms apart | |
 
@@ -70,7 +71,7 @@ Two more kinds of failure were wrong expectations of the workloads. They now acc
 lack of space while disks are full, and a streaming append that reports having stopped part-way.
 
 The first version restarted servers after disk errors, as an operator would. That would have hidden
-both product bugs whenever the fault was an EIO, and was removed.
+the two chunkserver bugs whenever the fault was an EIO, and was removed.
 
 ## Not covered
 

@@ -223,6 +223,20 @@ TEST_F(PaxosNodeTest, EntriesOfFailedSyncAreRewrittenBeforeTheyCount) {
   EXPECT_EQ(GetLeaderCommandCount(), 2U);
 }
 
+TEST_F(PaxosNodeTest, PassingReadErrorsDuringStartDoNotDiscardState) {
+  StartGroup(10);
+  CutAllPower();
+  // With one master off and one empty, an election needs all three others intact.
+  masters_[1].disk.Wipe();
+  DiskConditions& conditions = masters_[0].disk.GetConditions();
+  masters_[0].disk.SetTrigger(2, [&] { conditions.error_probability = 1; });
+  StartMasters({0, 1, 2, 3});
+  world_.RunFor(30s);
+  conditions.error_probability = 0;
+  ASSERT_TRUE(ElectsLeader());
+  EXPECT_EQ(GetLeaderCommandCount(), 10U);
+}
+
 TEST_F(PaxosNodeTest, MasterOfAnotherClusterIsRefused) {
   StartGroup(1);
   SimulatedMaster& follower = *group_.GetFollowers()[0];

@@ -11,8 +11,10 @@
 namespace rackfs::paxos {
 namespace {
 
-// An I/O error that outlasts these attempts is treated as damage.
+// An I/O error is treated as damage, which discards state, only after it has outlasted both these
+// attempts and this time since the first error of the load.
 constexpr int kReadAttemptCount = 4;
+constexpr Duration kReadRetryTimeout = 1min;
 constexpr Duration kReadRetryDelay = 200ms;
 
 class StateLoader {
@@ -37,6 +39,7 @@ class StateLoader {
   StateMachine* state_machine_;
   StoredState state_;
   bool is_damaged_ = false;
+  TimePoint retry_deadline_ = kNoDeadline;
 };
 
 Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std::string name) {
@@ -72,7 +75,9 @@ Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std:
 
 Task<absl::StatusOr<bool>> StateLoader::RunStep(std::function<Task<absl::Status>()> step) {
   absl::Status status = co_await step();
-  for (int attempt = 1; attempt < kReadAttemptCount && absl::IsInternal(status); ++attempt) {
+  for (int attempt = 1; absl::IsInternal(status); ++attempt) {
+    retry_deadline_ = std::min(retry_deadline_, runtime_.GetTime() + kReadRetryTimeout);
+    if (attempt >= kReadAttemptCount && runtime_.GetTime() >= retry_deadline_) break;
     co_await runtime_.Sleep(kReadRetryDelay);
     status = co_await step();
   }
