@@ -18,6 +18,11 @@ constexpr Duration kMaxTickCredit = 2 * kTickInterval;
 
 constexpr Duration kWarningInterval = 10s;
 
+// A reply costs more than a heartbeat and its content rarely changes, so a large cluster answers
+// only one heartbeat in server_count / kServersPerReplyStride. A chunkserver keeps a reply for 64.
+constexpr uint64_t kServersPerReplyStride = 1000;
+constexpr uint64_t kMaxReplyStride = 8;
+
 }  // namespace
 
 HeartbeatReceiver::HeartbeatReceiver(Runtime& heartbeat_runtime, ClusterKeys keys,
@@ -33,7 +38,8 @@ absl::Status HeartbeatReceiver::Start(const Address& address) {
 
 HeartbeatReceiver::Arrivals HeartbeatReceiver::TakeArrivals() {
   const MutexLock lock(mutex_);
-  return {std::exchange(arrivals_.by_name, {}), arrivals_.listening_time};
+  ++take_count_;
+  return {std::exchange(arrivals_.latest, {}), arrivals_.listening_time};
 }
 
 void HeartbeatReceiver::SetReplyContent(ReplyContent content) {
@@ -77,25 +83,44 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
 
   Sender& sender = senders_[heartbeat->name()];
   if (sender.boot_id == heartbeat->boot_id() && sender.sequence >= heartbeat->sequence()) return;
-  sender = {heartbeat->boot_id(), heartbeat->sequence()};
+  const uint64_t reply_stride =
+      std::clamp<uint64_t>(senders_.size() / kServersPerReplyStride, 1, kMaxReplyStride);
+  // The boot id spreads the replies to servers that started together.
+  if (sender.boot_id != heartbeat->boot_id() ||
+      (heartbeat->boot_id() + heartbeat->sequence()) % reply_stride == 0) {
+    SendReply(datagram.peer, *heartbeat);
+  }
+  sender.boot_id = heartbeat->boot_id();
+  sender.sequence = heartbeat->sequence();
+  RecordArrival(sender, std::make_shared<const proto::Heartbeat>(*std::move(heartbeat)));
+}
 
+void HeartbeatReceiver::RecordArrival(Sender& sender,
+                                      std::shared_ptr<const proto::Heartbeat> heartbeat) {
+  const MutexLock lock(mutex_);
+  if (std::exchange(sender.take_count, take_count_) != take_count_) {
+    sender.arrival_index = arrivals_.latest.size();
+    arrivals_.latest.emplace_back();
+  }
+  arrivals_.latest[sender.arrival_index] = {std::move(heartbeat), arrivals_.listening_time};
+}
+
+void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heartbeat& heartbeat) {
   proto::HeartbeatReply reply;
   reply.set_format_version(kHeartbeatFormatVersion);
-  reply.set_boot_id(sender.boot_id);
-  reply.set_sequence(sender.sequence);
+  reply.set_boot_id(heartbeat.boot_id());
+  reply.set_sequence(heartbeat.sequence());
   reply.set_master_name(master_name_);
-  const auto shared_heartbeat = std::make_shared<const proto::Heartbeat>(*std::move(heartbeat));
   {
     const MutexLock lock(mutex_);
-    arrivals_.by_name[shared_heartbeat->name()] = {shared_heartbeat, arrivals_.listening_time};
     reply.set_time_unix_ms(ToMilliseconds(runtime_.GetTime().time_since_epoch()) +
                            reply_content_.clock_offset_ms);
     reply.mutable_master_addresses()->Add(reply_content_.master_addresses.begin(),
                                           reply_content_.master_addresses.end());
-    const auto count = host_server_counts_.find(shared_heartbeat->name());
+    const auto count = host_server_counts_.find(heartbeat.name());
     if (count != host_server_counts_.end()) reply.set_host_server_count(count->second);
   }
-  socket_->Send(datagram.peer,
+  socket_->Send(destination,
                 keys_.Sign(SignaturePurpose::kHeartbeatReply, reply.SerializeAsString()));
 }
 

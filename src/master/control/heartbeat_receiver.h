@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/status.h>
 
@@ -32,7 +31,7 @@ class HeartbeatReceiver {
 
   struct Arrivals {
     // The latest heartbeat of each server that has sent one since the previous call.
-    absl::btree_map<std::string, Arrival> by_name;
+    std::vector<Arrival> latest;
     Duration listening_time{};
   };
 
@@ -55,11 +54,16 @@ class HeartbeatReceiver {
   struct Sender {
     uint64_t boot_id = 0;
     uint64_t sequence = 0;
+    // The index of its last arrival in Arrivals::latest, which is valid until that is taken.
+    size_t arrival_index = 0;
+    uint64_t take_count = UINT64_MAX;
   };
 
   Task<> ReceiveHeartbeats();
   Task<> AdvanceListeningTime();
   void HandleDatagram(const Datagram& datagram);
+  void RecordArrival(Sender& sender, std::shared_ptr<const proto::Heartbeat> heartbeat);
+  void SendReply(const Address& destination, const proto::Heartbeat& heartbeat);
 
   Runtime& runtime_;
   const ClusterKeys keys_;
@@ -70,6 +74,7 @@ class HeartbeatReceiver {
 
   Mutex mutex_;
   Arrivals arrivals_ ABSL_GUARDED_BY(mutex_);
+  uint64_t take_count_ ABSL_GUARDED_BY(mutex_) = 0;
   ReplyContent reply_content_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<std::string, uint32_t> host_server_counts_ ABSL_GUARDED_BY(mutex_);
 };

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "runtime/synchronization.h"
-
 namespace rackfs {
 namespace {
 
@@ -17,6 +15,11 @@ constexpr int kRefreshesPerHostCount = 100;
 constexpr Duration kMinReportedSilence = 500ms;
 constexpr Duration kMaxViewAge = 1s;
 constexpr Duration kMaxUnregisteredAge = 5s;
+constexpr size_t kArrivalsPerSlice = 256;
+
+Duration GetSilence(const std::vector<Duration>& silences, ServerIndex server_index) {
+  return server_index < silences.size() ? silences[server_index] : Duration();
+}
 
 }  // namespace
 
@@ -29,13 +32,14 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       context_(context),
       master_name_(std::move(master_name)),
       receiver_(heartbeat_runtime, std::move(keys), master_name_),
+      collection_mutex_(runtime, 1),
       clock_offset_ms_(runtime.GetUnixTimeMs() - GetMonotonicMs()) {
   receiver_.SetReplyContent({.clock_offset_ms = clock_offset_ms_});
   rpc_server.RegisterHandler(
       kGetLivenessViewMethod,
       [this](auto /*context*/,
              auto /*request*/) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
-        CollectArrivals();
+        co_await CollectArrivals();
         co_return Message<proto::LivenessView>{BuildLocalView()};
       });
 }
@@ -69,12 +73,12 @@ std::vector<std::shared_ptr<const proto::Heartbeat>> LivenessMonitor::GetUnregis
 
 Duration LivenessMonitor::GetLocalSilence(ServerIndex server_index) const {
   if (server_index >= arrivals_.size()) return {};
-  return listening_time_ - arrivals_[server_index].listening_time;
+  // During a collection, an arrival can be newer than listening_time_.
+  return std::max(listening_time_ - arrivals_[server_index].listening_time, Duration());
 }
 
 Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
-  const auto silence = majority_silences_.find(server_index);
-  return silence == majority_silences_.end() ? Duration() : silence->second;
+  return GetSilence(majority_silences_, server_index);
 }
 
 int64_t LivenessMonitor::GetClusterTimeMs() const { return GetMonotonicMs() + clock_offset_ms_; }
@@ -85,8 +89,8 @@ int64_t LivenessMonitor::GetMonotonicMs() const {
 
 Task<> LivenessMonitor::RefreshPeriodically() {
   for (uint64_t refresh_count = 0;; ++refresh_count) {
+    co_await CollectArrivals();
     const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
-    CollectArrivals();
     CombineViews(members);
     if (refresh_count % kRefreshesPerExchange == 0) RequestPeerViews(members);
     if (refresh_count % kRefreshesPerHostCount == 0 ||
@@ -97,22 +101,30 @@ Task<> LivenessMonitor::RefreshPeriodically() {
   }
 }
 
-void LivenessMonitor::CollectArrivals() {
-  const ServerTable& servers = context_.GetClusterState().GetServers();
+Task<> LivenessMonitor::CollectArrivals() {
+  const Semaphore::Permit lock = co_await collection_mutex_.Acquire();
   HeartbeatReceiver::Arrivals arrivals = receiver_.TakeArrivals();
-  listening_time_ = arrivals.listening_time;
   // The silence of a server starts when this master learns of it.
-  arrivals_.resize(servers.GetServerCount(), {.listening_time = listening_time_});
+  arrivals_.resize(context_.GetClusterState().GetServers().GetServerCount(),
+                   {.listening_time = arrivals.listening_time});
+  for (auto& [name, arrival] : std::exchange(unregistered_arrivals_, {})) {
+    StoreArrival(std::move(arrival));
+  }
+  for (size_t count = 0; HeartbeatReceiver::Arrival & arrival : arrivals.latest) {
+    StoreArrival(std::move(arrival));
+    if (++count % kArrivalsPerSlice == 0) co_await runtime_.Yield();
+  }
+  // Advancing the time earlier would make the servers of later slices appear silent.
+  listening_time_ = arrivals.listening_time;
+}
 
-  // merge() keeps the newer arrival of a name.
-  arrivals.by_name.merge(unregistered_arrivals_);
-  unregistered_arrivals_.clear();
-  for (auto& [name, arrival] : arrivals.by_name) {
-    if (const std::optional<ServerIndex> server_index = servers.FindServer(name)) {
-      arrivals_[*server_index] = std::move(arrival);
-    } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
-      unregistered_arrivals_.emplace(name, std::move(arrival));
-    }
+void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
+  const std::string& name = arrival.heartbeat->name();
+  const std::optional<ServerIndex> index = context_.GetClusterState().GetServers().FindServer(name);
+  if (index && *index < arrivals_.size()) {
+    arrivals_[*index] = std::move(arrival);
+  } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
+    unregistered_arrivals_[name] = arrival;
   }
 }
 
@@ -153,19 +165,16 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   }
   view.request_time = request_time;
   view.clock_offset_ms = reply->header.wall_clock_unix_ms() - GetMonotonicMs();
-  view.silences.clear();
+  view.silences.assign(arrivals_.size(), Duration());
   for (int index = 0; index < reply->header.server_indexes_size(); ++index) {
+    if (reply->header.server_indexes(index) >= view.silences.size()) continue;
     view.silences[reply->header.server_indexes(index)] =
         std::chrono::milliseconds(reply->header.silences_ms(index));
   }
 }
 
 void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
-  absl::btree_map<ServerIndex, absl::InlinedVector<Duration, 5>> votes;
-  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
-    if (GetLocalSilence(index) >= kMinReportedSilence)
-      votes[index].push_back(GetLocalSilence(index));
-  }
+  std::vector<const PeerView*> fresh_views;
   std::vector<int64_t> clock_offsets_ms = {runtime_.GetUnixTimeMs() - GetMonotonicMs()};
   HeartbeatReceiver::ReplyContent reply_content;
   for (const MemberStatus& status : members) {
@@ -175,22 +184,32 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     // The clock of an unreachable master is extrapolated.
     clock_offsets_ms.push_back(view->second.clock_offset_ms);
     if (view->second.request_time + kMaxViewAge < runtime_.GetTime()) continue;
-    for (const auto& [index, silence] : view->second.silences) votes[index].push_back(silence);
+    fresh_views.push_back(&view->second);
   }
-
-  const size_t majority = members.size() / 2 + 1;
-  majority_silences_.clear();
-  for (auto& [index, silences] : votes) {
-    if (silences.size() < majority) continue;
-    std::ranges::sort(silences, std::greater());
-    majority_silences_[index] = silences[majority - 1];
-  }
+  UpdateMajoritySilences(fresh_views, members.size() / 2 + 1);
 
   // The lower median errs toward keeping trash and retention locks longer.
   std::ranges::sort(clock_offsets_ms);
   clock_offset_ms_ = clock_offsets_ms[(clock_offsets_ms.size() - 1) / 2];
   reply_content.clock_offset_ms = clock_offset_ms_;
   receiver_.SetReplyContent(std::move(reply_content));
+}
+
+void LivenessMonitor::UpdateMajoritySilences(const std::vector<const PeerView*>& views,
+                                             size_t majority) {
+  majority_silences_.assign(arrivals_.size(), Duration());
+  std::vector<Duration> votes;
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    votes.clear();
+    const auto add_vote = [&](Duration silence) {
+      if (silence >= kMinReportedSilence) votes.push_back(silence);
+    };
+    add_vote(GetLocalSilence(index));
+    for (const PeerView* view : views) add_vote(GetSilence(view->silences, index));
+    if (votes.size() < majority) continue;
+    std::ranges::sort(votes, std::greater());
+    majority_silences_[index] = votes[majority - 1];
+  }
 }
 
 proto::LivenessView LivenessMonitor::BuildLocalView() const {

@@ -12,6 +12,7 @@
 #include "proto/liveness.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "runtime/synchronization.h"
 
 namespace rackfs {
 
@@ -51,16 +52,19 @@ class LivenessMonitor {
   struct PeerView {
     TimePoint request_time = TimePoint::min();
     int64_t clock_offset_ms = 0;
-    absl::btree_map<ServerIndex, Duration> silences;
+    // Indexed by ServerIndex. An omitted server is not silent.
+    std::vector<Duration> silences;
     bool is_request_pending = false;
   };
 
   Task<> RefreshPeriodically();
-  void CollectArrivals();
+  Task<> CollectArrivals();
+  void StoreArrival(HeartbeatReceiver::Arrival arrival);
   void PublishHostServerCounts();
   void RequestPeerViews(const std::vector<MemberStatus>& members);
   Task<> FetchPeerView(Member member);
   void CombineViews(const std::vector<MemberStatus>& members);
+  void UpdateMajoritySilences(const std::vector<const PeerView*>& views, size_t majority);
   proto::LivenessView BuildLocalView() const;
   int64_t GetMonotonicMs() const;
 
@@ -71,12 +75,13 @@ class LivenessMonitor {
   const std::string master_name_;
   HeartbeatReceiver receiver_;
 
+  Semaphore collection_mutex_;
   Duration listening_time_{};
-  // Indexed by ServerIndex.
+  // Both are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
+  std::vector<Duration> majority_silences_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
   absl::btree_map<std::string, PeerView> peer_views_;
-  absl::btree_map<ServerIndex, Duration> majority_silences_;
   int64_t clock_offset_ms_ = 0;
   size_t published_server_count_ = 0;
 };
