@@ -18,7 +18,7 @@ from scale_cluster import RACKFS, Report, ScaleCluster, Shape, wait_for
 
 # The closed loops keep PEAK_CLIENT_COUNT * PEAK_QUEUE_DEPTH operations pending.
 PEAK_CLIENT_COUNT = 16
-PEAK_QUEUE_DEPTH = 192
+PEAK_QUEUE_DEPTH = 128
 
 
 def measure_seconds(action: Callable[[], object]) -> float:

@@ -21,6 +21,10 @@ constexpr Duration kMaxAttemptTimeout = 30s;
 
 constexpr Duration kQueryAvoidanceTime = 5s;
 
+// The weight of a request that is pending at the leader. A follower's reply includes a round trip
+// to the leader, so equal weights would send most queries to the master that is already busiest.
+constexpr size_t kLeaderCost = 32;
+
 // Returns true if `error` proves that its attempt was not logged.
 bool IsRefusal(const absl::Status& error) {
   switch (GetReason(error)) {
@@ -102,7 +106,8 @@ absl::Status MasterClient::GetUnloggedError(const proto::MutationResponse& respo
 size_t MasterClient::ChooseQueryMaster() {
   const TimePoint now = runtime_.GetTime();
   const auto get_cost = [&](size_t index) {
-    return std::tuple(masters_[index].avoided_until > now, masters_[index].pending_count);
+    return std::tuple(masters_[index].avoided_until > now,
+                      masters_[index].pending_count * (index == leader_index_ ? kLeaderCost : 1));
   };
   const size_t first_index = query_index_;
   for (size_t step = 1; step < masters_.size(); ++step) {
