@@ -9,6 +9,14 @@ namespace {
 
 constexpr Duration kInternalCommandTimeout = 10s;
 
+template <typename Result>
+Task<absl::StatusOr<Result>> ParseResult(Task<absl::StatusOr<std::string>> proposal) {
+  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await proposal);
+  Result result;
+  RACKFS_CHECK(result.ParseFromString(bytes));
+  co_return result;
+}
+
 }  // namespace
 
 CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
@@ -28,14 +36,11 @@ absl::Status CommandLog::CheckLeadership() const {
   return leader ? WithLeaderHint(error, leader->address) : error;
 }
 
+// Not a coroutine, so that `command` is freed while it is still in the cache.
 template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
   command.set_time_unix_ms(GetClusterTimeMs());
-  CO_ASSIGN_OR_RETURN(const std::string bytes,
-                      co_await log_.Propose(command.SerializeAsString(), deadline));
-  Result result;
-  RACKFS_CHECK(result.ParseFromString(bytes));
-  co_return result;
+  return ParseResult<Result>(log_.Propose(command.SerializeAsString(), deadline));
 }
 
 Task<absl::StatusOr<proto::MutationResponse>> CommandLog::ProposeClientCommand(
@@ -46,9 +51,9 @@ Task<absl::StatusOr<proto::MutationResponse>> CommandLog::ProposeClientCommand(
 }
 
 Task<absl::StatusOr<LogIndex>> CommandLog::ProposeInternalCommand(proto::Command command) {
-  CO_ASSIGN_OR_RETURN(const proto::CommandResult result,
-                      co_await Propose<proto::CommandResult>(
-                          std::move(command), runtime_.GetTime() + kInternalCommandTimeout));
+  auto proposal = Propose<proto::CommandResult>(std::move(command),
+                                                runtime_.GetTime() + kInternalCommandTimeout);
+  CO_ASSIGN_OR_RETURN(const proto::CommandResult result, co_await proposal);
   CO_RETURN_IF_ERROR(DecodeError(result.error()));
   co_return result.log_index();
 }
