@@ -26,3 +26,10 @@ find_library(RACKFS_PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)
 add_library(rackfs_protobuf INTERFACE)
 target_link_libraries(rackfs_protobuf INTERFACE
   $<IF:${is_shared_library},protobuf::libprotobuf,${RACKFS_PROTOBUF_ARCHIVE}> ZLIB::ZLIB)
+
+# Executables link this allocator; see journal/master-request-path.md. A sanitizer has its own.
+add_library(rackfs_allocator INTERFACE)
+if(NOT RACKFS_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
+  target_link_libraries(rackfs_allocator INTERFACE PkgConfig::jemalloc)
+endif()

@@ -2,4 +2,4 @@ rackfs_add_module(scale_harness DEPENDS rackfs_bench rackfs_cli_node)
 target_include_directories(rackfs_scale_harness PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 
 add_executable(rackfs_scale scale_main.cc)
-target_link_libraries(rackfs_scale PRIVATE rackfs_scale_harness)
+target_link_libraries(rackfs_scale PRIVATE rackfs_scale_harness rackfs_allocator)

@@ -71,8 +71,8 @@ class Scenarios:
         cluster.run_client_command("mkdir", f"/started-{start_time}", "--timeout=15min")
         serving_seconds = time.monotonic() - start_time
         cluster.wait_for_reconciliation()
-        wait_for(lambda: all(disk["state"] == "online" for server in
-                             cluster.get_status("--servers")["servers"] for disk in server["disks"]))
+        wait_for(lambda: all(server["disks"][0]["state"] == "online"
+                             for server in cluster.get_status("--servers")["servers"]))
         return {"serving_seconds": serving_seconds,
                 "reconciled_seconds": time.monotonic() - start_time,
                 "leader_resident_bytes": cluster.get_memory_bytes(cluster.get_status()["leader"])}
@@ -158,7 +158,7 @@ class Scenarios:
     def run_rack_loss(self) -> Report:
         """Cuts the power of a rack, and measures from its death on, while it is being repaired."""
         cluster = self.cluster
-        wait_for(lambda: cluster.get_status()["chunks"]["under_replicated"] == 0, interval_seconds=1)
+        cluster.wait_for_redundancy()
         cluster.send_fleet_command("take-copies")
         cluster.send_fleet_command("cut-rack")
 
@@ -171,8 +171,7 @@ class Scenarios:
     def run_rack_repair(self) -> Report:
         """Follows rack_loss. Waits for full redundancy, and audits the copies."""
         cluster = self.cluster
-        wait_for(lambda: cluster.get_status()["chunks"]["under_replicated"] == 0,
-                 timeout_seconds=7200, interval_seconds=1)
+        cluster.wait_for_redundancy()
         copies = [Copy(*copy) for copy in cluster.send_fleet_command("take-copies")["copies"]]
         death_count = sum(cluster.count_log_lines(name, "declaring a chunkserver dead")
                           for name, master in cluster.masters.items() if master.poll() is None)

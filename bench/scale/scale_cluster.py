@@ -186,6 +186,10 @@ class ScaleCluster:
     def wait_for_reconciliation(self) -> None:
         wait_for(lambda: self.send_fleet_command("report")["unreconciled_servers"] == 0)
 
+    def wait_for_redundancy(self) -> None:
+        wait_for(lambda: self.get_status()["chunks"]["under_replicated"] == 0,
+                 timeout_seconds=7200, interval_seconds=1)
+
     def start_load(self, *options: object) -> Load:
         return Load(self.start_tool("load", *options))
 

@@ -5,6 +5,7 @@
 #include "cli/interruption.h"
 #include "cli/local_file.h"
 #include "scale/chunkserver_fleet.h"
+#include "scale/large_objects.h"
 #include "scale/state_generator.h"
 #include "scale/team_client.h"
 
@@ -131,13 +132,28 @@ void AddLoadCommand(Command& root) {
   });
 }
 
+void AddLargeObjectsCommand(Command& root) {
+  Command& command = root.AddCommand(
+      "large-objects", "Measure a 2 TiB file and a large directory on a new, real cluster");
+  const auto& source_bytes = command.AddSizeOption("--size", "Bytes to write (default 1GiB)");
+  const auto& entry_count = command.AddCountOption("--entries", "Files (default 1000000)");
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    ASSIGN_OR_RETURN(const Json file, MeasureLargeFile(client, source_bytes.value_or(kGiB)));
+    ASSIGN_OR_RETURN(const Json directory,
+                     MeasureLargeDirectory(client, entry_count.value_or(1'000'000)));
+    PrintLine(Json{{"file", file}, {"directory", directory}}.dump());
+    return absl::OkStatus();
+  });
+}
+
 }  // namespace
 }  // namespace rackfs::scale
 
 int main(int argument_count, char** arguments) {
-  rackfs::Command root("Generates and drives a cluster without file data; see docs/scale.md.");
+  rackfs::Command root("Measures a cluster at full size; see docs/scale.md.");
   rackfs::scale::AddGenerateCommand(root);
   rackfs::scale::AddFleetCommand(root);
   rackfs::scale::AddLoadCommand(root);
+  rackfs::scale::AddLargeObjectsCommand(root);
   return root.Run(argument_count, arguments);
 }

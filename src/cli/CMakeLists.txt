@@ -11,4 +11,4 @@ add_subdirectory(commands)
 add_subdirectory(bench)
 
 add_executable(rackfs rackfs_main.cc)
-target_link_libraries(rackfs PRIVATE rackfs_cli_commands rackfs_bench)
+target_link_libraries(rackfs PRIVATE rackfs_cli_commands rackfs_bench rackfs_allocator)
