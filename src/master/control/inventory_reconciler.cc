@@ -134,6 +134,7 @@ InventoryReconciler::Differences InventoryReconciler::ComparePage(
     DiskIndex disk, ChunkId start_after_chunk_id, const proto::ListReplicasResponse& page) const {
   const ChunkTable& chunks = context_.GetChunks();
   Differences differences;
+  for (const ChunkId chunk_id : page.chunk_ids()) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
   for (int index = 0; index < page.chunk_ids_size(); ++index) {
     CompareReplica(disk, page.chunk_ids(index), page.lengths(index), differences);
   }

@@ -1,11 +1,15 @@
 #include "master/control/redundancy_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace rackfs {
 namespace {
 
 constexpr size_t kChunksPerSlice = 1024;
+
+// After a mass restart every disk is briefly suspect, and walking them all would only be undone.
+constexpr Duration kDeferredWalkPause = 5ms;
 
 // About 150 MB. Beyond it only last replicas are queued, and the rest is found again by a walk.
 constexpr size_t kMaxQueuedChunkCount = 4'000'000;
@@ -43,12 +47,18 @@ Task<> RedundancyTracker::AssessContinuously() {
   while (context_.IsActive()) {
     AssessSlice();
     if (!changed_chunk_ids_.empty() || walk_ || !waiting_walks_.empty()) {
-      co_await context_.EndSlice();
+      Task<bool> pause = HasUrgentWork() ? context_.EndSlice() : context_.Sleep(kDeferredWalkPause);
+      co_await pause;
       continue;
     }
     const TimePoint timer = backoff_timers_.empty() ? kNoDeadline : backoff_timers_.begin()->first;
     co_await change_.Wait(std::min(timer, context_.GetTime() + LeaderContext::kMaxWaitTime));
   }
+}
+
+bool RedundancyTracker::HasUrgentWork() const {
+  return !changed_chunk_ids_.empty() || (walk_ && !walk_->is_deferred) ||
+         (!waiting_walks_.empty() && !waiting_walks_.begin()->first);
 }
 
 void RedundancyTracker::NoteChunkChange(ChunkId chunk_id) {
@@ -169,19 +179,23 @@ void RedundancyTracker::ScheduleWalk(DiskIndex disk) {
 }
 
 void RedundancyTracker::StartNextWalk() {
-  const DiskIndex disk = waiting_walks_.extract(waiting_walks_.begin()).value().second;
+  const auto [is_deferred, disk] = waiting_walks_.extract(waiting_walks_.begin()).value();
   const DiskView& view = context_.GetCatalog().GetDisk(disk);
   if (unassessed_disks_.erase(disk) == 0 && assessed_disks_[disk].HasSameState(view)) return;
   assessed_disks_[disk] = view;
-  walk_ = {disk};
+  walk_ = {.disk = disk, .is_deferred = is_deferred};
 }
 
 size_t RedundancyTracker::ContinueWalk(size_t max_count) {
   const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(walk_->disk).slots;
   size_t count = 0;
-  auto slot = slots.lower_bound(walk_->next_slot);
+  const auto first_slot = slots.lower_bound(walk_->next_slot);
+  auto slot = first_slot;
   for (; slot != slots.end() && count < max_count; ++slot, ++count) {
-    RefreshChunk(context_.GetChunks().GetChunkId(*slot));
+    context_.GetChunks().PrefetchRecord(*slot);
+  }
+  for (const ChunkSlot visited_slot : std::ranges::subrange(first_slot, slot)) {
+    RefreshChunk(context_.GetChunks().GetChunkId(visited_slot));
   }
   if (slot == slots.end()) {
     walk_.reset();

@@ -67,10 +67,12 @@ class RedundancyTracker {
   struct Walk {
     DiskIndex disk = 0;
     ChunkSlot next_slot = 0;
+    bool is_deferred = false;
   };
 
   Task<> AssessContinuously();
   Task<> LoadSurplusChunks();
+  bool HasUrgentWork() const;
   void AssessSlice();
   void ScheduleWalk(DiskIndex disk);
   void StartNextWalk();

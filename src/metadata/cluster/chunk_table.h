@@ -74,6 +74,11 @@ class ChunkTable {
   // Returns null if the chunk does not exist. Any change of the table invalidates the pointer.
   const ChunkRecord* FindChunk(ChunkId chunk_id) const;
 
+  // Lets the cache misses of a scan over one disk overlap. `slot` may be out of range.
+  void PrefetchRecord(ChunkSlot slot) const {
+    if (slot < records_.GetSize()) __builtin_prefetch(&records_[slot]);
+  }
+
   const Records& GetRecords() const { return records_; }
 
   bool IsSlotUsed(ChunkSlot slot) const {
