@@ -20,7 +20,8 @@ RateLimiter::RateLimiter(Runtime& runtime, RateLimit limit)
       limit_(limit),
       queue_mutex_(runtime, 1),
       completion_(runtime),
-      next_start_time_(runtime.GetTime()) {}
+      next_start_time_(runtime.GetTime()),
+      drain_time_(next_start_time_) {}
 
 Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, TimePoint deadline) {
   if (limit_.bytes_per_second == 0) co_return Permit();
@@ -43,7 +44,7 @@ Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, T
 }
 
 Task<> RateLimiter::WaitUntilIdle(TimePoint deadline) {
-  co_await runtime_.SleepUntil(std::min(next_start_time_, deadline));
+  co_await runtime_.SleepUntil(std::min(std::max(next_start_time_, drain_time_), deadline));
 }
 
 uint64_t RateLimiter::GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes) const {
@@ -65,6 +66,11 @@ TimePoint RateLimiter::GetStartTime(uint64_t bytes) {
 }
 
 void RateLimiter::CompleteTransfer(uint64_t bytes) {
+  if (limit_.window_bytes > 0) {
+    drain_time_ =
+        std::max(drain_time_, runtime_.GetTime()) +
+        FromSeconds(static_cast<double>(bytes) / static_cast<double>(limit_.window_bytes));
+  }
   completions_.push_back({runtime_.GetTime() + kWindow, bytes});
   completion_.NotifyAll();
 }

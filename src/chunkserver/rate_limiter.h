@@ -41,7 +41,9 @@ class RateLimiter {
   // above `window_bytes` gets a window to itself.
   Task<absl::StatusOr<Permit>> Acquire(uint64_t bytes, TimePoint deadline);
 
-  // Waits until the time that the granted transfers take at the limiter's rate has passed.
+  // Waits until the time that the granted transfers take at the limiter's rate has passed, and
+  // until transfers that completed together average out to `window_bytes` per second. Another
+  // limiter can then take over the rate without exceeding a window that spans both.
   Task<> WaitUntilIdle(TimePoint deadline);
 
   // Returns a transfer size that keeps pacing smooth: a power of two within the bounds.
@@ -62,6 +64,8 @@ class RateLimiter {
   Semaphore queue_mutex_;
   ConditionVariable completion_;
   TimePoint next_start_time_;
+  // When the completed transfers would have ended if none had been faster than `window_bytes`.
+  TimePoint drain_time_;
   std::deque<Completion> completions_;
   // The bytes of running transfers and of `completions_`.
   uint64_t counted_bytes_ = 0;
