@@ -73,6 +73,8 @@ absl::StatusOr<std::shared_ptr<Socket>> LinuxNetwork::OpenSocket(const Endpoint&
   const int family = endpoint.protocol().family();
   ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, Socket::Open(loop_, family, type));
   if (family == AF_INET6) socket->SetOption(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // For heartbeats and handshakes. An accepted socket inherits it, and EstablishStream() resets it.
+  socket->SetTrafficClass(TrafficClass::kAssured);
   // On a connecting socket, this lets a restarting server bind a port that the socket occupies.
   if (type == SOCK_STREAM) socket->SetOption(SOL_SOCKET, SO_REUSEADDR, 1);
   return socket;

@@ -1,5 +1,7 @@
 #include "runtime/linux/socket.h"
 
+#include <netinet/in.h>
+#include <netinet/ip.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
@@ -49,6 +51,14 @@ Socket::Socket(SharedDescriptor descriptor, std::shared_ptr<Watcher> watcher)
 
 void Socket::SetOption(int level, int name, int value) const {
   setsockopt(GetHandle(), level, name, &value, sizeof(value));
+}
+
+void Socket::SetTrafficClass(TrafficClass traffic_class) const {
+  const int type_of_service = traffic_class == TrafficClass::kAssured ? IPTOS_DSCP_AF11 : 0;
+  SetOption(IPPROTO_IP, IP_TOS, type_of_service);
+  SetOption(IPPROTO_IPV6, IPV6_TCLASS, type_of_service);
+  // AF11 has selected the band of pfifo_fast that waits for all other traffic.
+  SetOption(SOL_SOCKET, SO_PRIORITY, 0);
 }
 
 Task<absl::Status> Socket::WaitUntilReady(IoDirection direction, TimePoint deadline) {

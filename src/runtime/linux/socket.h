@@ -9,6 +9,9 @@
 
 namespace rackfs {
 
+// See Stream::MarkAsAssured().
+enum class TrafficClass { kDefault, kAssured };
+
 // Worker threads share a socket's descriptor, so its number is not reused while they run.
 using SharedDescriptor = std::shared_ptr<const FileDescriptor>;
 
@@ -34,6 +37,7 @@ class Socket {
 
   // For options that only tune the socket, so errors are ignored.
   void SetOption(int level, int name, int value) const;
+  void SetTrafficClass(TrafficClass traffic_class) const;
 
   // Returns Unavailable if the socket is closed, and DeadlineExceeded at `deadline`. Readiness can
   // be spurious. At most one wait per direction may be pending.

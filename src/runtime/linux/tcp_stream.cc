@@ -1,7 +1,6 @@
 #include "runtime/linux/tcp_stream.h"
 
 #include <netinet/in.h>
-#include <netinet/ip.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -65,11 +64,9 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   }
 
   void MarkAsAssured() override {
-    if (!socket_->CheckOpen().ok() || std::exchange(is_assured_, true)) return;
-    socket_->SetOption(IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
-    socket_->SetOption(IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
-    // IP_TOS has selected the band of pfifo_fast that waits for all other traffic.
-    socket_->SetOption(SOL_SOCKET, SO_PRIORITY, 0);
+    if (socket_->CheckOpen().ok() && !std::exchange(is_assured_, true)) {
+      socket_->SetTrafficClass(TrafficClass::kAssured);
+    }
   }
 
   const std::string& GetIdentity() const override { return identity_; }
@@ -113,6 +110,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
     if (!direction) break;
     CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(*direction, deadline));
   }
+  socket->SetTrafficClass(TrafficClass::kDefault);
   std::shared_ptr<Transport> transport = tls;
   if (!tls->IsEncryptionEnabled()) {
     if (use_encryption) {
