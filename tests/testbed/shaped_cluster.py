@@ -1,8 +1,7 @@
 """A cluster whose nodes run on the hosts of a ShapedNetwork."""
 
 import contextlib
-import re
-import shutil
+import json
 import signal
 import subprocess
 from collections.abc import Iterator, Mapping
@@ -13,8 +12,15 @@ from local_cluster import BINARY, LocalCluster, Node, wait_until
 from shaped_network import CLIENTS, ShapedNetwork
 from topology import Host, Topology
 
-FIRST_PORT = 7000
+# The defaults of `rackfs init`.
+MASTER_PORT = 7000
+CHUNKSERVER_PORT = 7100
 MEMORY_DIRECTORY = Path("/dev/shm")
+
+
+def format_table(table_name: str, **fields: object) -> list[str]:
+    """Returns the TOML lines of one element of an array of tables."""
+    return [f"[[{table_name}]]", *(f"{key} = {json.dumps(value)}" for key, value in fields.items())]
 
 
 class ShapedCluster(LocalCluster):
@@ -29,33 +35,42 @@ class ShapedCluster(LocalCluster):
         self.hosts: dict[str, Host] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
+    def add_node(self, host: Host, role: str, name: str, port: int) -> Node:
+        address = host.get_address()
+        node = Node(name=name, role=role, rack=host.get_rack(), pid=None,
+                    data_directory=str(self.directory / host.get_rack() / name),
+                    address=f"{address}:{port}", http_address="",
+                    config_file=str(self.directory / "hosts" / address / f"{name}.toml"),
+                    log_file=str(self.directory / "logs" / f"{name}.log"))
+        Path(node.data_directory).mkdir(parents=True)
+        self.nodes.append(node)
+        self.hosts[name] = host
+        return node
+
     def create_nodes(self, settings: Mapping[str, object]) -> None:
-        """Lets `rackfs cluster up` write the configuration, and moves its nodes to the hosts."""
+        """Describes the hosts in a topology file, from which `rackfs init` configures the nodes."""
         topology = self.network.topology
-        self.start_nodes(
-            f"--racks={topology.rack_count}",
-            f"--chunkservers-per-rack={sum(topology.chunkserver_counts)}",
-            settings={"network.host_bandwidth": f"{topology.host_bandwidth}B/s",
-                      "network.rack_bandwidth": f"{topology.rack_bandwidth}B/s", **settings})
-        super().stop_nodes()
-        local_nodes = super().get_nodes()
         hosts = topology.list_hosts()
-        slots = [(host, FIRST_PORT) for host in hosts if host.chunkserver_count == 0]
-        slots += [(host, FIRST_PORT + index) for host in hosts
-                  for index in range(host.chunkserver_count)]
-        addresses = {}
-        for node, (host, port) in zip(local_nodes, slots, strict=True):
-            assert node.rack == host.get_rack(), f"{node} does not belong on {host}"
-            addresses[node.address] = f"{host.get_address()}:{port}"
-            self.hosts[node.name] = host
-            self.nodes.append(replace(node, address=addresses[node.address]))
-            shutil.rmtree(node.data_directory)
-            Path(node.data_directory).mkdir()
-            Path(node.log_file).unlink()
-        for path in [self.directory / "client.toml", *self.directory.glob("config/*.toml")]:
-            text = re.sub(r"127\.0\.0\.1:\d+", lambda match: addresses[match[0]], path.read_text())
-            # Without this key, chunkservers that share an IP address share a host.
-            path.write_text(re.sub(r"(?m)^host = .*\n", "", text))
+        settings = {"cluster_id": self.network.name,
+                    "network.host_bandwidth": f"{topology.host_bandwidth}B/s",
+                    "network.rack_bandwidth": f"{topology.rack_bandwidth}B/s", **settings}
+        lines = [f'{key} = "{value}"' for key, value in settings.items()]
+        for rack in topology.list_racks():
+            addresses = self.network.list_addresses(rack)
+            lines += format_table("racks", name=rack, hosts=addresses)
+        for host in hosts:
+            address = host.get_address()
+            if host.chunkserver_count == 0:
+                node = self.add_node(host, "master", f"master{host.rack_number}", MASTER_PORT)
+                lines += format_table("masters", name=node.name, host=address,
+                                      data_directory=node.data_directory)
+            for port in range(CHUNKSERVER_PORT, CHUNKSERVER_PORT + host.chunkserver_count):
+                name = address if port == CHUNKSERVER_PORT else f"{address}-{port}"
+                node = self.add_node(host, "chunkserver", name, port)
+                lines += format_table("chunkservers", hosts=[address], port=port,
+                                      disks=[node.data_directory])
+        (self.directory / "logs").mkdir()
+        self.run_command("init", "/dev/stdin", self.directory, stdin="\n".join(lines).encode())
 
     def start_processes(self) -> None:
         """Starts the nodes that are not running, and waits until all chunkservers are live."""

@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Iterable
 from pathlib import Path
 
-from topology import CLIENT_ADDRESS, REPAIR_SHARE, Topology
+from topology import CLIENT_ADDRESS, Topology
 
 FABRIC = "fabric"
 CLIENTS = "clients"
@@ -112,8 +112,7 @@ class ShapedNetwork:
             return [f"qdisc replace dev {device} root tbf rate {bandwidth}bps "
                     f"burst {burst_bytes} limit {queue_bytes}"]
         lines = [f"qdisc add dev {device} root handle 1: htb default 2"]
-        for parent, number, share in [("1:", 1, 1), ("1:1", 2, 1 - REPAIR_SHARE),
-                                      ("1:1", 3, REPAIR_SHARE)]:
+        for parent, number, share in [("1:", 1, 1), ("1:1", 2, 0.5), ("1:1", 3, 0.5)]:
             lines.append(f"class add dev {device} parent {parent} classid 1:{number} htb "
                          f"rate {share * bandwidth:.0f}bps ceil {bandwidth}bps burst {burst_bytes} "
                          f"cburst {burst_bytes} quantum {MAX_PACKET_BYTES}")

@@ -47,7 +47,7 @@ class Topology:
     rack_count: int = 12
     # The number of chunkservers on each host of a rack.
     chunkserver_counts: tuple[int, ...] = (2, 1, 1, 1, 1)
-    # Whether each link has a second queue, for DSCP AF11, with a weight of REPAIR_SHARE. Either
+    # Whether each link has a second queue, for DSCP AF11, with the same weight. Either
     # queue may use the whole link while the other is empty.
     has_repair_queue: bool = False
 
