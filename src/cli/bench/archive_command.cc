@@ -52,23 +52,27 @@ void AddArchiveCommand(Command& bench) {
   const auto& rate = command.AddRateOption("--rate", "Offered load (default 200MB/s)");
   const auto& seed = command.AddCountOption("--seed", "Seed of the arrivals and data (default 1)");
   const auto& team_count = command.AddCountOption("--teams", "Teams (default 8)");
+  const auto& team_prefix = command.AddOption(
+      "--team-prefix", "NAME", "Name the teams NAME-0, NAME-1 and so on (default bench)");
   const auto& file_count = command.AddCountOption("--files", "Files per team (default 4)");
   const auto& file_bytes =
       command.AddSizeOption("--file-size", "Initial size of each file (default 32MiB)");
   const auto& record_bytes =
       command.AddSizeOption("--request-size", "Size of each read and append (default 4MiB)");
   const auto& verify_all = command.AddFlag("--verify-all", "Read every record after the load");
-  const auto& keep_files = command.AddFlag("--keep", "Keep the files and keys afterwards");
+  const auto& keep_files = command.AddFlag("--keep", "Keep the files afterwards");
   const auto& is_json = command.AddJsonFlag();
   SetClientConfigAction(command, [&](ClientConfig config) {
     const ArchiveLayout layout = {team_count.value_or(8), file_count.value_or(4),
-                                  file_bytes.value_or(32 * kMiB), record_bytes.value_or(4 * kMiB)};
+                                  file_bytes.value_or(32 * kMiB), record_bytes.value_or(4 * kMiB),
+                                  team_prefix.value_or("bench")};
     const ArchiveLoad load = {seed.value_or(1), rate.value_or(200'000'000), duration.value_or(10s)};
     RETURN_IF_ERROR(ValidateArguments(layout, load));
 
     ArchiveDataset dataset(std::move(config), layout, load.seed);
     absl::Status status = RunLoad(dataset, layout, load, verify_all, is_json);
     if (!keep_files) status.Update(dataset.RemoveFiles());
+    status.Update(dataset.RevokeKeys());
     return status;
   });
 }

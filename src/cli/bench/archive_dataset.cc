@@ -14,7 +14,7 @@ constexpr size_t kClientsOfBusiestTeam = 4;
 }  // namespace
 
 ArchiveDataset::ArchiveDataset(ClientConfig config, ArchiveLayout layout, uint64_t seed)
-    : config_(std::move(config)), layout_(layout), generator_(seed) {}
+    : config_(std::move(config)), layout_(std::move(layout)), generator_(seed) {}
 
 absl::Status ArchiveDataset::CreateFiles() {
   ASSIGN_OR_RETURN(administrator_, Client::Create(config_));
@@ -33,7 +33,7 @@ absl::Status ArchiveDataset::CreateFiles() {
 }
 
 absl::Status ArchiveDataset::CreateTeam(size_t team_index) {
-  const std::string name = absl::StrFormat("bench-%d", team_index);
+  const std::string name = absl::StrFormat("%s-%d", layout_.team_prefix, team_index);
   absl::StatusOr<AccessKey> key = administrator_->CreateTeam(name).Get();
   if (absl::IsAlreadyExists(key.status())) key = administrator_->CreateAccessKey(name).Get();
   RETURN_IF_ERROR(AddContext(key.status(), "create the benchmark team " + name));
@@ -70,12 +70,17 @@ absl::Status ArchiveDataset::CreateInitialFile(Client& client, File& file) {
 }
 
 absl::Status ArchiveDataset::RemoveFiles() {
+  for (const Team& team : teams_) {
+    if (team.directory.empty()) continue;
+    RETURN_IF_ERROR(
+        administrator_->Remove(team.directory, {.recursive = true, .purge = true}).Get());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ArchiveDataset::RevokeKeys() {
   for (Team& team : teams_) {
     team.clients.clear();
-    if (!team.directory.empty()) {
-      RETURN_IF_ERROR(
-          administrator_->Remove(team.directory, {.recursive = true, .purge = true}).Get());
-    }
     RETURN_IF_ERROR(administrator_->RevokeAccessKey(team.name, team.key_id).Get());
   }
   return absl::OkStatus();

@@ -20,6 +20,7 @@ struct ArchiveLayout {
   uint64_t initial_file_bytes = 0;
   // The size of every read and append.
   uint64_t record_bytes = 0;
+  std::string team_prefix;
 };
 
 // The teams and files of the archive benchmark, and the content that each acknowledged record must
@@ -31,11 +32,12 @@ class ArchiveDataset {
   // `config` must have the administrator's key.
   ArchiveDataset(ClientConfig config, ArchiveLayout layout, uint64_t seed);
 
-  // Creates the teams "bench-N" if they are missing, a key for each, and the files.
+  // Creates the teams "PREFIX-N" if they are missing, a key for each, and the files.
   absl::Status CreateFiles();
 
-  // Purges the files and revokes the keys, also after CreateFiles() has failed.
+  // These also work after CreateFiles() has failed.
   absl::Status RemoveFiles();
+  absl::Status RevokeKeys();
 
   absl::Status AppendRecord(size_t team_index, size_t file_index);
 
