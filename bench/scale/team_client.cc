@@ -34,7 +34,7 @@ Task<absl::Status> TeamClient::SendQuery() {
 Task<absl::Status> TeamClient::SendMutation() {
   const std::string path = GetPath(ChooseFile());
   while (true) {
-    while (idle_chunks_.empty()) CO_RETURN_IF_ERROR(co_await AllocateChunk());
+    CO_RETURN_IF_ERROR(co_await WaitForIdleChunk());
     const absl::Status status = co_await CommitRecord(path);
     if (GetReason(status) != ErrorReason::kChunkSealed) co_return status;
   }
@@ -87,13 +87,19 @@ Task<absl::Status> TeamClient::LookUpExtent(uint64_t file_index) {
   co_return MakeMismatchError("chunk id", GetPath(file_index), expected_id, actual_id);
 }
 
-Task<absl::Status> TeamClient::AllocateChunk() {
+Task<absl::Status> TeamClient::WaitForIdleChunk() {
+  if (!idle_chunks_.empty()) co_return absl::OkStatus();
+  ++waiting_commit_count_;
+  const Semaphore::Permit lock = co_await allocation_mutex_.Acquire();
   proto::MutationRequest request;
-  request.mutable_allocate_chunks()->set_count(1);
+  request.mutable_allocate_chunks()->set_count(waiting_commit_count_--);
+  if (!idle_chunks_.empty()) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(
       const proto::MutationResponse response,
       co_await context_.session.ApplyMutation(std::move(request), {.is_continuation = true}));
-  idle_chunks_.emplace_back().set_chunk_id(response.chunks(0).chunk_id());
+  for (const proto::AllocatedChunk& chunk : response.chunks()) {
+    idle_chunks_.emplace_back().set_chunk_id(chunk.chunk_id());
+  }
   co_return absl::OkStatus();
 }
 

@@ -31,7 +31,7 @@ class TeamClient : public MetadataLoadClient {
   std::string GetPath(uint64_t file_index) const;
   Task<absl::StatusOr<uint64_t>> GetSize(std::string path);
   Task<absl::Status> LookUpExtent(uint64_t file_index);
-  Task<absl::Status> AllocateChunk();
+  Task<absl::Status> WaitForIdleChunk();
   Task<absl::Status> CommitRecord(std::string path);
 
   ClientContext context_;
@@ -40,6 +40,9 @@ class TeamClient : public MetadataLoadClient {
   uint64_t expected_team_bytes_ = 0;
   // The open chunks that have no commit in flight.
   std::vector<proto::ChunkSummary> idle_chunks_;
+  // As in the client library, one allocation serves all commits that are waiting.
+  Semaphore allocation_mutex_{context_.runtime, 1};
+  uint32_t waiting_commit_count_ = 0;
 };
 
 }  // namespace rackfs::scale

@@ -34,6 +34,27 @@ TEST_F(ClientSessionTest, MutationWhoseReplyIsLostInFailoverReturnsItsFirstResul
   EXPECT_OK(RunTask(core_.GetFileInfo("/second")));
 }
 
+TEST_F(ClientSessionTest, BacklogOfAnElectionIsNotRepeatedAndCompletesAfterIt) {
+  constexpr uint64_t kCallCount = 2000;
+  // A request with its frame and its share of the packet headers.
+  constexpr uint64_t kMaxAttemptBytes = 150;
+  cluster_.FindLeader()->process->Kill();
+  const uint64_t start_bytes = GetClientInterface().egress.transferred_bytes;
+  const TimePoint start_time = world_.GetTime();
+
+  std::vector<Task<absl::StatusOr<FileInfo>>> calls;
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    calls.push_back(core_.CreateDirectory("/first/" + std::to_string(index)));
+  }
+  for (const auto& result : RunTask(WaitForAll(client_.process->GetRuntime(), std::move(calls)))) {
+    EXPECT_OK(result);
+  }
+
+  EXPECT_LT(GetSecondsSince(start_time), 3);
+  EXPECT_LT(GetClientInterface().egress.transferred_bytes - start_bytes,
+            2 * kCallCount * kMaxAttemptBytes);
+}
+
 TEST_F(ClientSessionTest, UnresolvedMutationIsOutcomeUnknownAndNotRetryable) {
   DropRepliesFromMasters();
 

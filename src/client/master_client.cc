@@ -21,6 +21,10 @@ constexpr Duration kMaxAttemptTimeout = 30s;
 
 constexpr Duration kQueryAvoidanceTime = 5s;
 
+// One call alone stays within this budget. journal/master-request-path.md has the measurements.
+constexpr RequestBudget::Limits kProbeLimits = {.capacity = 16, .tokens_per_second = 20};
+constexpr Duration kPostponement = 50ms;
+
 // The weight of a request that is pending at the leader. A follower's reply includes a round trip
 // to the leader, so equal weights would send most queries to the master that is already busiest.
 constexpr size_t kLeaderCost = 32;
@@ -127,9 +131,12 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
   }
 }
 
+MasterClient::Route::Route(Runtime& runtime) : probe_budget(runtime, kProbeLimits) {}
+
 MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options)
     : client_(client),
       needs_leader_(needs_leader),
+      route_(needs_leader ? client.leader_route_ : client.query_route_),
       options_(options),
       deadline_(options.deadline.value_or(client.runtime_.GetTime() + client.timeout_)),
       target_index_(needs_leader ? client.leader_index_ : client.ChooseQueryMaster()),
@@ -144,6 +151,18 @@ bool MasterClient::Call::IsAttemptDue() const {
   return !IsExhausted() && client_.runtime_.GetTime() >= attempt_time_;
 }
 
+bool MasterClient::Call::AdmitAttempt() {
+  if (known_success_count_ != route_.success_count) {
+    if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
+    return true;
+  }
+  is_postponed_ = !route_.probe_budget.TryConsumeToken();
+  if (is_postponed_) {
+    attempt_time_ = client_.runtime_.GetTime() + client_.runtime_.AddJitter(kPostponement);
+  }
+  return !is_postponed_;
+}
+
 TimePoint MasterClient::Call::GetWakeupTime() const {
   const TimePoint time = std::min(attempt_time_, deadline_);
   // Pending attempts end by `deadline_` at the latest.
@@ -155,6 +174,7 @@ TimePoint MasterClient::Call::RecordAttempt() {
   if (awaited_index_ && !needs_leader_) {
     client_.masters_[*awaited_index_].avoided_until = now + kQueryAvoidanceTime;
   }
+  known_success_count_ = route_.success_count;
   ++client_.masters_[target_index_].pending_count;
   start_times_.resize(client_.masters_.size());
   start_times_[target_index_] = now;
@@ -173,6 +193,8 @@ void MasterClient::Call::SkipTarget() {
 }
 
 void MasterClient::Call::RecordSuccess(size_t master_index) {
+  ++route_.success_count;
+  route_.successful_master_index = master_index;
   if (needs_leader_) {
     client_.leader_index_ = master_index;
   } else {
@@ -199,6 +221,7 @@ void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& 
 
 void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Status& error) {
   awaited_index_.reset();
+  is_postponed_ = false;
   const bool is_from_leader =
       needs_leader_ && (GetReason(error) == ErrorReason::kTooFewRacks ||
                         (IsOverloaded(error) && master_index == client_.leader_index_));
@@ -208,6 +231,7 @@ void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Statu
   } else if (!hint.empty() && failure_count_ % 4 != 3) {
     // Some hints are passed over, so that two masters that name each other cannot trap the call.
     target_index_ = client_.AddMaster(hint);
+    if (target_index_ != client_.leader_index_) known_success_count_.reset();
   } else if (needs_leader_) {
     target_index_ = client_.runtime_.GetRandomBelow(client_.masters_.size());
     if (target_index_ == master_index) target_index_ = (master_index + 1) % client_.masters_.size();

@@ -57,6 +57,16 @@ class MasterClient {
     TimePoint avoided_until;
   };
 
+  // What the queries, or the calls to the leader, have learned. While none of them succeeds, only a
+  // few are repeated, so that the load on the masters does not grow with the backlog of an outage.
+  struct Route {
+    explicit Route(Runtime& runtime);
+
+    RequestBudget probe_budget;
+    uint64_t success_count = 0;
+    size_t successful_master_index = 0;
+  };
+
   // Decides where and when one request is attempted next, and what its failures add up to.
   class Call {
    public:
@@ -64,6 +74,8 @@ class MasterClient {
 
     // True if an attempt on GetTargetIndex() is due.
     bool IsAttemptDue() const;
+    // Returns false, and postpones the attempt that is due, if the route does not allow it.
+    bool AdmitAttempt();
     size_t GetTargetIndex() const { return target_index_; }
     TimePoint GetWakeupTime() const;
 
@@ -85,6 +97,10 @@ class MasterClient {
 
     MasterClient& client_;
     bool needs_leader_;
+    Route& route_;
+    // Route::success_count at the latest attempt, or nullopt if the next one needs no admission.
+    std::optional<uint64_t> known_success_count_;
+    bool is_postponed_ = false;
     MasterCallOptions options_;
     TimePoint deadline_;
     size_t target_index_;
@@ -109,7 +125,7 @@ class MasterClient {
     Call call(*this, needs_leader, options);
     AttemptSet<absl::StatusOr<Response>> attempts(runtime_);
     while (!call.IsExhausted() || (attempts.GetPendingCount() > 0 && call.NeedsPendingResults())) {
-      if (call.IsAttemptDue()) {
+      if (call.IsAttemptDue() && call.AdmitAttempt()) {
         const size_t index = call.GetTargetIndex();
         if (attempts.IsPending(index)) {
           call.SkipTarget();
@@ -154,6 +170,8 @@ class MasterClient {
   RequestBudget& retry_budget_;
   Duration timeout_;
   std::vector<Master> masters_;
+  Route leader_route_{runtime_};
+  Route query_route_{runtime_};
   size_t leader_index_ = 0;
   size_t query_index_ = 0;
   LatencyEstimator query_latency_{50ms};
