@@ -73,6 +73,7 @@ proto::BackgroundPolicy FillDefaultRates(const proto::BackgroundPolicy& policy) 
 
 std::string FormatRepair(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Repair& repair = status.repair();
+  if (!status.freeze_reason().empty()) return "stopped while the cluster is frozen";
   if (repair.is_held()) return "restricted to last replicas, because many servers are silent";
   if (FillDefaultRates(status.background_policy()).repair_rate() == 0) {
     return "PAUSED by the background policy; " + FormatSize(repair.remaining_bytes()) +
@@ -82,6 +83,10 @@ std::string FormatRepair(const proto::ClusterStatus& status) {
     return status.chunks().under_replicated() > 0 && status.chunkservers().suspect() > 0
                ? "starts if the suspect servers do not return within liveness.dead_timeout"
                : "idle";
+  }
+  if (repair.running_tasks() == 0) {
+    return FormatSize(repair.remaining_bytes()) +
+           " remaining, waiting for a source and a writable rack";
   }
   return absl::StrFormat("%s remaining, %s at %s, about %s", FormatSize(repair.remaining_bytes()),
                          FormatCount(repair.running_tasks(), "task"),
@@ -201,9 +206,9 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
                                        FormatSize(status.available_bytes()),
                                        FormatSize(status.capacity_bytes()),
                                        FormatSize(status.available_bytes() / kReplicaCount)));
-  add_line("Clients",
-           absl::StrFormat("read %s, write %s", FormatRate(status.traffic().client_read()),
-                           FormatRate(status.traffic().client_write())));
+  add_line("Clients", absl::StrFormat("read %s, write %s over all replicas",
+                                      FormatRate(status.traffic().client_read()),
+                                      FormatRate(status.traffic().client_write())));
   for (int index = 0; index < status.busiest_teams_size(); ++index) {
     add_line(index == 0 ? "Busiest teams" : "", FormatTeamLoad(status.busiest_teams(index)));
   }

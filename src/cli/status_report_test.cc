@@ -19,6 +19,27 @@ TEST(StatusReportTest, FirstLineStatesWorstRedundancy) {
   EXPECT_THAT(FormatStatus(status).front(), HasSubstr("UNAVAILABLE"));
 }
 
+TEST(StatusReportTest, WarnsOfFreezeFaultyDisksAndOverdueScrub) {
+  proto::ClusterStatus status;
+  EXPECT_THAT(ListStatusWarnings(status), testing::IsEmpty());
+  status.set_freeze_reason("restored");
+  status.set_faulty_disks(2);
+  status.mutable_scrub()->set_oldest_unverified_age_seconds(1);
+  EXPECT_THAT(
+      ListStatusWarnings(status),
+      testing::ElementsAre(HasSubstr("FROZEN"), HasSubstr("2 disks"), HasSubstr("overdue")));
+}
+
+TEST(StatusReportTest, RepairWithoutProgressHasReasonInsteadOfEstimate) {
+  proto::ClusterStatus status;
+  status.mutable_repair()->set_remaining_bytes(1);
+  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("waiting for a source")));
+  status.mutable_background_policy()->set_repair_rate(0);
+  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("PAUSED")));
+  status.set_freeze_reason("restored");
+  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("stopped while")));
+}
+
 TEST(StatusReportTest, JsonHasZeroFieldsAndNumbers) {
   proto::ClusterStatus status;
   status.mutable_chunks()->set_total(uint64_t{1} << 40);

@@ -52,7 +52,7 @@ struct Master::Components {
         locator(runtime, keys, state, liveness, options.settings),
         expiry_manager(runtime, log, options.settings),
         compactor(runtime, log, controller, expiry_manager, options.settings),
-        team_load(runtime),
+        team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(rpc_server, keys, log, controller, locator, expiry_manager, team_load),
         administration_service(rpc_server, log, controller, team_load) {}
 
@@ -90,6 +90,7 @@ Task<absl::Status> Master::Start() {
   CO_RETURN_IF_ERROR(co_await components_->liveness.Start(options_.listen_address));
   components_->controller.Start();
   components_->expiry_manager.Start();
+  components_->team_load.Start();
   components_->compactor.Start();
   co_return absl::OkStatus();
 }

@@ -20,5 +20,7 @@ inline constexpr Method<proto::DrainRequest, proto::DrainResponse> kDrainMethod{
     204, "Drain", MethodAccess::kClient};
 inline constexpr Method<proto::AdministrationRequest, proto::AdministrationResponse>
     kAdministerMethod{205, "Administer", MethodAccess::kClient};
+inline constexpr Method<proto::TeamLoadReport, proto::AdministrationResponse> kReportTeamLoadMethod{
+    220, "ReportTeamLoad", MethodAccess::kServer};
 
 }  // namespace rackfs

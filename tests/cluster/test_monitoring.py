@@ -173,6 +173,37 @@ def test_dashboard_does_not_ask_another_host_for_the_key_without_https(cluster):
             process.terminate()
 
 
+def test_status_counts_a_faulty_disk_until_it_is_replaced(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    [node] = cluster.get_nodes(name="chunkserver4")
+    shutil.rmtree(node.data_directory)
+    cluster.write_file("/file", generate_bytes(32 * MIB))
+
+    wait_until(lambda: b"Failed or unhealthy: 1 disk" in cluster.run_command("status"))
+    cluster.stop_nodes()
+    os.mkdir(node.data_directory)
+    cluster.start_nodes()
+
+    wait_until(lambda: cluster.get_report("status")["writable_racks"] == 4)
+    assert cluster.get_report("status")["faulty_disks"] == 0
+
+
+def test_busiest_teams_include_reads_that_a_follower_answers(cluster, tmp_path):
+    cluster.start_nodes(*SMALL_CLUSTER)
+    config_path = tmp_path / "team.toml"
+    cluster.run_command("team", "add", "team", "--client-config", config_path)
+    cluster.write_file("/team/file", generate_bytes(MIB))
+    leader = cluster.get_leader()
+    follower = next(node for node in cluster.get_nodes(role="master") if node != leader)
+    config_path.write_text(re.sub(r"masters = \[[^]]*]", f'masters = ["{follower.address}"]',
+                                  config_path.read_text()))
+
+    CommandLine(config_path).read_file("/team/file")
+
+    wait_until(lambda: any(team["name"] == "team" and team["requested_read_bytes_per_second"] > 0
+                           for team in cluster.get_report("status")["busiest_teams"]))
+
+
 def test_audit_log_records_operations_and_outlives_the_data_directories(cluster, tmp_path):
     cluster.start_nodes(*SMALL_CLUSTER)
     cluster.run_command("team", "add", "team", "--client-config", tmp_path / "team.toml")

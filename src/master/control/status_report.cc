@@ -29,6 +29,20 @@ DiskView GetDiskView(const LeaderContext& context, DiskIndex disk) {
                                                     : DiskView();
 }
 
+// The record of a failed disk remains after the server has registered a new disk at its path.
+bool IsDiskReplaced(const ServerTable& servers, const DiskRecord& disk) {
+  return std::ranges::any_of(servers.GetServer(disk.server_index).disks, [&](DiskIndex index) {
+    return !servers.GetDisk(index).is_failed && servers.GetDisk(index).path == disk.path;
+  });
+}
+
+bool IsDiskFaulty(const ServerTable& servers, DiskIndex index, const DiskView& view) {
+  const DiskRecord& disk = servers.GetDisk(index);
+  // Draining a failed disk acknowledges its removal.
+  if (disk.is_failed) return !disk.is_draining && !IsDiskReplaced(servers, disk);
+  return disk.is_reconciled && view.condition != DiskCondition::kHealthy;
+}
+
 const char* GetDiskStateName(const DiskRecord& disk, const DiskView& view) {
   if (disk.is_failed) return "failed";
   if (!disk.is_reconciled) return "reconciling";
@@ -80,9 +94,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
       const DiskView view = GetDiskView(context, disk);
       AddSpace(view, status);
       AddSpace(view, *rack);
-      const std::string_view state = GetDiskStateName(servers.GetDisk(disk), view);
-      if (state == "failed" || state == "unhealthy")
-        status.set_faulty_disks(status.faulty_disks() + 1);
+      if (IsDiskFaulty(servers, disk, view)) status.set_faulty_disks(status.faulty_disks() + 1);
     }
     if (includes_servers) DescribeServer(context, monitor, index, *status.add_servers());
   }
@@ -126,8 +138,6 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   set_gauge("scrub_period_seconds", "The value of scrub.period", status.scrub().period_seconds());
   set_gauge("faulty_disks", "Disks of live servers that are failed or unhealthy",
             status.faulty_disks());
-  set_gauge("damaged_replicas", "Damaged replicas found since this master became the leader",
-            status.scrub().damaged_replicas_found());
   set_gauge("writable_racks", "Racks that accept new chunks", status.writable_racks());
   set_gauge("capacity_bytes", "Raw space of the live chunkservers", status.capacity_bytes());
   set_gauge("available_bytes", "Free raw space of the live chunkservers", status.available_bytes());

@@ -1,7 +1,7 @@
 import { createElement, createSvgElement, formatTime } from "./format.js";
 
 const HEIGHT = 170;
-const MARGIN = { left: 66, right: 4, top: 8, bottom: 20 };
+const MARGIN = { left: 62, right: 4, top: 8, bottom: 20 };
 const TICK_COUNT = 4;
 const MIN_SPAN_MS = 60_000;
 // A longer interval between two samples is drawn as a gap.
