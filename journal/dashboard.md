@@ -19,7 +19,7 @@ Only the chosen options were built; the others were rejected on reasoning.
 ## Measurements
 
 An idle local cluster of 15 nodes on a heavily loaded machine, 60 s, one scrape per 15 s, one run: a chunkserver
-used 0.22% of a core and peaked at 18.5 MiB; the leader used 1.9% and 20.0 MiB. The cost of sampling at 12,000
+used 0.20% of a core and peaked at 19.0 MiB; the leader used 1.7% and 21.3 MiB. The cost of sampling at 12,000
 servers was not measured.
 
 ## What reading the output found
