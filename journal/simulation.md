@@ -73,6 +73,13 @@ lack of space while disks are full, and a streaming append that reports having s
 The first version restarted servers after disk errors, as an operator would. That would have hidden
 the two chunkserver bugs whenever the fault was an EIO, and was removed.
 
+## The 20,000-seed run
+
+Seeds 1 to 14,000 ran at commit 98e3089, and six failed: 7342, and five through the wrong probe
+(3027, 3749, 4987, 9890, 10654). Seeds 14,001 to 20,000 ran at commit 40d2d66, after both fixes, and
+none failed; they took 36 CPU minutes with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. No seed of any run
+found lost data or a wrong answer. Seeds 1 to 60 also passed under ASan and UBSan.
+
 ## Not covered
 
 Replacement of a master, restore from a backup, teams and quotas, overload, and the repair bandwidth

@@ -17,7 +17,7 @@ if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100)
 
   # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
-  foreach(seed 794 1409 2374 3027 3749 4443 7342)
+  foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654)
     add_test(NAME simulation_seed_${seed} COMMAND rackfs_simulate --seed ${seed})
   endforeach()
 endif()
