@@ -27,6 +27,7 @@ install(DIRECTORY include/rackfs TYPE INCLUDE)
 install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/completion.sh RENAME rackfs
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install(DIRECTORY ${packaging_directory}/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/rackfs)
 install(DIRECTORY docs examples TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 

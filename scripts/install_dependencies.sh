@@ -13,9 +13,10 @@ if [[ ${1:-} == lint ]]; then
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
     libcurl4-openssl-dev librados-dev shellcheck spin)
 fi
-[[ ${1:-} != package ]] || packages+=(dpkg-dev file g++ git)
+[[ ${1:-} != package ]] || packages+=(dpkg-dev file)
 if [[ ${1:-} == test ]]; then
   packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
+  packages+=(g++ git systemd)
   packages+=(iproute2 nftables procps python3-nftables)
   packages+=(awscli openssl python3-boto3 rclone restic samtools)
   packages+=(chromium chromium-driver prometheus python3-selenium)

@@ -12,6 +12,7 @@
 #include "chunkserver/chunkserver.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
+#include "protocol/signed_message.h"
 #include "rpc/rpc_client.h"
 #include "runtime/disk.h"
 #include "runtime/linux/linux_runtime.h"
@@ -176,6 +177,7 @@ class Benchmark {
     grant_.set_chunk_id(stream + 1);
     grant_.set_operation(operation);
     grant_.set_length(kMaxChunkBytes);
+    grant_.set_format_version(kChunkTokenFormatVersion);
     grant_.set_expiry_unix_ms(runtime_.GetUnixTimeMs() + 60'000);
     return keys_.Sign(SignaturePurpose::kChunkToken, grant_.SerializeAsString());
   }

@@ -37,6 +37,11 @@ absl::StatusOr<proto::ChunkGrant> CheckToken(ServerContext& server, const std::s
   auto grant =
       ParseSignedMessage<proto::ChunkGrant>(server.keys, SignaturePurpose::kChunkToken, token);
   if (!grant) return absl::PermissionDeniedError("chunk token has an invalid signature");
+  if (grant->format_version() != kChunkTokenFormatVersion) {
+    return absl::UnimplementedError(
+        absl::StrFormat("unknown chunk token format: expected_version=%d actual_version=%d",
+                        kChunkTokenFormatVersion, grant->format_version()));
+  }
   if (grant->operation() != operation || offset < grant->offset() ||
       offset + length - grant->offset() > grant->length()) {
     return absl::PermissionDeniedError(absl::StrFormat(

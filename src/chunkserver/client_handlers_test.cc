@@ -199,6 +199,11 @@ TEST_F(TokenTest, RefusesInvalidSignature) {
   }
 }
 
+TEST_F(TokenTest, RefusesUnknownVersion) {
+  grant_.set_format_version(kChunkTokenFormatVersion + 1);
+  EXPECT_TRUE(absl::IsUnimplemented(ReadWithToken(SignGrant(grant_))));
+}
+
 TEST_F(TokenTest, CoversOnlyItsOperationAndRange) {
   grant_.set_offset(100);
   grant_.set_length(100);

@@ -13,6 +13,10 @@ namespace {
 // A reply to an earlier heartbeat than this many may be a replay, and is ignored.
 constexpr uint64_t kMaxReplyAge = 64;
 
+// The intervals, in heartbeats, to the first warning about missing replies and between later ones.
+constexpr uint64_t kFirstWarningAge = 20;
+constexpr uint64_t kWarningPeriod = 240;
+
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
@@ -40,6 +44,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
     const std::string datagram =
         keys_.Sign(SignaturePurpose::kHeartbeat, heartbeat.SerializeAsString());
     for (const Address& address : GetMasterAddresses()) socket->Send(address, datagram);
+    WarnIfUnanswered();
     // The jitter separates the heartbeats of servers that started together.
     co_await runtime_.Sleep(settings.heartbeat_interval -
                             runtime_.AddJitter(settings.heartbeat_interval / 16));
@@ -85,6 +90,17 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
     host_server_count = std::max(host_server_count, master.host_server_count);
   }
   exchange_.PublishMasterView({clock_offset_ms, host_server_count});
+}
+
+// A master does not reply to a heartbeat that it cannot authenticate.
+void HeartbeatSender::WarnIfUnanswered() const {
+  uint64_t age = sequence_;
+  for (const auto& [name, master] : replies_) age = std::min(age, sequence_ - master.sequence);
+  if (age % kWarningPeriod != kFirstWarningAge) return;
+  spdlog::warn(
+      "no master has answered the last {} heartbeats; check that the masters run, that their UDP "
+      "ports are reachable, and that key_file has the cluster's key",
+      age);
 }
 
 bool HeartbeatSender::IsRecent(uint64_t sequence) const {

@@ -37,6 +37,7 @@ class HeartbeatSender {
   Task<std::unique_ptr<DatagramSocket>> OpenSocket();
   Task<> ReceiveReplies(DatagramSocket& socket);
   void HandleReply(const proto::HeartbeatReply& reply);
+  void WarnIfUnanswered() const;
   bool IsRecent(uint64_t sequence) const;
   std::set<Address> GetMasterAddresses() const;
 

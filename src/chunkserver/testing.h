@@ -138,6 +138,7 @@ class ChunkserverFixture {
     proto::ChunkGrant grant;
     grant.set_chunk_id(chunk_id);
     if (!chain.empty()) grant.set_operation(proto::ChunkGrant::OPERATION_WRITE);
+    grant.set_format_version(kChunkTokenFormatVersion);
     grant.set_expiry_unix_ms(runtime_.GetUnixTimeMs() + 60'000);
     grant.set_length(kMaxChunkBytes);
     for (const TestNode* node : chain) *grant.add_replicas() = GetLocation(*node);

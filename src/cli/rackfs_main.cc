@@ -40,6 +40,7 @@ void AddCommands(Command& root) {
 
   root.BeginSection("Administration");
   AddStatusCommand(root);
+  AddWaitHealthyCommand(root);
   AddFsckCommand(root);
   AddAuditCommand(root);
   AddTeamCommands(root);
@@ -48,6 +49,7 @@ void AddCommands(Command& root) {
   root.BeginSection("Servers");
   AddClusterCommands(root);
   AddInitCommand(root);
+  AddClusterKeyCommands(root);
   AddServerCommands(root);
   AddMasterStateCommands(root);
   AddMountCommand(root);

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/check.h"
+#include "protocol/signed_message.h"
 
 namespace rackfs {
 namespace {
@@ -110,6 +111,7 @@ bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
 }
 
 std::string ChunkLocator::SignGrant(proto::ChunkGrant grant) const {
+  grant.set_format_version(kChunkTokenFormatVersion);
   grant.set_expiry_unix_ms(liveness_.GetClusterTimeMs() + ToMilliseconds(settings_.token_lifetime));
   return keys_.Sign(SignaturePurpose::kChunkToken, grant.SerializeAsString());
 }

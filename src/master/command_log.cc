@@ -39,6 +39,7 @@ absl::Status CommandLog::CheckLeadership() const {
 // Not a coroutine, so that `command` is freed while it is still in the cache.
 template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
+  command.set_format_version(kCommandFormatVersion);
   command.set_time_unix_ms(GetClusterTimeMs());
   return ParseResult<Result>(log_.Propose(command.SerializeAsString(), deadline));
 }

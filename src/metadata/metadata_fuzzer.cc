@@ -104,6 +104,8 @@ void RunInput(FuzzedDataProvider& input) {
     }
     std::string bytes = command.SerializeAsString();
     EditBytes(input, bytes);
+    if (command.ParseFromString(bytes) && command.format_version() > kCommandFormatVersion)
+      continue;
     state.Apply(1000 + count, bytes);
 
     auto query = ParseText<proto::QueryRequest>(input.PickValueInArray(kQueries));

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <limits>
+
+#include <spdlog/spdlog.h>
 
 #include "common/error_proto.h"
 #include "common/status.h"
@@ -42,6 +45,15 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
   return absl::OkStatus();
 }
 
+// Skipping a chosen command would make this master's state differ from that of the others.
+[[noreturn]] void ExitForUnknownVersion(LogIndex log_index, const proto::Command& command) {
+  spdlog::critical(
+      "unknown command format version, so this master needs a newer rackfs: log_index={} "
+      "expected_version={} actual_version={}",
+      log_index, kCommandFormatVersion, command.format_version());
+  std::_Exit(EXIT_FAILURE);
+}
+
 std::string EncodeResult(const absl::Status& status, LogIndex log_index) {
   proto::CommandResult result;
   if (!status.ok()) *result.mutable_error() = EncodeError(status);
@@ -66,6 +78,7 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   auto& parsed = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
   if (!parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) parsed.Clear();
+  if (parsed.format_version() > kCommandFormatVersion) ExitForUnknownVersion(log_index, parsed);
 
   Tables& tables = *tables_;
   const int64_t time_unix_ms = ClampTime(parsed.time_unix_ms());

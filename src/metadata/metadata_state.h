@@ -23,6 +23,8 @@ namespace metadata {
 struct Tables;
 }  // namespace metadata
 
+inline constexpr uint32_t kCommandFormatVersion = 1;
+
 // The replicated state of the masters: namespace, teams, sessions and the ClusterState. It applies
 // serialized proto::Command messages, and is deterministic and I/O-free.
 //
@@ -33,7 +35,8 @@ class MetadataState : public StateMachine {
   MetadataState();
   ~MetadataState() override;
 
-  // Returns a serialized MutationResponse for a ClientCommand, otherwise a CommandResult.
+  // Returns a serialized MutationResponse for a ClientCommand, otherwise a CommandResult. Ends the
+  // process if the version of `command` exceeds kCommandFormatVersion.
   std::string Apply(LogIndex log_index, std::string_view command) override;
   std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
   std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;

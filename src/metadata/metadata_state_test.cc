@@ -4,6 +4,9 @@
 #include <functional>
 #include <random>
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "metadata/namespace_model.h"
 #include "metadata/state_fixture.h"
 #include "metadata/usage.h"
@@ -269,6 +272,15 @@ TEST_P(RandomOperationsTest, AgreeWithModelAndLeaveNoChunkAfterPurge) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperationsTest, testing::Range(0, 8));
 INSTANTIATE_TEST_SUITE_P(Regressions, RandomOperationsTest, testing::Values(32));
+
+TEST(MetadataStateDeathTest, ExitsOnUnknownCommandVersion) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("death_test"));
+  proto::Command command;
+  command.set_format_version(kCommandFormatVersion + 1);
+
+  EXPECT_EXIT(MetadataState().Apply(7, command.SerializeAsString()),
+              testing::ExitedWithCode(EXIT_FAILURE), "log_index=7 .* actual_version=2");
+}
 
 }  // namespace
 }  // namespace rackfs::metadata

@@ -9,6 +9,7 @@
 namespace rackfs {
 
 inline constexpr uint32_t kHeartbeatFormatVersion = 1;
+inline constexpr uint32_t kChunkTokenFormatVersion = 1;
 
 // Returns the Protobuf message inside `signed_message` (a chunk token, heartbeat or heartbeat
 // reply), or nullopt if the signature or the encoding is invalid.

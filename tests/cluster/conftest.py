@@ -7,6 +7,7 @@ import uuid
 import pytest
 from botocore.exceptions import ClientError
 
+from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import LocalCluster
 from s3_gateway import Gateway
 
@@ -41,6 +42,21 @@ def cluster(tmp_path):
     new_cluster = LocalCluster(tmp_path / "cluster")
     yield new_cluster
     remove_cluster(new_cluster)
+
+
+@pytest.fixture
+def deployed_cluster(tmp_path):
+    """A running, encrypted cluster of three masters and four racks from `rackfs init`."""
+    new_cluster = DeployedCluster(tmp_path / "cluster")
+    new_cluster.racks = generate_loopback_racks(4)
+    new_cluster.masters = {f"master{number}": new_cluster.racks[f"rack{number}"][0]
+                           for number in (1, 2, 3)}
+    try:
+        new_cluster.apply_topology()
+        new_cluster.wait_until_healthy()
+        yield new_cluster
+    finally:
+        remove_cluster(new_cluster)
 
 
 @pytest.fixture(scope="session")

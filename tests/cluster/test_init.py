@@ -79,11 +79,12 @@ def test_windows_encoding_and_host_case_change_nothing(tmp_path):
     ('host = "store21"', 'host = "store99"', "store99 is in no rack"),
     ('racks = ["rack5"]', 'racks = ["rack9"]', "unknown rack rack9"),
     ("port = 7101", "port = 7000", "master5 already uses port 7000"),
-    ("port = 7101", "port = 70000", "1 to 65535"),
+    ("port = 7101", "port = 70000", "1 to 64535"),
+    ("port = 7101", "port = 8100", "store51 already uses port 8100"),
     ("/mnt/disk3", "/mnt/disk1/more", "overlaps /mnt/disk1"),
     ("/mnt/disk3", "disk3", "absolute path"),
     ('name = "master1"', 'name = "rack2"', "has the name rack2"),
-    ('"10Gbit"', '"10G"', "topology.toml:4"),
+    ('"10Gbit"', '"10G"', "topology.toml:5"),
     ("port = 7101", "prot = 7101", 'unknown key "prot"'),
 ])
 def test_unsafe_topology_is_refused(tmp_path, old_text, new_text, expected_error):

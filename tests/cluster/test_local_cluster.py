@@ -3,11 +3,12 @@
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, CommandLine, generate_bytes, wait_until
+from local_cluster import MIB, CommandLine, LocalCluster, generate_bytes, wait_until
 
 SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1")
 CONTENT = generate_bytes(3 * MIB)
@@ -148,3 +149,17 @@ def test_encryption_is_default_of_servers_and_clients(cluster):
 
     cluster.write_file("/file", CONTENT)
     assert cluster.read_file("/file") == CONTENT
+
+
+def test_concurrently_started_clusters_use_distinct_ports(tmp_path):
+    clusters = [LocalCluster(tmp_path / str(index)) for index in range(8)]
+    try:
+        with ThreadPoolExecutor(len(clusters)) as executor:
+            list(executor.map(lambda cluster: cluster.start_nodes("--racks=3"), clusters))
+        addresses = [address for cluster in clusters for node in cluster.get_nodes()
+                     for address in (node.address, node.http_address)]
+    finally:
+        for cluster in clusters:
+            cluster.stop_nodes()
+
+    assert len(set(addresses)) == len(addresses)

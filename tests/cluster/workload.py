@@ -29,13 +29,13 @@ class Worker:
     def generate_content(self, max_size):
         return self.generator.randbytes(self.generator.randint(1, max_size))
 
-    def run_steps(self, stop_event):
+    def run_steps(self, stop_event, pause_seconds):
         try:
             while not stop_event.is_set():
                 start_time = time.monotonic()
                 self.run_step(len(self.step_times))
                 self.step_times.append((start_time, time.monotonic()))
-                stop_event.wait(0.02)
+                stop_event.wait(pause_seconds)
         except Exception as error:
             self.error = error
 
@@ -124,12 +124,13 @@ class Reader(Worker):
 class Workload:
     """A context manager that runs one thread for each worker."""
 
-    def __init__(self, client, root="/load", command_timeout="60s"):
+    def __init__(self, client, root="/load", command_timeout="60s", pause_seconds=0.02):
         worker_types = [Uploader, Appender, RecordAppender, RecordAppender, Renamer, Reader]
         self.workers = [worker_type(client, f"{root}/{index}", f"{root}/{index}", command_timeout)
                         for index, worker_type in enumerate(worker_types)]
         self.stop_event = threading.Event()
-        self.threads = [threading.Thread(target=worker.run_steps, args=[self.stop_event])
+        self.threads = [threading.Thread(target=worker.run_steps,
+                                         args=[self.stop_event, pause_seconds])
                         for worker in self.workers]
 
     def __enter__(self):

@@ -52,8 +52,7 @@ absl::Status WaitForDrain(Client& client, const proto::DrainRequest& request, Du
     if (now - progress_time > timeout) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "no replica left %s for %s, so it is not safe to remove; the drain stays in effect. "
-          "Check "
-          "in `rackfs status` that three other racks have space, then repeat the command",
+          "Check in `rackfs status` that three other racks have space, then repeat the command",
           request.target(), FormatDuration(timeout)));
     }
     std::this_thread::sleep_for(kDrainPollInterval);
@@ -123,21 +122,26 @@ void AddRemoveServerCommand(Command& root) {
   });
 }
 
-void AddReplaceMasterCommand(Command& root) {
-  Command& command = root.AddCommand("replace-master", "Replace a member of the master group");
-  const auto& old_name = command.AddArgument("OLD", "Name of the master to remove");
+// Without `old_name`, the group grows.
+void SetMembershipAction(Command& command, const std::string* old_name) {
   const auto& new_name = command.AddArgument("NEW", "Name of the new master, which is running");
   const auto& address = command.AddOption("--address", "HOST:PORT", "Address of the new master");
   const auto& rack = command.AddOption("--rack", "RACK", "Rack of the new master");
   command.RequireOption("--address");
   command.RequireOption("--rack");
-  SetAdministrationAction(command, [&](proto::AdministrationRequest& request) {
+  SetAdministrationAction(command, [&, old_name](proto::AdministrationRequest& request) {
     auto& replacement = *request.mutable_replace_master();
-    replacement.set_old_name(old_name);
+    if (old_name != nullptr) replacement.set_old_name(*old_name);
     replacement.set_new_name(new_name);
     replacement.set_new_address(*address);
     replacement.set_new_rack(*rack);
   });
+}
+
+void AddMembershipCommands(Command& root) {
+  SetMembershipAction(root.AddCommand("add-master", "Add a member to the master group"), nullptr);
+  Command& command = root.AddCommand("replace-master", "Replace a member of the master group");
+  SetMembershipAction(command, &command.AddArgument("OLD", "Name of the master to remove"));
 }
 
 }  // namespace
@@ -147,7 +151,7 @@ void AddAdministrationCommands(Command& root) {
   AddMaintenanceCommand(root);
   AddBackgroundCommand(root);
   AddRemoveServerCommand(root);
-  AddReplaceMasterCommand(root);
+  AddMembershipCommands(root);
   SetAdministrationAction(
       root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state"),
       [](proto::AdministrationRequest& request) { request.mutable_accept_restore(); });

@@ -21,7 +21,8 @@ void AddInspectionCommands(Command& root);
 void AddFsckCommand(Command& root);
 void AddAuditCommand(Command& root);
 void AddStatusCommand(Command& root);
-// drain, maintenance, background, remove-server, replace-master, accept-restore
+void AddWaitHealthyCommand(Command& root);
+// drain, maintenance, background, remove-server, add-master, replace-master, accept-restore
 void AddAdministrationCommands(Command& root);
 void AddTeamCommands(Command& root);
 void AddMountCommand(Command& root);
@@ -29,6 +30,8 @@ void AddS3Command(Command& root);
 // cluster up, ps, down
 void AddClusterCommands(Command& root);
 void AddInitCommand(Command& root);
+// cluster-key add, activate, retire
+void AddClusterKeyCommands(Command& root);
 // master, chunkserver, format, settings
 void AddServerCommands(Command& root);
 // master-state backup, restore, inspect, recover

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands/commands.h"
+#include "cli/node/data_directories.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "common/status.h"
@@ -44,17 +45,18 @@ class MasterStateTool {
 
   absl::Status RestoreBackup(const fs::path& path) {
     ASSIGN_OR_RETURN(const auto input, OpenParentDirectory(path));
-    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_));
   }
 
   absl::Status RecoverFromSurvivor(bool allow_damage) {
-    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage));
   }
 
   absl::Status InspectDirectory(bool is_json) {
-    ASSIGN_OR_RETURN(const auto disk, runtime_.OpenDisk(data_directory_));
+    RETURN_IF_ERROR(CheckMasterDirectory(data_directory_));
+    ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     ASSIGN_OR_RETURN(const MasterDirectoryInfo state,
                      runtime_.RunUntilComplete(InspectMasterDirectory(runtime_, *disk, options_)));
     const Json report = {{"ballot_round", state.last_ballot.round},
@@ -66,6 +68,11 @@ class MasterStateTool {
   }
 
  private:
+  absl::StatusOr<std::shared_ptr<Disk>> OpenDataDirectory() {
+    RETURN_IF_ERROR(CheckDirectoryOwner(data_directory_));
+    return runtime_.OpenDisk(data_directory_);
+  }
+
   absl::StatusOr<std::shared_ptr<Disk>> OpenParentDirectory(const fs::path& path) {
     return runtime_.OpenDiskWithoutLock(fs::absolute(path).parent_path());
   }
@@ -73,7 +80,7 @@ class MasterStateTool {
   absl::Status FinishRestore(Task<absl::StatusOr<uint64_t>> restore) {
     RETURN_IF_ERROR(runtime_.RunUntilComplete(std::move(restore)).status());
     PrintLine(options_.name + " now holds the state of a new master group. Next:");
-    PrintLine("  1. Stop the other masters and empty their data directories.");
+    PrintLine("  1. Stop the other masters, empty their data directories and run `rackfs format`.");
     PrintLine("  2. Start all masters.");
     PrintLine("  3. Check the files, then run `rackfs accept-restore`.");
     return absl::OkStatus();

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr int64_t kDefaultMasterPort = 7000;
 constexpr int64_t kDefaultChunkserverPort = 7100;
+constexpr int64_t kHttpPortOffset = 1000;
 constexpr size_t kMaxNodeCount = 100'000;
 constexpr size_t kMaxHostDirectoryCount = 1000;
 // Leaves room for a port in the name of a chunkserver.
@@ -60,8 +61,9 @@ bool AreNested(const std::string& first_path, const std::string& second_path) {
 
 int64_t ReadPort(ConfigFile& table, int64_t default_port) {
   const int64_t port = table.GetInteger("port", default_port);
-  if (port < 1 || port > UINT16_MAX) table.RejectValue("port", "expected 1 to 65535");
-  return port;
+  if (port >= 1 && port <= UINT16_MAX - kHttpPortOffset) return port;
+  table.RejectValue("port", "expected 1 to 64535, because HTTP uses this port plus 1000");
+  return default_port;
 }
 
 std::string NormalizeDirectory(ConfigFile& table, const std::string& key, const std::string& text) {
@@ -80,6 +82,9 @@ class TopologyReader {
     common_config_.key_file = kKeyFileName;
     common_config_.encryption = file.GetFlag("encryption", true);
     common_config_.settings = ReadSettings(file);
+    common_config_.http_certificate_file = file.GetString("http_certificate_file", "");
+    common_config_.http_private_key_file = file.GetString("http_private_key_file", "");
+    audit_log_directory_ = file.GetString("audit_log_directory", "");
     if (file.HasKey("listen_host")) listen_host_ = file.GetString("listen_host");
     std::vector<ConfigFile> racks = file.GetTables("racks");
     std::vector<ConfigFile> masters = file.GetTables("masters");
@@ -198,9 +203,11 @@ class TopologyReader {
                                absl::StrCat("a cluster has at most ", kMaxNodeCount, " nodes"));
     }
     Host& host = hosts_.at(host_name);
-    if (const auto [position, is_new] = host.nodes_by_port.emplace(port, name); !is_new) {
+    for (const int64_t used_port : {port, port + kHttpPortOffset}) {
+      const auto [position, is_new] = host.nodes_by_port.emplace(used_port, name);
+      if (is_new) continue;
       table.RejectValue("port", absl::StrFormat("%s already uses port %d on host %s",
-                                                position->second, port, host_name));
+                                                position->second, used_port, host_name));
     }
     ReserveName(table, is_master ? "name" : "hosts", name);
     for (const std::string& path : directories) {
@@ -213,7 +220,11 @@ class TopologyReader {
     node.host = host_name;
     node.address = FormatAddress(host_name, port);
     node.listen_address = FormatAddress(SelectListenHost(host_name), port);
+    node.http_address = FormatAddress(SelectListenHost(host_name), port + kHttpPortOffset);
     node.directories = directories;
+    if (is_master && !audit_log_directory_.empty()) {
+      node.audit_log_file = fs::path(audit_log_directory_) / (name + ".audit.log");
+    }
   }
 
   // On Debian a machine's own name resolves to 127.0.1.1, which others cannot reach.
@@ -224,6 +235,7 @@ class TopologyReader {
   }
 
   NodeConfig common_config_;
+  std::string audit_log_directory_;
   std::optional<std::string> listen_host_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, std::vector<std::string>> hosts_by_rack_;

@@ -1,0 +1,89 @@
+"""The procedures of docs/operations.md, on a cluster from `rackfs init`."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MIB, generate_bytes, wait_until
+from workload import Workload
+
+CONTENT = generate_bytes(8 * MIB)
+
+
+def test_group_grows_from_three_to_five_masters(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.racks["rack5"] = [cluster.racks["rack4"][0].removesuffix("4") + "5"]
+    cluster.masters |= {"master4": cluster.racks["rack4"][0], "master5": cluster.racks["rack5"][0]}
+
+    with Workload(cluster) as workload:
+        cluster.apply_topology()
+        for node in cluster.nodes["master4"], cluster.nodes["master5"]:
+            cluster.run_command("add-master", node.name, "--address", node.address,
+                                "--rack", node.rack)
+        cluster.wait_until_healthy()
+        cluster.stop_node("master1")
+        cluster.stop_node("master2")
+        workload.wait_for_steps(3)
+
+    workload.verify_results()
+    assert len(cluster.get_report("status")["masters"]) == 5
+
+
+def test_replaced_disks_are_refilled_after_format(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", CONTENT)
+
+    for node in cluster.get_nodes(rack="rack1"):
+        cluster.stop_node(node.name)
+        shutil.rmtree(node.data_directory)
+        Path(node.data_directory).mkdir()
+        assert "mount may be missing" in cluster.get_error(node.role, "--config", node.config_file)
+        cluster.run_command("format", "--config", node.config_file, "--allow-root-file-system")
+        cluster.start_node(node.name)
+
+    cluster.wait_until_healthy()
+    assert cluster.find_underreplicated_chunks(["/file"]) == []
+    assert cluster.read_file("/file") == CONTENT
+
+
+def test_destroyed_server_is_drained_and_removed(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", CONTENT)
+    [name] = cluster.racks["rack4"]
+    cluster.remove_node(name)
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["suspect"] == 1)
+    assert "suspect" in cluster.get_error("wait-healthy", "--timeout=1s")
+
+    cluster.run_command("drain", name)
+    cluster.run_command("remove-server", name)
+
+    cluster.wait_until_healthy()
+    assert cluster.find_underreplicated_chunks(["/file"]) == []
+    assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
+
+
+def compute_crc32c(content):
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+@pytest.mark.parametrize("role, name", [("master", "paxos/manifest"), ("chunkserver", "identity")])
+def test_data_directory_of_newer_version_is_refused_and_unchanged(deployed_cluster, role, name):
+    [node] = deployed_cluster.get_nodes(rack="rack1", role=role)
+    deployed_cluster.stop_node(node.name)
+    path = Path(node.data_directory) / name
+    # A checksum line precedes the message, whose first field is format_version.
+    message = b"\x08\x02" + path.read_bytes().partition(b"\n\x08\x01")[2]
+    content = b"%08x\n" % compute_crc32c(message) + message
+    path.write_bytes(content)
+
+    error = deployed_cluster.get_error(role, "--format", "--config", node.config_file)
+
+    assert re.search(r"unknown .*format.* actual(_version)?=2", error)
+    assert path.read_bytes() == content
