@@ -2,3 +2,7 @@ rackfs_add_module(control_model DEPENDS rackfs_control)
 
 add_executable(policy_benchmark policy_benchmark_main.cc)
 target_link_libraries(policy_benchmark PRIVATE rackfs_control_model)
+
+find_package(CLI11 REQUIRED)
+add_executable(durability_simulation durability_main.cc)
+target_link_libraries(durability_simulation PRIVATE rackfs_control_model CLI11::CLI11)

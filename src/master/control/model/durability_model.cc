@@ -1,0 +1,202 @@
+#include "master/control/model/durability_model.h"
+
+#include <algorithm>
+
+#include "master/control/control_settings.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kYear = 365 * 24h;
+
+// The leader schedules whenever a task ends. Copying one sample takes at least 140 s.
+constexpr Duration kPassInterval = 5s;
+
+constexpr int kTrialRoundsPerYear = 32;
+
+double ToYears(Duration duration) { return ToSeconds(duration) / ToSeconds(kYear); }
+
+}  // namespace
+
+DurabilityModel::DurabilityModel(const Options& options)
+    : options_(options),
+      layout_(options.cluster, options.disk_capacities, options.sample_count),
+      server_count_(layout_.GetDisks().size()),
+      budget_(layout_.GetCatalog(), options.cluster.bandwidths),
+      queue_(layout_.GetCatalog(), budget_),
+      scheduler_(layout_.GetCatalog(), layout_.GetPolicy(), queue_, budget_),
+      random_(~options.cluster.seed),
+      is_sample_busy_(options.sample_count) {}
+
+DurabilityModel::YearResult DurabilityModel::RunYear() {
+  const TimePoint end_time = now_ + kYear;
+  ScheduleFailures(end_time);
+  for (int round = 0; round < kTrialRoundsPerYear; ++round) {
+    events_.emplace(now_ + Duration(random_() % kYear.count()), [this] {
+      result_.power_cut_loss_probability +=
+          layout_.SampleLossProbability(GetPowerCutFailureCount(), random_) / kTrialRoundsPerYear;
+    });
+  }
+  while (now_ < end_time) {
+    const TimePoint event_time = events_.empty() ? end_time : events_.begin()->first;
+    const TimePoint pass_time = incidents_.empty() ? event_time : now_ + kPassInterval;
+    while (!events_.empty() && events_.begin()->first <= std::min(pass_time, end_time)) {
+      const auto event = events_.extract(events_.begin());
+      AdvanceTime(event.key());
+      event.mapped()();
+    }
+    AdvanceTime(std::min(pass_time, end_time));
+    RunRepairPass();
+  }
+  ReplaceOldData();
+  layout_.Rebalance();
+  result_.copyset_count = layout_.CountCopysets();
+  std::tie(result_.min_used_fraction, result_.max_used_fraction) = layout_.GetUsedRange();
+  return std::exchange(result_, {});
+}
+
+void DurabilityModel::ScheduleFailures(TimePoint end_time) {
+  SchedulePoissonEvents(options_.disk_failure_rate * static_cast<double>(server_count_), end_time,
+                        [this] { StartIncident(IncidentKind::kDiskFailure, DrawLiveDisks(1)); });
+  SchedulePoissonEvents(options_.rack_loss_rate, end_time,
+                        [this] { StartIncident(IncidentKind::kRackLoss, DrawRack()); });
+  SchedulePoissonEvents(options_.power_cut_rate, end_time, [this] {
+    StartIncident(IncidentKind::kPowerCut, DrawLiveDisks(GetPowerCutFailureCount()));
+  });
+}
+
+void DurabilityModel::SchedulePoissonEvents(double yearly_rate, TimePoint end_time,
+                                            const std::function<void()>& event) {
+  if (yearly_rate == 0) return;
+  std::exponential_distribution<double> years_between_events(yearly_rate);
+  for (double years = years_between_events(random_); years < ToYears(end_time - now_);
+       years += years_between_events(random_)) {
+    events_.emplace(now_ + FromSeconds(years * ToSeconds(kYear)), event);
+  }
+}
+
+std::vector<DiskIndex> DurabilityModel::DrawLiveDisks(size_t count) {
+  std::vector<DiskIndex> disks;
+  while (disks.size() < count) {
+    const auto disk = static_cast<DiskIndex>(random_() % layout_.GetDisks().size());
+    if (layout_.IsAlive(disk) && std::ranges::count(disks, disk) == 0) disks.push_back(disk);
+  }
+  return disks;
+}
+
+std::vector<DiskIndex> DurabilityModel::DrawRack() {
+  const auto rack = static_cast<RackIndex>(random_() % options_.cluster.rack_sizes.size());
+  std::vector<DiskIndex> disks;
+  for (DiskIndex disk = 0; disk < layout_.GetDisks().size(); ++disk) {
+    if (layout_.IsAlive(disk) && layout_.GetDisks()[disk].rack == rack) disks.push_back(disk);
+  }
+  return disks;
+}
+
+size_t DurabilityModel::GetPowerCutFailureCount() const {
+  return std::lround(options_.power_cut_fraction * static_cast<double>(server_count_));
+}
+
+void DurabilityModel::StartIncident(IncidentKind kind, const std::vector<DiskIndex>& disks) {
+  incidents_.emplace_back(kind, now_, disks);
+  for (const DiskIndex disk : disks) {
+    FailDisk(disk);
+    events_.emplace(now_ + ControlSettings().dead_timeout, [this, disk] { DeclareDead(disk); });
+    events_.emplace(now_ + options_.replacement_delay,
+                    [this, disk] { layout_.AddReplacement(disk); });
+  }
+}
+
+void DurabilityModel::FailDisk(DiskIndex disk) {
+  layout_.SetCondition(disk, DiskCondition::kSuspect);
+  last_replica_counts_.erase(disk);
+  // Rot stays undetected for half a scrub period on average.
+  const double rot_probability = options_.rot_rate * ToYears(ControlSettings().scrub_period / 2) *
+                                 static_cast<double>(server_count_) /
+                                 static_cast<double>(options_.sample_count * kReplicaCount);
+  for (const SampleIndex sample : layout_.ListSamples(disk)) {
+    const DiskList live_disks = layout_.ListLiveDisks(sample);
+    if (live_disks.empty()) AssessSample(sample);
+    if (live_disks.size() != 1) continue;
+    ++last_replica_counts_[live_disks.front()];
+    result_.last_replica_loss_count += rot_probability;
+  }
+}
+
+void DurabilityModel::DeclareDead(DiskIndex disk) {
+  layout_.SetCondition(disk, DiskCondition::kDead);
+  for (const SampleIndex sample : layout_.ListSamples(disk)) AssessSample(sample);
+}
+
+void DurabilityModel::AdvanceTime(TimePoint time) {
+  result_.last_replica_loss_count += options_.disk_failure_rate * ToYears(time - now_) *
+                                     static_cast<double>(last_replica_counts_.size());
+  now_ = time;
+}
+
+void DurabilityModel::RunRepairPass() {
+  std::erase_if(incidents_, [&](const Incident& incident) {
+    if (!std::ranges::all_of(incident.disks,
+                             [&](DiskIndex disk) { return layout_.IsEmpty(disk); })) {
+      return false;
+    }
+    result_.repair_seconds[static_cast<size_t>(incident.kind)].push_back(
+        ToSeconds(now_ - incident.start_time));
+    return true;
+  });
+  if (!std::exchange(is_pass_requested_, false)) return;
+  for (const RackIndex rack : scheduler_.StartPass(now_, {1, 1, 1, 1, 1})) {
+    while (const std::optional<RepairTask> task = scheduler_.CreateTask(rack)) {
+      for (const ChunkId sample : task->chunk_ids) is_sample_busy_[sample] = true;
+      events_.emplace(now_ + task->GetNominalDuration(), [this, task] { FinishTask(*task); });
+    }
+  }
+  // Postponed groups resume only in a pass.
+  is_pass_requested_ = budget_.GetReservationCount() == 0 && queue_.GetChunkCount() > 0;
+}
+
+void DurabilityModel::FinishTask(const RepairTask& task) {
+  budget_.ReleaseRate(task.resources, task.bytes_per_second);
+  const DiskIndex destination = *task.destination;
+  const auto is_alive = [&](DiskIndex disk) { return layout_.IsAlive(disk); };
+  for (const ChunkId chunk_id : task.chunk_ids) {
+    const auto sample = static_cast<SampleIndex>(chunk_id);
+    is_sample_busy_[sample] = false;
+    if (is_alive(destination) && std::ranges::any_of(task.sources, is_alive)) {
+      const DiskList live_disks = layout_.ListLiveDisks(sample);
+      if (live_disks.size() == 1 && --last_replica_counts_[live_disks.front()] == 0) {
+        last_replica_counts_.erase(live_disks.front());
+      }
+      const DiskIndex failed_disk =
+          std::ranges::max(layout_.GetSample(sample), {},
+                           [&](DiskIndex disk) { return layout_.GetDisks()[disk].condition; });
+      layout_.MoveReplica(sample, failed_disk, destination);
+    }
+    AssessSample(sample);
+  }
+}
+
+void DurabilityModel::AssessSample(SampleIndex sample) {
+  is_pass_requested_ = true;
+  if (is_sample_busy_[sample]) return;
+  // New data takes the place of lost data, so that later trials do not count the loss again.
+  if (layout_.ListLiveDisks(sample).empty()) layout_.RewriteSample(sample);
+  const auto [first, second, third] = layout_.GetSample(sample);
+  const ChunkAssessment assessment = AssessChunk({{first}, {second}, {third}}, layout_.GetDisks());
+  if (assessment.request) {
+    queue_.PutChunk(sample, ReplicaLayout::kSampleBytes, *assessment.request);
+  } else {
+    queue_.RemoveChunk(sample);
+  }
+}
+
+void DurabilityModel::ReplaceOldData() {
+  std::bernoulli_distribution is_replaced(options_.turnover_fraction);
+  for (SampleIndex sample = 0; sample < layout_.GetSampleCount(); ++sample) {
+    if (is_replaced(random_) && layout_.ListLiveDisks(sample).size() == kReplicaCount) {
+      layout_.RewriteSample(sample);
+    }
+  }
+}
+
+}  // namespace rackfs

@@ -1,0 +1,169 @@
+#include "master/control/model/replica_layout.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/check.h"
+#include "common/replica_digest.h"
+
+namespace rackfs {
+namespace {
+
+// Half of the tolerance of the Rebalancer, relative to a disk's share.
+constexpr double kBalanceMargin = 0.05;
+
+}  // namespace
+
+ReplicaLayout::ReplicaLayout(const ClusterModel::Options& options,
+                             const std::vector<uint64_t>& disk_capacities, size_t sample_count)
+    : cluster_(options), samples_(sample_count), samples_by_disk_(GetCatalog().GetDiskCount()) {
+  for (DiskIndex disk = 0; disk < GetCatalog().GetDiskCount(); ++disk) {
+    cluster_.SetCapacity(disk, disk_capacities[disk % disk_capacities.size()]);
+    disks_.push_back(GetCatalog().GetDisk(disk));
+  }
+  for (SampleIndex sample = 0; sample < sample_count; ++sample) PlaceSample(sample);
+}
+
+void ReplicaLayout::SetCondition(DiskIndex disk, DiskCondition condition) {
+  disks_[disk].condition = condition;
+  disks_[disk].is_reachable = condition == DiskCondition::kHealthy;
+  cluster_.GetCatalog().PutDisk(disk, disks_[disk]);
+}
+
+void ReplicaLayout::AddReplacement(DiskIndex failed_disk) {
+  const auto disk = static_cast<DiskIndex>(disks_.size());
+  const DiskView failed_view = disks_[failed_disk];
+  disks_.push_back({.rack = failed_view.rack,
+                    .server = disk,
+                    .capacity_bytes = failed_view.capacity_bytes,
+                    .available_bytes = failed_view.capacity_bytes});
+  samples_by_disk_.emplace_back();
+  cluster_.GetCatalog().PutDisk(disk, disks_.back());
+}
+
+DiskList ReplicaLayout::ListLiveDisks(SampleIndex sample) const {
+  DiskList disks;
+  std::ranges::copy_if(samples_[sample], std::back_inserter(disks),
+                       [&](DiskIndex disk) { return IsAlive(disk); });
+  return disks;
+}
+
+std::vector<SampleIndex> ReplicaLayout::ListSamples(DiskIndex disk) {
+  std::vector<SampleIndex>& samples = samples_by_disk_[disk];
+  std::ranges::sort(samples);
+  samples.erase(std::ranges::unique(samples).begin(), samples.end());
+  std::erase_if(
+      samples, [&](SampleIndex sample) { return std::ranges::count(samples_[sample], disk) == 0; });
+  return samples;
+}
+
+void ReplicaLayout::MoveReplica(SampleIndex sample, DiskIndex source, DiskIndex destination) {
+  std::ranges::replace(samples_[sample], source, destination);
+  samples_by_disk_[destination].push_back(sample);
+  ChangeUsedBytes(source, -int64_t{kSampleBytes});
+  ChangeUsedBytes(destination, kSampleBytes);
+}
+
+void ReplicaLayout::RewriteSample(SampleIndex sample) {
+  for (const DiskIndex disk : samples_[sample]) ChangeUsedBytes(disk, -int64_t{kSampleBytes});
+  PlaceSample(sample);
+}
+
+void ReplicaLayout::Rebalance() {
+  double total_capacity = 0;
+  for (const DiskView& view : disks_) {
+    if (view.is_reachable) total_capacity += static_cast<double>(view.capacity_bytes);
+  }
+  const double mean_used_fraction =
+      static_cast<double>(samples_.size() * kReplicaCount * kSampleBytes) / total_capacity;
+  for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+    for (SampleIndex sample = 0; sample < samples_.size(); ++sample) {
+      TryMove(sample, samples_[sample][replica_index], mean_used_fraction);
+    }
+  }
+}
+
+size_t ReplicaLayout::CountCopysets() const {
+  auto entries = SortByCopyset();
+  return std::ranges::unique(entries, {}, [](const auto& entry) { return entry.first; }).begin() -
+         entries.begin();
+}
+
+std::pair<double, double> ReplicaLayout::GetUsedRange() const {
+  std::pair<double, double> range = {1, 0};
+  for (const DiskView& view : disks_) {
+    if (!view.is_reachable) continue;
+    range = {std::min(range.first, view.GetUsedFraction()),
+             std::max(range.second, view.GetUsedFraction())};
+  }
+  return range;
+}
+
+double ReplicaLayout::SampleLossProbability(size_t failure_count, std::mt19937_64& random) const {
+  // Bit N of a disk's mask is set if the disk is dead in trial N.
+  constexpr int kTrialCount = 64;
+  std::vector<uint64_t> masks;
+  masks.reserve(disks_.size());
+  for (const DiskView& view : disks_) masks.push_back(view.is_reachable ? 0 : UINT64_MAX);
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    const uint64_t bit = uint64_t{1} << trial;
+    for (size_t count = 0; count < failure_count;) {
+      uint64_t& mask = masks[random() % masks.size()];
+      count += (mask & bit) == 0 ? 1 : 0;
+      mask |= bit;
+    }
+  }
+  uint64_t lossy_trials = 0;
+  for (const auto& [first, second, third] : samples_) {
+    lossy_trials |= masks[first] & masks[second] & masks[third];
+  }
+  return std::popcount(lossy_trials) / double{kTrialCount};
+}
+
+void ReplicaLayout::ChangeUsedBytes(DiskIndex disk, int64_t byte_delta) {
+  DiskView& view = disks_[disk];
+  RACKFS_CHECK(std::cmp_less_equal(byte_delta, view.available_bytes));
+  view.available_bytes -= byte_delta;
+  // The reserve takes the copies that are already running.
+  view.is_full = view.available_bytes < uint64_t{16} * kSampleBytes;
+  cluster_.GetCatalog().PutDisk(disk, view);
+}
+
+void ReplicaLayout::PlaceSample(SampleIndex sample) {
+  const absl::StatusOr<Placement> placement = cluster_.GetPlacement().ChoosePlacement({});
+  RACKFS_CHECK(placement.ok());
+  samples_[sample] = *placement;
+  for (const DiskIndex disk : *placement) {
+    samples_by_disk_[disk].push_back(sample);
+    ChangeUsedBytes(disk, kSampleBytes);
+  }
+}
+
+std::vector<std::pair<uint64_t, SampleIndex>> ReplicaLayout::SortByCopyset() const {
+  std::vector<std::pair<uint64_t, SampleIndex>> entries;
+  entries.reserve(samples_.size());
+  for (SampleIndex sample = 0; sample < samples_.size(); ++sample) {
+    uint64_t key = 0;
+    for (const DiskIndex disk : samples_[sample]) key += HashReplica(disk, disks_.size());
+    entries.emplace_back(key, sample);
+  }
+  std::ranges::sort(entries);
+  return entries;
+}
+
+void ReplicaLayout::TryMove(SampleIndex sample, DiskIndex source, double mean_used_fraction) {
+  const auto get_excess = [&](DiskIndex disk) {
+    return disks_[disk].GetUsedFraction() / mean_used_fraction - 1;
+  };
+  if (get_excess(source) <= 0) return;
+  DiskList kept_disks = ListLiveDisks(sample);
+  if (kept_disks.size() < kReplicaCount) return;
+  kept_disks.erase(std::ranges::find(kept_disks, source));
+  const DiskIndex destination =
+      std::ranges::min(GetPolicy().FindSubstitutes(kept_disks), {}, get_excess);
+  if (get_excess(destination) < (get_excess(source) > kBalanceMargin ? 0 : -kBalanceMargin)) {
+    MoveReplica(sample, source, destination);
+  }
+}
+
+}  // namespace rackfs

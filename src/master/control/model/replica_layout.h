@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "master/control/model/cluster_model.h"
+
+namespace rackfs {
+
+using SampleIndex = uint32_t;
+
+// The replica locations of a modelled cluster. A sample stands for several chunks that are placed
+// and repaired together. A failed disk stays in a sample until its replica is replaced.
+class ReplicaLayout {
+ public:
+  using Placement = PlacementPolicy::Placement;
+
+  // Close to the largest length that the repair queue accepts.
+  static constexpr uint32_t kSampleBytes = 4'000'000'000;
+
+  // Disk N gets capacity N modulo the size of `disk_capacities`.
+  ReplicaLayout(const ClusterModel::Options& options, const std::vector<uint64_t>& disk_capacities,
+                size_t sample_count);
+
+  const DiskCatalog& GetCatalog() { return cluster_.GetCatalog(); }
+  const PlacementPolicy& GetPolicy() { return cluster_.GetPlacement(); }
+  const std::vector<DiskView>& GetDisks() const { return disks_; }
+  bool IsAlive(DiskIndex disk) const { return disks_[disk].is_reachable; }
+  bool IsEmpty(DiskIndex disk) const { return disks_[disk].GetUsedFraction() == 0; }
+  void SetCondition(DiskIndex disk, DiskCondition condition);
+
+  // Adds an empty disk with a new index, and the rack and capacity of `failed_disk`.
+  void AddReplacement(DiskIndex failed_disk);
+
+  size_t GetSampleCount() const { return samples_.size(); }
+  const Placement& GetSample(SampleIndex sample) const { return samples_[sample]; }
+  DiskList ListLiveDisks(SampleIndex sample) const;
+  std::vector<SampleIndex> ListSamples(DiskIndex disk);
+  void MoveReplica(SampleIndex sample, DiskIndex source, DiskIndex destination);
+
+  // Deletes the sample and places it like new data.
+  void RewriteSample(SampleIndex sample);
+
+  // Applies the rule of the Rebalancer, without delay, to samples that have three live replicas.
+  void Rebalance();
+
+  size_t CountCopysets() const;
+
+  // Returns the lowest and highest used fraction of the live disks.
+  std::pair<double, double> GetUsedRange() const;
+
+  // Draws 64 sets of `failure_count` live disks, and returns the fraction of the sets that contain
+  // all live replicas of some sample. Changes nothing.
+  double SampleLossProbability(size_t failure_count, std::mt19937_64& random) const;
+
+ private:
+  void ChangeUsedBytes(DiskIndex disk, int64_t byte_delta);
+  void PlaceSample(SampleIndex sample);
+
+  // Returns the samples ordered by a hash of their copyset.
+  std::vector<std::pair<uint64_t, SampleIndex>> SortByCopyset() const;
+  void TryMove(SampleIndex sample, DiskIndex source, double mean_used_fraction);
+
+  ClusterModel cluster_;
+  // A copy of the catalog's views, in the form that AssessChunk() takes.
+  std::vector<DiskView> disks_;
+  std::vector<Placement> samples_;
+  // May also list samples that have left the disk.
+  std::vector<std::vector<SampleIndex>> samples_by_disk_;
+};
+
+}  // namespace rackfs
