@@ -18,9 +18,10 @@ void ControlSettings::Register(SettingsRegistry& registry) {
   registry.AddDuration("liveness.mass_silence_hold", &mass_silence_hold,
                        "Time, after liveness.dead_timeout, for which mass silence restricts "
                        "repair.");
-  registry.AddCount("placement.scatter_width", &scatter_width, 6, 1'000'000,
+  registry.AddCount("placement.scatter_width", &scatter_width, 0, 1'000'000,
                     "Approximate number of disks with which one disk shares chunks. A higher value "
-                    "speeds up repair; a lower one makes loss from simultaneous failures rarer.");
+                    "speeds up repair; a lower one makes loss from simultaneous failures rarer. "
+                    "Zero selects 200 for up to 3,600 disks, decreasing to 60 at 12,000.");
   registry.AddDuration(
       "gc.deletion_delay", &deletion_delay,
       "Time between the commit of a replica's deletion and its removal from disk.");

@@ -15,7 +15,7 @@ struct ControlSettings {
   Duration dead_replica_retention = 24h;
   double mass_silence_fraction = 0.25;
   Duration mass_silence_hold = 30min;
-  uint64_t scatter_width = 200;
+  uint64_t scatter_width = 0;
   Duration deletion_delay = 15min;
   Duration scrub_period = 7 * 24h;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.

@@ -39,6 +39,8 @@ struct DiskView {
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  // The sealed replicas in the chunk table. The file system may hold other data as well.
+  uint64_t stored_bytes = 0;
   // Open chunks and queued requests.
   uint32_t load = 0;
 

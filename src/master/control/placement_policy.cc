@@ -10,6 +10,15 @@ namespace {
 
 constexpr int kMaxAttemptCount = 32;
 
+// A disk is in three times as many copysets as it anchors, with two peers in each.
+constexpr uint64_t kPeersPerAnchoredCopyset = 6;
+
+// The risk from simultaneous failures follows the total number of copysets, so the default width
+// shrinks as the cluster grows. Below the minimum, placement no longer keeps the disks balanced.
+constexpr uint64_t kTargetCopysetCount = 120'000;
+constexpr uint64_t kMinDefaultScatterWidth = 60;
+constexpr uint64_t kMaxDefaultScatterWidth = 200;
+
 // A cluster this small uses nearly every copyset anyway, so any disk may be a substitute.
 constexpr size_t kMaxUnrestrictedDiskCount = 32;
 
@@ -36,6 +45,15 @@ bool ContainsDisk(std::span<const DiskIndex> disks, DiskIndex disk) {
 }
 
 }  // namespace
+
+uint64_t PlacementPolicy::GetScatterWidth() const {
+  if (options_.scatter_width != 0)
+    return std::max(options_.scatter_width, kPeersPerAnchoredCopyset);
+  // The count includes dead disks, so that an outage does not add copysets.
+  return std::clamp(
+      kTargetCopysetCount * kPeersPerAnchoredCopyset / std::max<size_t>(catalog_.GetDiskCount(), 1),
+      kMinDefaultScatterWidth, kMaxDefaultScatterWidth);
+}
 
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     std::span<const DiskIndex> avoided_disks) {
@@ -83,13 +101,19 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks) const {
   return {disks.begin() + kept_disks.size(), disks.end()};
 }
 
+size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const {
+  if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) return kMaxUnrestrictedDiskCount;
+  const uint64_t copyset_bytes = catalog_.GetDisk(source).stored_bytes / (GetScatterWidth() / 2);
+  return 1 + byte_count / (copyset_bytes / options_.substitute_count + 1);
+}
+
 std::optional<DiskList> PlacementPolicy::SampleCopyset() {
   const std::vector<DiskIndex>& writable_disks = catalog_.GetWritableDisks();
   const DiskIndex anchor = writable_disks[random_() % writable_disks.size()];
   if (!PassesCapacityFilter(anchor, random_())) return std::nullopt;
 
-  // A disk is in three times as many copysets as it anchors, with two peers in each.
-  const uint64_t key = CombineKeys(anchor, random_() % (options_.scatter_width / 6));
+  const uint64_t key =
+      CombineKeys(anchor, random_() % (GetScatterWidth() / kPeersPerAnchoredCopyset));
   DiskList disks = {anchor};
   while (disks.size() < kReplicaCount) {
     const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, disks.size()), disks);

@@ -14,18 +14,19 @@ namespace rackfs {
 
 // Chooses the disks of new chunks and of replacement replicas. Performs no I/O.
 //
-// Each disk anchors scatter_width / 6 copysets, whose two other members follow from a consistent
-// hash. The copysets are therefore the same under every leader without being stored, and adding or
-// losing a disk changes only those that contain it.
+// Each disk anchors GetScatterWidth() / 6 copysets, whose two other members follow from a
+// consistent hash. The copysets are therefore the same under every leader without being stored, and
+// adding or losing a disk changes only those that contain it.
 //
 // Lifetime: `catalog` must outlive the policy.
 class PlacementPolicy {
  public:
   using Placement = std::array<DiskIndex, kReplicaCount>;
 
-  // journal/placement.md measures these defaults.
+  // journal/placement.md and journal/durability.md measure these defaults.
   struct Options {
-    uint64_t scatter_width = 200;
+    // Zero derives it from the number of disks.
+    uint64_t scatter_width = 0;
     // The copysets that are compared for each chunk.
     size_t choice_count = 2;
     // The destinations among which the replacements of one copyset's replica are spread.
@@ -35,6 +36,8 @@ class PlacementPolicy {
   PlacementPolicy(const DiskCatalog& catalog, Options options, uint64_t seed)
       : catalog_(catalog), options_(options), random_(seed) {}
 
+  uint64_t GetScatterWidth() const;
+
   // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
   // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace.
   absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks);
@@ -42,6 +45,10 @@ class PlacementPolicy {
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists.
   DiskList FindSubstitutes(const DiskList& kept_disks) const;
+
+  // Returns how many of the substitutes may share `byte_count` bytes of one copyset of `source`.
+  // Each one used is a new copyset, so the parts of a divided copyset are not divided again.
+  size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
 
  private:
   std::optional<DiskList> SampleCopyset();

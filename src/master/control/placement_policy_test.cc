@@ -144,5 +144,17 @@ TEST(PlacementPolicyTest, FindsTheOnlyPossibleSubstitute) {
   EXPECT_THAT(model.GetPlacement().FindSubstitutes({0, 500, 1000}), IsEmpty());
 }
 
+TEST(PlacementPolicyTest, DefaultScatterWidthShrinksAsTheClusterGrows) {
+  const auto get_scatter_width = [](size_t rack_count) {
+    return ClusterModel({.rack_sizes = std::vector<size_t>(rack_count, 30)})
+        .GetPlacement()
+        .GetScatterWidth();
+  };
+  EXPECT_EQ(get_scatter_width(20), 200);
+  EXPECT_EQ(get_scatter_width(200), 120);
+  EXPECT_EQ(get_scatter_width(400), 60);
+  EXPECT_EQ(get_scatter_width(800), 60);
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -13,6 +13,7 @@ constexpr int kMinImbalancedRoundCount = 10;
 
 constexpr size_t kSamplesPerRound = 2048;
 constexpr size_t kSamplesPerSlice = 128;
+constexpr size_t kSlotsPerSlice = 1024;
 constexpr size_t kMaxMoveCount = 4096;
 constexpr double kMaxIncomingBytes = kGiB;
 
@@ -96,54 +97,99 @@ void Rebalancer::CountMove(ReplicaMove move, double byte_count) {
 }
 
 Task<size_t> Rebalancer::RequestMoves() {
+  size_t move_count = 0;
+  for (auto entry = migrations_.begin(); entry != migrations_.end();) {
+    move_count += co_await ContinueMigration((entry++)->first);
+  }
   std::vector<DiskIndex> sources;
   for (DiskIndex disk = 0; disk < balances_.size(); ++disk) {
     if (balances_[disk].excess_bytes > 0) sources.push_back(disk);
   }
-  size_t move_count = 0;
-  for (size_t count = 1;
-       count <= kSamplesPerRound && !sources.empty() && tracker_.GetMoves().size() < kMaxMoveCount;
+  for (size_t count = 1; count <= kSamplesPerRound && !sources.empty() && context_.IsActive() &&
+                         tracker_.GetMoves().size() < kMaxMoveCount;
        ++count) {
-    move_count += TryMove(sources[context_.runtime.GetRandomBelow(sources.size())]) ? 1 : 0;
-    if (count % kSamplesPerSlice == 0 && !co_await context_.EndSlice()) break;
+    const DiskIndex source = sources[context_.runtime.GetRandomBelow(sources.size())];
+    if (const std::optional<DiskIndex> destination = StartMigration(source)) {
+      move_count += co_await ContinueMigration(*destination);
+    }
+    if (count % kSamplesPerSlice == 0) co_await context_.EndSlice();
   }
   co_return move_count;
 }
 
-bool Rebalancer::TryMove(DiskIndex source) {
+std::optional<DiskIndex> Rebalancer::StartMigration(DiskIndex source) {
   const ChunkTable& chunks = context_.GetChunks();
   const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(source).slots;
-  if (slots.empty()) return false;
+  if (slots.empty()) return std::nullopt;
   const ChunkSlot slot = *slots.lower_bound(
       *slots.begin() + context_.runtime.GetRandomBelow(*slots.rbegin() - *slots.begin() + 1));
   const ChunkId chunk_id = chunks.GetChunkId(slot);
-  const ChunkRecord& record = *chunks.FindChunk(chunk_id);
+  const double half_length = chunks.FindChunk(chunk_id)->length / 2.0;
   const Balance& source_balance = balances_[source];
-  if (!record.is_sealed || source_balance.excess_bytes < record.length / 2.0 ||
+  DiskList kept_disks = ListKeptDisks(chunk_id, source);
+  if (source_balance.excess_bytes < half_length || kept_disks.empty() ||
       !tracker_.IsChunkOrdinary(chunk_id)) {
-    return false;
+    return std::nullopt;
   }
 
-  DiskList kept_disks;
-  for (const Replica& replica : record.first_replicas) {
-    if (replica.disk_index != source) kept_disks.push_back(DiskIndex{replica.disk_index});
-  }
   std::optional<DiskIndex> destination;
   for (const DiskIndex candidate : placement_.FindSubstitutes(kept_disks)) {
-    if (candidate >= balances_.size()) continue;
+    if (candidate >= balances_.size() || migrations_.contains(candidate)) continue;
     const Balance& balance = balances_[candidate];
     const bool is_needed = source_balance.excess_bytes > source_balance.tolerance_bytes / 2 ||
                            balance.excess_bytes < -balance.tolerance_bytes / 2;
-    if (is_needed && balance.excess_bytes < -(record.length / 2.0) &&
-        balance.incoming_bytes < kMaxIncomingBytes &&
+    if (is_needed && balance.excess_bytes < -half_length &&
         (!destination || balance.excess_bytes < balances_[*destination].excess_bytes)) {
       destination = candidate;
     }
   }
-  if (!destination) return false;
-  CountMove({source, *destination}, record.length);
-  tracker_.RequestMove(chunk_id, {source, *destination});
-  return true;
+  if (destination) migrations_[*destination] = {source, std::move(kept_disks)};
+  return destination;
+}
+
+Task<size_t> Rebalancer::ContinueMigration(DiskIndex destination) {
+  Migration& migration = migrations_.at(destination);
+  const ReplicaMove move = {migration.source, destination};
+  size_t move_count = 0;
+  while (context_.IsActive() && balances_[destination].incoming_bytes < kMaxIncomingBytes &&
+         tracker_.GetMoves().size() < kMaxMoveCount) {
+    const ChunkTable& chunks = context_.GetChunks();
+    const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(move.source).slots;
+    const auto slot = slots.lower_bound(migration.next_slot);
+    const ChunkId chunk_id = slot == slots.end() ? 0 : chunks.GetChunkId(*slot);
+    if (chunk_id == 0 || !KeepsBalance(move, chunks.FindChunk(chunk_id)->length)) {
+      migrations_.erase(destination);
+      break;
+    }
+    migration.next_slot = *slot + 1;
+    if (ListKeptDisks(chunk_id, move.source) == migration.kept_disks &&
+        tracker_.IsChunkOrdinary(chunk_id)) {
+      CountMove(move, chunks.FindChunk(chunk_id)->length);
+      tracker_.RequestMove(chunk_id, move);
+      ++move_count;
+    }
+    if (++visited_slot_count_ % kSlotsPerSlice == 0) co_await context_.EndSlice();
+  }
+  co_return move_count;
+}
+
+bool Rebalancer::KeepsBalance(ReplicaMove move, double byte_count) const {
+  const Balance& source = balances_[move.source];
+  const Balance& destination = balances_[move.destination];
+  return context_.GetCatalog().GetDisk(move.destination).IsWritable() &&
+         source.excess_bytes - byte_count / 2 > -source.tolerance_bytes / 2 &&
+         destination.excess_bytes + byte_count / 2 < destination.tolerance_bytes / 2;
+}
+
+DiskList Rebalancer::ListKeptDisks(ChunkId chunk_id, DiskIndex source) const {
+  const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
+  DiskList kept_disks;
+  for (const Replica& replica : record.first_replicas) {
+    if (record.is_sealed && replica.disk_index != source)
+      kept_disks.push_back(DiskIndex{replica.disk_index});
+  }
+  std::ranges::sort(kept_disks);
+  return kept_disks;
 }
 
 }  // namespace rackfs

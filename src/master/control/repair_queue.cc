@@ -104,6 +104,7 @@ void RepairQueue::WithdrawGroup(RepairGroup& group) {
 
 void RepairQueue::ChangeGroupBytes(RepairGroup& group, int64_t byte_delta) {
   group.byte_count += byte_delta;
+  group.total_byte_count += std::max<int64_t>(byte_delta, 0);
   byte_counts_[static_cast<size_t>(group.request->priority)] += byte_delta;
   if (!group.postponed_until) ChangeBacklog(group, byte_delta);
 }

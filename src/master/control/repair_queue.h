@@ -22,6 +22,8 @@ struct RepairGroup {
   // The bytes with which each chunk is charged.
   absl::btree_map<ChunkId, uint32_t> chunks;
   uint64_t byte_count = 0;
+  // Also counts the chunks that have left the group.
+  uint64_t total_byte_count = 0;
   // While set, the group is not offered to its sources.
   std::optional<TimePoint> postponed_until;
 

@@ -112,8 +112,9 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
     } else if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
     } else if (catalog_.GetDisk(source).is_reachable) {
-      for (const DiskIndex destination : group.destinations) {
-        ConsiderTask({&group, source, destination}, best);
+      const size_t limit = placement_.GetSubstituteLimit(source, group.total_byte_count);
+      for (size_t index = 0; index < std::min(limit, group.destinations.size()); ++index) {
+        ConsiderTask({&group, source, group.destinations[index]}, best);
       }
     }
   }

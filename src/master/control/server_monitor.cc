@@ -181,6 +181,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
       TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
       context_.settings.GetFailureTimeout();
   view.is_draining = disk.is_draining || is_evacuated;
+  view.stored_bytes = context_.GetChunks().GetInventory(disk_index).sealed_bytes;
   if (health != nullptr) {
     view.is_full = !health->accepts_writes();
     view.capacity_bytes = health->capacity_bytes();

@@ -78,6 +78,7 @@ PlacementPolicy::Placement ClusterModel::PlaceChunk(uint64_t length) {
   for (const DiskIndex disk : *placement) {
     DiskView view = catalog_.GetDisk(disk);
     view.available_bytes -= length;
+    view.stored_bytes += length;
     view.is_full = view.available_bytes < length;
     catalog_.PutDisk(disk, view);
   }

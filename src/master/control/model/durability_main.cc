@@ -92,8 +92,9 @@ int Run(int argc, char** argv) {
   bool is_unequal = false;
   CLI::App app("Simulates years of failures of 12,000 servers in 400 racks that hold 40 PB");
   app.option_defaults()->always_capture_default();
-  app.add_option("--scatter-width", placement.scatter_width, "1000000 is random placement")
-      ->check(CLI::Range(6, 1'000'000));
+  app.add_option("--scatter-width", placement.scatter_width,
+                 "0 is the default of the masters, and 1000000 is random placement")
+      ->check(CLI::Range(0, 1'000'000));
   app.add_option("--substitutes", placement.substitute_count)->check(CLI::Range(1, 100));
   app.add_option("--years", year_count)->check(CLI::Range(1, 100));
   app.add_option("--histories", history_count, "Each takes one thread and about 1 GiB")

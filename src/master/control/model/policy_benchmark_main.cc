@@ -110,7 +110,7 @@ int Run(const std::vector<std::string>& arguments) {
     MeasureSmallClusters();
   } else if (mode == "placement") {
     MeasurePlacement();
-  } else if (mode == "large" && has_valid_numbers && placement.scatter_width >= 6) {
+  } else if (mode == "large" && has_valid_numbers) {
     MeasureRepair({"400x30 150Mx256MiB",
                    {std::vector<size_t>(400, 30), {}, placement},
                    30'000'000,

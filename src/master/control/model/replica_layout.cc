@@ -76,10 +76,15 @@ void ReplicaLayout::Rebalance() {
   }
   const double mean_used_fraction =
       static_cast<double>(samples_.size() * kReplicaCount * kSampleBytes) / total_capacity;
-  for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
-    for (SampleIndex sample = 0; sample < samples_.size(); ++sample) {
-      TryMove(sample, samples_[sample][replica_index], mean_used_fraction);
+  const std::vector<CopysetEntry> entries = SortByCopyset();
+  for (auto first = entries.begin(); first != entries.end();) {
+    const auto end = std::find_if(first, entries.end(), [&](const CopysetEntry& entry) {
+      return entry.first != first->first;
+    });
+    for (const DiskIndex source : Placement(samples_[first->second])) {
+      if (TryMigration({first, end}, source, mean_used_fraction)) break;
     }
+    first = end;
   }
 }
 
@@ -124,6 +129,7 @@ void ReplicaLayout::ChangeUsedBytes(DiskIndex disk, int64_t byte_delta) {
   DiskView& view = disks_[disk];
   RACKFS_CHECK(std::cmp_less_equal(byte_delta, view.available_bytes));
   view.available_bytes -= byte_delta;
+  view.stored_bytes += byte_delta;
   // The reserve takes the copies that are already running.
   view.is_full = view.available_bytes < uint64_t{16} * kSampleBytes;
   cluster_.GetCatalog().PutDisk(disk, view);
@@ -139,8 +145,8 @@ void ReplicaLayout::PlaceSample(SampleIndex sample) {
   }
 }
 
-std::vector<std::pair<uint64_t, SampleIndex>> ReplicaLayout::SortByCopyset() const {
-  std::vector<std::pair<uint64_t, SampleIndex>> entries;
+std::vector<ReplicaLayout::CopysetEntry> ReplicaLayout::SortByCopyset() const {
+  std::vector<CopysetEntry> entries;
   entries.reserve(samples_.size());
   for (SampleIndex sample = 0; sample < samples_.size(); ++sample) {
     uint64_t key = 0;
@@ -151,19 +157,24 @@ std::vector<std::pair<uint64_t, SampleIndex>> ReplicaLayout::SortByCopyset() con
   return entries;
 }
 
-void ReplicaLayout::TryMove(SampleIndex sample, DiskIndex source, double mean_used_fraction) {
+bool ReplicaLayout::TryMigration(std::span<const CopysetEntry> copyset, DiskIndex source,
+                                 double mean_used_fraction) {
   const auto get_excess = [&](DiskIndex disk) {
     return disks_[disk].GetUsedFraction() / mean_used_fraction - 1;
   };
-  if (get_excess(source) <= 0) return;
-  DiskList kept_disks = ListLiveDisks(sample);
-  if (kept_disks.size() < kReplicaCount) return;
+  DiskList kept_disks = ListLiveDisks(copyset.front().second);
+  if (get_excess(source) <= 0 || kept_disks.size() < kReplicaCount) return false;
   kept_disks.erase(std::ranges::find(kept_disks, source));
   const DiskIndex destination =
       std::ranges::min(GetPolicy().FindSubstitutes(kept_disks), {}, get_excess);
-  if (get_excess(destination) < (get_excess(source) > kBalanceMargin ? 0 : -kBalanceMargin)) {
+  if (get_excess(destination) >= (get_excess(source) > kBalanceMargin ? 0 : -kBalanceMargin)) {
+    return false;
+  }
+  for (const auto& [key, sample] : copyset) {
+    if (get_excess(source) <= -kBalanceMargin || get_excess(destination) >= kBalanceMargin) break;
     MoveReplica(sample, source, destination);
   }
+  return true;
 }
 
 }  // namespace rackfs

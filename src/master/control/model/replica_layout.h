@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <random>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -28,7 +29,7 @@ class ReplicaLayout {
   const PlacementPolicy& GetPolicy() { return cluster_.GetPlacement(); }
   const std::vector<DiskView>& GetDisks() const { return disks_; }
   bool IsAlive(DiskIndex disk) const { return disks_[disk].is_reachable; }
-  bool IsEmpty(DiskIndex disk) const { return disks_[disk].GetUsedFraction() == 0; }
+  bool IsEmpty(DiskIndex disk) const { return disks_[disk].stored_bytes == 0; }
   void SetCondition(DiskIndex disk, DiskCondition condition);
 
   // Adds an empty disk with a new index, and the rack and capacity of `failed_disk`.
@@ -56,12 +57,15 @@ class ReplicaLayout {
   double SampleLossProbability(size_t failure_count, std::mt19937_64& random) const;
 
  private:
+  // A hash of the copyset, and a sample.
+  using CopysetEntry = std::pair<uint64_t, SampleIndex>;
+
   void ChangeUsedBytes(DiskIndex disk, int64_t byte_delta);
   void PlaceSample(SampleIndex sample);
 
-  // Returns the samples ordered by a hash of their copyset.
-  std::vector<std::pair<uint64_t, SampleIndex>> SortByCopyset() const;
-  void TryMove(SampleIndex sample, DiskIndex source, double mean_used_fraction);
+  std::vector<CopysetEntry> SortByCopyset() const;
+  bool TryMigration(std::span<const CopysetEntry> copyset, DiskIndex source,
+                    double mean_used_fraction);
 
   ClusterModel cluster_;
   // A copy of the catalog's views, in the form that AssessChunk() takes.
