@@ -157,6 +157,17 @@ class ControlTest : public ::testing::Test {
     return files;
   }
 
+  size_t CountCopysets() {
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+    std::set<std::set<DiskId>> copysets;
+    for (const auto& extent : layout.extents) {
+      std::set<DiskId> disk_ids;
+      for (const auto& replica : extent.replicas) disk_ids.insert(replica.disk_id);
+      copysets.insert(std::move(disk_ids));
+    }
+    return copysets.size();
+  }
+
   void ObserveLinks() {
     for (const ServerNode* node : SelectNodes()) {
       const NetworkInterface& interface = node->host->GetInterface();

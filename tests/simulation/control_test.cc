@@ -357,12 +357,14 @@ TEST_F(ControlTest, RebalancingFillsAnEmptyRackAndObeysThePolicy) {
   StartNodes(rack);
   GetWorld().RunFor(30s);
   EXPECT_LE(ListReplicas(rack).size(), 1);
+  const size_t copyset_count = CountCopysets();
 
   ASSERT_OK(set_rebalance_rate(1));
   GetWorld().RunFor(1min);
   const std::set<std::string> replicas = ListReplicas(SelectNodes());
   EXPECT_EQ(replicas.size(), 201 * kReplicaCount);
   EXPECT_GT(ListReplicas(rack).size(), 80);
+  EXPECT_LE(CountCopysets(), copyset_count + 4);
   GetWorld().RunFor(1min);
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
   ExpectFullRedundancy();
