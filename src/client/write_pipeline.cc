@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/crc32c.h"
+#include "common/experiment.h"
 
 namespace rackfs {
 namespace {
@@ -25,8 +26,9 @@ void WritePipeline::AddData(const Buffer& data) {
   uncommitted_bytes_ += data.size();
   if (data.size() >= kMinUncopiedBytes) {
     FinishPartialFrame();
-    for (uint64_t offset = 0; offset < data.size(); offset += kFrameBytes) {
-      AddFrame(data.Slice(offset, std::min(kFrameBytes, data.size() - offset)));
+    static const uint64_t frame_bytes = GetExperiment("X_FRAME", 1024) * kKiB;
+    for (uint64_t offset = 0; offset < data.size(); offset += frame_bytes) {
+      AddFrame(data.Slice(offset, std::min(frame_bytes, data.size() - offset)));
     }
     return;
   }
