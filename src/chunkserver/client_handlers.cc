@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "chunkserver/replica_inspector.h"
-#include "common/experiment.h"
 #include "common/metrics.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
@@ -116,8 +115,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
 
   std::optional<Promise<WriteResult>> downstream;
-  static const bool is_fan_out = GetExperiment("X_FAN_OUT");
-  if (!is_fan_out && replica_index + 1 < grant.replicas_size()) {
+  if (replica_index + 1 < grant.replicas_size()) {
     CallOptions options{.deadline = deadline,
                         .lane = static_cast<uint32_t>(grant.chunk_id() % kForwardingLaneCount),
                         .payload = std::move(request.payload),

@@ -8,7 +8,6 @@
 #include "client/attempt_set.h"
 #include "client/client_context.h"
 #include "common/crc32c.h"
-#include "common/experiment.h"
 #include "common/units.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
@@ -45,30 +44,6 @@ Task<bool> ProbeServer(ClientContext& context, Address address) {
   if (IsRetryable(reply.status())) co_return false;
   context.write_health.RecordProbe(context.runtime.GetTime() - start_time);
   co_return true;
-}
-
-using WriteReply = absl::StatusOr<Message<proto::WriteChunkResponse>>;
-
-Task<WriteReply> SendToReplicas(ClientContext& context, const proto::AllocatedChunk& chunk,
-                                proto::WriteChunkRequest request, CallOptions options) {
-  static const bool is_fan_out = GetExperiment("X_FAN_OUT");
-  if (!is_fan_out) {
-    co_return co_await context.rpc.Call(kWriteChunkMethod, chunk.replicas(0).address(),
-                                        std::move(request), std::move(options));
-  }
-  std::vector<Promise<WriteReply>> calls;
-  for (int index = 0; index < chunk.replicas_size(); ++index) {
-    request.set_replica_index(index);
-    calls.push_back(StartTask(
-        context.runtime,
-        context.rpc.Call(kWriteChunkMethod, chunk.replicas(index).address(), request, options)));
-  }
-  Message<proto::WriteChunkResponse> merged;
-  for (const Promise<WriteReply>& call : calls) {
-    CO_ASSIGN_OR_RETURN(const auto reply, *co_await call.TakeValue());
-    merged.header.MergeFrom(reply.header);
-  }
-  co_return merged;
 }
 
 }  // namespace
@@ -170,8 +145,8 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   if (!co_await WaitForSendWindow(window_bytes)) co_return;
   const TimePoint send_time = context_.runtime.GetTime();
   const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
-  const auto reply = co_await SendToReplicas(
-      context_, chunk_, std::move(request),
+  const auto reply = co_await context_.rpc.Call(
+      kWriteChunkMethod, chunk_.replicas(0).address(), std::move(request),
       {.deadline = send_time + kWriteCallTimeout, .lane = lane, .payload = std::move(data)});
   if (--pending_call_count_ == 0 && is_abandoned_for_stall_) {
     context_.write_health.AddAbandonedChains(-1);

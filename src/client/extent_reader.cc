@@ -6,7 +6,6 @@
 
 #include "client/attempt_set.h"
 #include "common/crc32c.h"
-#include "common/experiment.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -227,8 +226,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       }
       // The estimate can have grown during the wait.
       if (runtime.GetTime() < get_due_time()) continue;
-      is_attempt_due = !std::exchange(may_hedge, false) || GetExperiment("X_HEDGE") == 2 ||
-                       context_.hedge_budget.TryConsumeToken();
+      is_attempt_due = !std::exchange(may_hedge, false) || context_.hedge_budget.TryConsumeToken();
     } else if (completion->result.ok()) {
       const DiskId disk_id = extent->replicas(completion->target_index).disk_id();
       for (Preference& preference : preferences_) {

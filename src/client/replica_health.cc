@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "rackfs/errors.h"
 
 namespace rackfs {
@@ -112,7 +111,7 @@ Duration WriteHealth::GetProbeTimeout() const {
 }
 
 Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
-  const Duration timeout = latency_.HasSample() ? std::max<Duration>(GetExperiment("X_STALL", kMinStallTimeout / 1ms) * 1ms, 2 * latency_.GetUpperBound())
+  const Duration timeout = latency_.HasSample() ? std::max(kMinStallTimeout, 2 * latency_.GetUpperBound())
                                                 : kInitialStallTimeout;
   if (newest_completed_send_time_ > progress_time) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));
@@ -150,9 +149,6 @@ double ReadHealth::EstimateCost(const proto::ReplicaLocation& replica, DiskId pr
   const bool is_suspect = replica.is_suspect() || disk.avoided_until > now;
   if (!is_suspect && replica.disk_id() == preferred_disk_id) return 0;
 
-  static const uint64_t choice = GetExperiment("X_CHOICE");
-  if (choice == 1) return is_suspect ? kSuspectCost : 1;
-  if (choice == 2) return (is_suspect ? kSuspectCost : 1) + runtime_.GetRandomBelow(1000);
   const bool has_sample = disk.sample_time > now - kReadSampleLifetime;
   double latency = has_sample ? disk.relative_latency : 1;
   if (disk.pending_count > 0) {
@@ -197,9 +193,6 @@ void ReadHealth::RecordFailure(DiskId disk_id, const absl::Status& error) {
 
 Duration ReadHealth::GetHedgeDelay(uint64_t length) {
   const LatencyEstimator& estimator = GetEstimator(length);
-  static const uint64_t hedge = GetExperiment("X_HEDGE");
-  if (hedge == 1) return 2s;
-  if (hedge == 2) return std::max(kMinHedgeDelay, estimator.GetMean());
   return std::max({kMinHedgeDelay, estimator.GetUpperBound(), 2 * estimator.GetMean()});
 }
 

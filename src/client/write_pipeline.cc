@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/crc32c.h"
-#include "common/experiment.h"
 
 namespace rackfs {
 namespace {
@@ -26,9 +25,8 @@ void WritePipeline::AddData(const Buffer& data) {
   uncommitted_bytes_ += data.size();
   if (data.size() >= kMinUncopiedBytes) {
     FinishPartialFrame();
-    static const uint64_t frame_bytes = GetExperiment("X_FRAME", 1024) * kKiB;
-    for (uint64_t offset = 0; offset < data.size(); offset += frame_bytes) {
-      AddFrame(data.Slice(offset, std::min(frame_bytes, data.size() - offset)));
+    for (uint64_t offset = 0; offset < data.size(); offset += kFrameBytes) {
+      AddFrame(data.Slice(offset, std::min(kFrameBytes, data.size() - offset)));
     }
     return;
   }

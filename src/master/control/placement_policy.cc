@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/experiment.h"
 #include "common/replica_digest.h"
 #include "common/status.h"
 
@@ -64,7 +63,7 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
   };
   DiskList disks;
   size_t choice_count = 0;
-  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < GetExperiment("X_CHOICES", options_.choice_count);
+  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
        ++attempt) {
     const std::optional<DiskList> copyset = SampleCopyset();
     if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
