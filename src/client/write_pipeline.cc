@@ -1,6 +1,7 @@
 #include "client/write_pipeline.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/crc32c.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // Smaller buffers are copied into a shared frame.
 constexpr uint64_t kMinUncopiedBytes = 256 * kKiB;
+
+// A replica forwards only whole frames, so an atomic write needs several to overlap its hops.
+constexpr uint64_t kMinFrameCount = 4;
 
 // A chunk is left for another one only after this many bytes, which bounds the number of extents,
 // and only while its chain has this backlog.
@@ -274,7 +278,13 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& con
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await context.memory.writes.AcquireBytes(
                                                           byte_count, /*is_continuation=*/false));
   const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
-  for (const Buffer& part : parts) pipeline->AddData(part);
+  const uint64_t slice_bytes =
+      std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount));
+  for (const Buffer& part : parts) {
+    for (uint64_t offset = 0; offset < part.size(); offset += slice_bytes) {
+      pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));
+    }
+  }
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
   pipeline->Cancel();
   if (!result.ok()) co_return result.status();
