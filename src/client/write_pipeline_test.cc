@@ -43,6 +43,17 @@ TEST_P(ReplicaFailureTest, SilentRackStallsForLessThanASecond) {
   EXPECT_LT(AppendAndFlush(3 * kMiB), 1);
 }
 
+TEST_P(ReplicaFailureTest, SilentRackStallsForLessThanASecondAfterSlowFrames) {
+  auto& link_rate = GetClientInterface().egress.bytes_per_second;
+  const auto normal_rate = std::exchange(link_rate, 4'000'000);
+  AppendAndFlush(4 * kMiB);
+  link_rate = normal_rate;
+  chain_ = LocateExtents("/log").back().replicas;
+
+  FailChunkservers(GetReplica().rack, &SimulatedHost::CutPower);
+  EXPECT_LT(AppendAndFlush(kMiB), 1);
+}
+
 TEST_P(ReplicaFailureTest, FailedSyncMovesTheWriteToAnotherDisk) {
   GetDisk(GetReplica()).GetConditions().failing_sync_count = 1;
   EXPECT_LT(AppendAndFlush(kBlockBytes), 0.1);

@@ -4,13 +4,14 @@ import fcntl
 import os
 import struct
 import subprocess
+from pathlib import Path
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class LoopFileSystem:
-    def __init__(self, image_file, mount_point, size):
+    def __init__(self, image_file: Path, mount_point: Path, size: int) -> None:
         self.image_file = image_file
         self.mount_point = mount_point
         with open(image_file, "wb") as image:
@@ -18,16 +19,16 @@ class LoopFileSystem:
         subprocess.run(["mkfs.ext4", "-q", image_file], check=True)
         mount_point.mkdir(parents=True)
 
-    def mount_image(self):
+    def mount_image(self) -> None:
         # The long commit interval keeps the journal from making unsynced changes durable.
         subprocess.run(["mount", "-o", "loop,commit=600", self.image_file, self.mount_point],
                        check=True)
 
-    def unmount_image(self):
+    def unmount_image(self) -> None:
         if os.path.ismount(self.mount_point):
             subprocess.run(["umount", self.mount_point], check=True)
 
-    def cut_power(self):
+    def cut_power(self) -> None:
         """Fails all further I/O without writing the journal or the page cache."""
         descriptor = os.open(self.mount_point, os.O_RDONLY)
         try:

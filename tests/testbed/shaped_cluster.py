@@ -80,8 +80,8 @@ class ShapedCluster(LocalCluster):
                     [*self.network.get_command_prefix(self.hosts[node.name].get_name()), BINARY,
                      node.role, "--config", node.config_file, "--format"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-        chunkserver_count = len(self.get_nodes(role="chunkserver"))
-        wait_until(lambda: self.get_report("status")["chunkservers"]["live"] == chunkserver_count)
+        server_count = len(self.get_nodes(role="chunkserver"))
+        wait_until(lambda: bool(self.get_report("status")["chunkservers"]["live"] == server_count))
 
     def stop_nodes(self) -> None:
         self.signal_nodes()

@@ -19,8 +19,7 @@ class SlowDisk:
         mount_point = Path(node.data_directory)
         old_directory = mount_point.rename(cluster.directory / "replaced_disk")
         LoopFileSystem(cluster.directory / "disk.img", mount_point, 4 * GIB).mount_image()
-        for path in old_directory.iterdir():
-            (shutil.copytree if path.is_dir() else shutil.copy)(path, mount_point / path.name)
+        shutil.copytree(old_directory, mount_point, dirs_exist_ok=True)
         cluster.start_processes()
         device = mount_point.stat().st_dev
         self.device = f"{os.major(device)}:{os.minor(device)}"

@@ -17,7 +17,7 @@ APPEND_FRACTION = 1 - READ_FRACTION
 OUTGOING_CROSSINGS = READ_FRACTION + 2 * APPEND_FRACTION
 INCOMING_CROSSINGS = 3 * APPEND_FRACTION
 
-# Sources of clients. No testbed address has a route to or from the machine's own network.
+# No testbed address has a route to or from the machine's own network.
 CLIENT_ADDRESS = "10.0.0.1"
 
 

@@ -21,7 +21,7 @@ FIRST_EPHEMERAL_PORT = 32768
 
 
 def estimate_wire_bytes(ip_bytes: int, packet_count: int) -> float:
-    """Returns an upper bound on the Ethernet bytes of packets that the kernel counts unsegmented."""
+    """Returns an upper bound on the Ethernet bytes of packets that were counted unsegmented."""
     payload_bytes = ip_bytes - IP_AND_TCP_HEADER_BYTES * packet_count
     segment_count = payload_bytes / SEGMENT_PAYLOAD_BYTES + packet_count
     return payload_bytes + segment_count * (FRAME_BYTES - SEGMENT_PAYLOAD_BYTES)
@@ -39,10 +39,11 @@ class Sample:
 def parse_sample(line: str) -> Sample:
     start_time, end_time, output = line.split(maxsplit=2)
     counters = [item["counter"] for item in json.loads(output)["nftables"] if "counter" in item]
-    return Sample(float(start_time), float(end_time), {
-        tuple(counter["name"].split("_", 1)): estimate_wire_bytes(counter["bytes"],
-                                                                  counter["packets"])
-        for counter in counters})
+    sample = Sample(float(start_time), float(end_time), {})
+    for counter in counters:
+        kind, link = counter["name"].split("_", 1)
+        sample.wire_bytes[kind, link] = estimate_wire_bytes(counter["bytes"], counter["packets"])
+    return sample
 
 
 @dataclass
@@ -99,8 +100,8 @@ class TrafficMeter:
 
         def format_counting_rules(kind: str) -> list[str]:
             return [f"counter name {key} map {{ "
-                    + ", ".join(f'"{port}" : "{kind}_{link}"' for port, link in links.items()) + " }"
-                    for key, links in links_by_port.items()]
+                    + ", ".join(f'"{port}" : "{kind}_{link}"' for port, link in links.items())
+                    + " }" for key, links in links_by_port.items()]
 
         servers = ", ".join(host.get_address() for host in topology.list_hosts()
                             if host.chunkserver_count > 0)
