@@ -13,7 +13,7 @@ namespace rackfs::scale {
 namespace {
 
 // Lets the clients open their connections before the measurement.
-constexpr Duration kWarmUpDuration = 1s;
+constexpr Duration kWarmUpDuration = 2s;
 
 const std::optional<uint64_t>& AddRequiredCount(Command& command, const std::string& name,
                                                 const std::string& description) {

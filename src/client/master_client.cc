@@ -23,7 +23,8 @@ constexpr Duration kQueryAvoidanceTime = 5s;
 
 // One call alone stays within this budget. journal/master-request-path.md has the measurements.
 constexpr RequestBudget::Limits kProbeLimits = {.capacity = 16, .tokens_per_second = 20};
-constexpr Duration kPostponement = 50ms;
+constexpr Duration kMinPostponement = 50ms;
+constexpr Duration kMaxPostponement = 250ms;
 
 // The weight of a request that is pending at the leader. A follower's reply includes a round trip
 // to the leader, so equal weights would send most queries to the master that is already busiest.
@@ -125,6 +126,7 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
   --masters_[index].pending_count;
   if (!IsRetryable(status)) {
     retry_budget_.RecordSuccess();
+    masters_[index].answer_time = runtime_.GetTime();
 
   } else if (is_query && !IsOverloaded(status)) {
     masters_[index].avoided_until = runtime_.GetTime() + kQueryAvoidanceTime;
@@ -138,9 +140,10 @@ MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCa
       needs_leader_(needs_leader),
       route_(needs_leader ? client.leader_route_ : client.query_route_),
       options_(options),
-      deadline_(options.deadline.value_or(client.runtime_.GetTime() + client.timeout_)),
+      start_time_(client.runtime_.GetTime()),
+      deadline_(options.deadline.value_or(start_time_ + client.timeout_)),
       target_index_(needs_leader ? client.leader_index_ : client.ChooseQueryMaster()),
-      attempt_time_(client.runtime_.GetTime()),
+      attempt_time_(start_time_),
       attempt_timeout_(kInitialAttemptTimeout) {}
 
 bool MasterClient::Call::IsExhausted() const {
@@ -152,13 +155,19 @@ bool MasterClient::Call::IsAttemptDue() const {
 }
 
 bool MasterClient::Call::AdmitAttempt() {
-  if (known_success_count_ != route_.success_count) {
+  const TimePoint now = client_.runtime_.GetTime();
+  // A master that is still answering has this request in its queue, and a copy would only add load.
+  const bool is_queued =
+      awaited_index_ && client_.masters_[*awaited_index_].answer_time >
+                            std::max(start_times_[*awaited_index_], now - kLeaderFailoverDelay);
+  if (!is_queued && known_success_count_ != route_.success_count) {
     if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
     return true;
   }
-  is_postponed_ = !route_.probe_budget.TryConsumeToken();
+  is_postponed_ = is_queued || !route_.probe_budget.TryConsumeToken();
   if (is_postponed_) {
-    attempt_time_ = client_.runtime_.GetTime() + client_.runtime_.AddJitter(kPostponement);
+    const Duration delay = std::clamp((now - start_time_) / 8, kMinPostponement, kMaxPostponement);
+    attempt_time_ = now + client_.runtime_.AddJitter(delay);
   }
   return !is_postponed_;
 }

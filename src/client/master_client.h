@@ -55,6 +55,8 @@ class MasterClient {
     size_t pending_count = 0;
     // Queries go elsewhere until then.
     TimePoint avoided_until;
+    // The latest reply that was not a retryable error.
+    TimePoint answer_time;
   };
 
   // What the queries, or the calls to the leader, have learned. While none of them succeeds, only a
@@ -102,6 +104,7 @@ class MasterClient {
     std::optional<uint64_t> known_success_count_;
     bool is_postponed_ = false;
     MasterCallOptions options_;
+    TimePoint start_time_;
     TimePoint deadline_;
     size_t target_index_;
     TimePoint attempt_time_;

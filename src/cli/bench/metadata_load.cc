@@ -15,8 +15,8 @@
 namespace rackfs {
 namespace {
 
-// Leaves most cores to masters on the same machine.
-constexpr size_t kCoresPerWorker = 4;
+// Leaves half of the cores to masters on the same machine.
+constexpr size_t kCoresPerWorker = 2;
 
 // Further arrivals of an open loop wait, and the wait counts as latency.
 constexpr size_t kMaxPendingOperations = 65536;
