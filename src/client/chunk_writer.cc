@@ -31,6 +31,7 @@ constexpr Duration kProbeCallTimeout = 5s;
 
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
 constexpr int kOverloadStallFactor = 5;
+constexpr uint64_t kMaxCheapRewriteBytes = 4 * kMiB;
 
 // No server has this method, so its RPC layer answers without admission control or disk I/O.
 constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
@@ -234,9 +235,11 @@ TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
   if (pending_call_count_ == 0 && is_frame_waiting_) return now + kProbeDelay;
+  const bool is_refusing = resend_time_ > progress_time_;
+  const bool is_rewrite_cheap = !is_refusing && GetPendingBytes() <= kMaxCheapRewriteBytes;
   const TimePoint stall_time =
-      progress_time_ + health.GetStallTimeout(progress_time_) *
-                           (resend_time_ > progress_time_ ? kOverloadStallFactor : 1);
+      progress_time_ + health.GetStallTimeout(progress_time_, is_rewrite_cheap) *
+                           (is_refusing ? kOverloadStallFactor : 1);
   if (status_.ok() && now >= stall_time && now >= resend_time_) {
     health.RecordChainFailure(chunk_.replicas());
     is_abandoned_for_stall_ = pending_call_count_ > 0;
@@ -276,7 +279,7 @@ Task<> ChunkWriter::ProbeReplicas([[maybe_unused]] std::shared_ptr<ChunkWriter> 
   }
   is_probing_ = false;
   // If no replica has answered, the problem is probably at this client.
-  if (deadline == kNoDeadline || progress_time_ > start_time || frames_.empty()) co_return;
+  if (deadline == kNoDeadline || progress_time_ > start_time) co_return;
   for (int index = 0; index < chunk_.replicas_size(); ++index) {
     if (has_answered[index]) continue;
     context_.write_health.RecordServerFailure(chunk_.replicas(index));

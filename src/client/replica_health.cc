@@ -110,9 +110,11 @@ Duration WriteHealth::GetProbeTimeout() const {
   return std::max(kMinProbeTimeout, probe_latency_.GetUpperBound());
 }
 
-Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
-  const Duration timeout = latency_.HasSample() ? std::max(kMinStallTimeout, 2 * latency_.GetUpperBound())
-                                                : kInitialStallTimeout;
+Duration WriteHealth::GetStallTimeout(TimePoint progress_time, bool is_rewrite_cheap) const {
+  const Duration min_timeout = is_rewrite_cheap ? kMinStallTimeout / 2 : kMinStallTimeout;
+  const Duration timeout = latency_.HasSample()
+                               ? std::max(min_timeout, 2 * latency_.GetUpperBound())
+                               : kInitialStallTimeout;
   if (newest_completed_send_time_ > progress_time) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));
 }

@@ -48,7 +48,8 @@ class WriteHealth {
   // Returns how long a chain that last made progress at `progress_time` may stall. Unless a frame
   // sent since then has completed, the cause may be common to all chains, and so the result doubles
   // with each abandoned chain that is still transferring data.
-  Duration GetStallTimeout(TimePoint progress_time) const;
+  // If `is_rewrite_cheap`, a false alarm costs little, and the minimum is halved.
+  Duration GetStallTimeout(TimePoint progress_time, bool is_rewrite_cheap) const;
   void AddAbandonedChains(int count) { abandoned_chain_count_ += count; }
 
  private:
