@@ -98,8 +98,10 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_RETURN_IF_ERROR(CompleteQueryResponse(request.header, response));
 
   uint64_t read_bytes = 0;
-  for (const proto::LocatedExtent& extent : response.extents())
-    read_bytes += extent.extent().length();
+  // A lookup with details is for a report, and no read follows it.
+  if (!request.header.lookup_extents().include_replica_details()) {
+    for (const auto& extent : response.extents()) read_bytes += extent.extent().length();
+  }
   team_load_.RecordRequest(context.principal.team_id, 0, read_bytes);
   co_return Message<proto::QueryResponse>{std::move(response)};
 }
