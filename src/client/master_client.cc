@@ -46,9 +46,15 @@ bool IsRefusal(const absl::Status& error) {
   }
 }
 
+// The handshake failed, because either the client or that master has a wrong key.
+bool IsKeyMismatch(const absl::Status& error) {
+  return absl::IsUnauthenticated(error) && GetReason(error) == ErrorReason::kNotSent;
+}
+
 // Ranks retryable errors by how well they explain a timeout.
 int GetCauseRank(const absl::Status& error) {
   if (error.ok()) return 0;
+  if (IsKeyMismatch(error)) return 3;
   switch (GetReason(error)) {
     case ErrorReason::kTooFewRacks:
     case ErrorReason::kOverloaded:
@@ -124,10 +130,9 @@ size_t MasterClient::ChooseQueryMaster() {
 
 void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bool is_query) {
   --masters_[index].pending_count;
-  if (!IsRetryable(status)) {
+  if (!IsRetryable(status) && !IsKeyMismatch(status)) {
     retry_budget_.RecordSuccess();
     masters_[index].answer_time = runtime_.GetTime();
-
   } else if (is_query && !IsOverloaded(status)) {
     masters_[index].avoided_until = runtime_.GetTime() + kQueryAvoidanceTime;
   }
@@ -215,7 +220,11 @@ void MasterClient::Call::RecordSuccess(size_t master_index) {
 void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& error) {
   if (!IsRefusal(error)) is_in_doubt_ = true;
   if (!final_error_.ok()) return;
-  if (!IsRetryable(error) ||
+  if (IsKeyMismatch(error)) key_mismatch_indexes_.insert(master_index);
+  const bool is_final = IsKeyMismatch(error)
+                            ? 2 * key_mismatch_indexes_.size() > client_.masters_.size()
+                            : !IsRetryable(error);
+  if (is_final ||
       (IsOverloaded(error) && !options_.is_continuation && !(options_.has_effect && is_in_doubt_) &&
        !client_.retry_budget_.TryConsumeToken())) {
     final_error_ = error;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -112,6 +113,8 @@ class MasterClient {
     std::optional<size_t> awaited_index_;
     // The start of the latest attempt on each master.
     absl::InlinedVector<TimePoint, 8> start_times_;
+    // The masters that refused the key. The call fails once they are a majority.
+    std::set<size_t> key_mismatch_indexes_;
     size_t failure_count_ = 0;
     Duration attempt_timeout_;
     Backoff backoff_;

@@ -72,7 +72,10 @@ def test_servers_with_another_key_are_refused(deployed_cluster):
     wait_until(lambda: "the key is unknown or its secret is wrong" in cluster.read_log("master1"))
     assert "master3" in cluster.get_error("wait-healthy", "--timeout=2s")
     assert cluster.get_report("status")["chunkservers"]["live"] == 3
-    cluster.write_file("/file", b"content")
+    # Each command begins at a random master.
+    for index in range(20):
+        cluster.write_file(f"/{index}", b"content")
+        assert cluster.read_file(f"/{index}") == b"content"
 
 
 @pytest.mark.parametrize("version, is_key_valid, expected_cause", [
