@@ -52,7 +52,8 @@ absl::Status WaitForDrain(Client& client, const proto::DrainRequest& request, Du
     if (now - progress_time > timeout) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "no replica left %s for %s, so it is not safe to remove; the drain stays in effect. "
-          "Check in `rackfs status` that three other racks have space, then repeat the command",
+          "Check in `rackfs status` that three other racks have space and that rebalancing is not "
+          "paused, then repeat the command",
           request.target(), FormatDuration(timeout)));
     }
     std::this_thread::sleep_for(kDrainPollInterval);
