@@ -123,4 +123,5 @@ int Run(int argc, char** argv) {
 }  // namespace
 }  // namespace rackfs
 
+// NOLINTNEXTLINE(bugprone-exception-escape)
 int main(int argc, char** argv) { return rackfs::Run(argc, argv); }

@@ -56,10 +56,10 @@ TEST(DurabilityModelTest, RepairAndRebalancingKeepTheNumberOfCopysetsBounded) {
   options.disk_failure_rate = 0.15;
   DurabilityModel model(options);
   const size_t initial_count = model.GetLayout().CountCopysets();
-  // More disks fail than the cluster has. Unrestricted division would approach the sample count,
+  // Each disk is replaced about twice. Unrestricted division would approach the sample count,
   // which is 40 times the initial count.
-  for (int year = 0; year < 8; ++year) EXPECT_LT(model.RunYear().copyset_count, 6 * initial_count);
-  EXPECT_GT(model.GetLayout().GetDisks().size(), 2 * kServerCount);
+  for (int year = 0; year < 16; ++year) EXPECT_LT(model.RunYear().copyset_count, 5 * initial_count);
+  EXPECT_GT(model.GetLayout().GetDisks().size(), 3 * kServerCount);
 }
 
 TEST(DurabilityModelTest, UnequalRacksAndDisksStayBalanced) {
