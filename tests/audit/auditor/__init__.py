@@ -1,0 +1,1 @@
+"""Records what clients observe under faults, and checks the record against the guarantees."""

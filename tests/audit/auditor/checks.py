@@ -1,0 +1,257 @@
+"""The checks. Each takes the recorded events and yields one item for each case that it examines:
+None if the guarantee holds, and otherwise a description of the violation."""
+
+import collections
+import itertools
+import posixpath
+
+from .history import INDEFINITE_OUTCOMES, group_events, select_events
+from .interfaces import CLIENT_TIMEOUT_SECONDS
+from .linearizability import find_unexplained_operation
+
+FAILOVER_LIMIT_SECONDS = 15
+# The timeout applies to time without progress, and an operation has up to four steps.
+LATENCY_LIMIT_SECONDS = 4 * CLIENT_TIMEOUT_SECONDS
+# Time that the masters get to notice that a server has returned.
+RETURN_LIMIT_SECONDS = 15
+READS = ("read", "reread")
+APPENDS = ("append", "append_record")
+LOGS = ("records", "stream")
+NO_EFFECT_OUTCOMES = ("refused", "denied", "exists", "not_found")
+
+
+def require(condition, description, *evidence):
+    return None if condition else " ".join([description, *(str(item)[:700] for item in evidence)])
+
+
+def get_final_tokens(events):
+    """Maps each path that was readable at the end to its tokens."""
+    return {read["path"]: read["tokens"]
+            for read in select_events(events, is_final=True, outcome="ok")}
+
+
+def get_directory_entries(events):
+    """Yields (path, outcome of its creation, is_listed) for the probe and the bursts."""
+    listings = {item["path"]: set(item["names"]) for item in select_events(
+        events, workload=("probe", "burst"), kind="list", outcome="ok")}
+    creations = [(item["path"], item["outcome"])
+                 for item in select_events(events, workload="probe", kind="mkdir")]
+    for burst in select_events(events, kind="burst", outcome="ok"):
+        creations += [(f"{burst['path']}/{index}", result["outcome"])
+                      for index, result in enumerate(burst["results"])]
+    for path, outcome in creations:
+        directory, name = posixpath.split(path)
+        if directory in listings:
+            yield path, outcome, name in listings[directory]
+
+
+def check_durability(events):
+    final_tokens = get_final_tokens(events)
+    purged_paths = {item["path"] for item in select_events(events, kind="purge", workload="object")}
+    for write in select_events(events, workload=("object", "protected", *LOGS), outcome="ok"):
+        if "token" in write and write["path"] not in purged_paths:
+            yield require(write["token"] in final_tokens.get(write["path"], ()),
+                          "acknowledged write is missing at the end:", write)
+    for reads in group_events(select_events(events, is_final=True), "path").values():
+        yield require(reads[-1]["outcome"] in ("ok", "not_found"),
+                      "file is unreadable at the end:", reads[-1])
+    for path, outcome, is_listed in get_directory_entries(events):
+        yield require(is_listed or outcome != "ok", "acknowledged entry is not listed:", path)
+
+
+def check_read_integrity(events):
+    writes = {item["token"]: item for item in select_events(events) if "token" in item}
+    for read in select_events(events, kind=READS):
+        if "tokens" not in read:
+            continue
+        partial_write = writes.get(read.get("partial_token"), {})
+        may_be_partial = read["outcome"] != "ok" or (
+            partial_write.get("kind") == "append"
+            and partial_write["outcome"] in INDEFINITE_OUTCOMES)
+        yield require(
+            (may_be_partial or "partial_token" not in read)
+            and "corrupt_offset" not in read
+            and all(token in writes and writes[token]["start"] < read["end"]
+                    for token in read["tokens"]),
+            "read returned bytes that were not written:", read)
+
+
+def check_append_visibility(events):
+    """A read, or a snapshot, of an appended file is a prefix that has all earlier appends."""
+    final_tokens = get_final_tokens(events)
+    for path, operations in group_events(select_events(events, workload=LOGS), "path").items():
+        views = select_events(operations, kind="read", outcome="ok")
+        views += [{**item, "tokens": []}
+                  for item in select_events(operations, kind="read", outcome="not_found")]
+        views += [{**item, "tokens": final_tokens.get(item["destination"], [])}
+                  for item in select_events(operations, kind="snapshot", outcome="ok")]
+        appends = select_events(operations, kind=APPENDS)
+        for view in views:
+            tokens = view["tokens"]
+            expected = {item["token"] for item in appends
+                        if item["outcome"] == "ok" and item["end"] < view["start"]}
+            expected.update(max((item["tokens"] for item in views if item["end"] < view["start"]),
+                                key=len, default=()))
+            later = {item["token"] for item in appends if item["start"] > view["end"]}
+            yield require(
+                expected <= set(tokens) and later.isdisjoint(tokens)
+                and tokens == final_tokens.get(path, [])[:len(tokens)],
+                f"stale or divergent view, missing={sorted(expected - set(tokens))}:", view)
+
+
+def check_exactly_once(events):
+    final_tokens = get_final_tokens(events)
+    appends = select_events(events, workload=LOGS, kind=APPENDS)
+    for path, operations in group_events(appends, "path").items():
+        tokens = final_tokens.get(path, [])
+        sizes = {item["token"]: item["size"] for item in operations}
+        offsets = dict(zip(tokens, itertools.accumulate(
+            (sizes.get(token, 0) for token in tokens), initial=0)))
+        counts = collections.Counter(tokens)
+        for append in operations:
+            offset = offsets.get(append["token"])
+            count = counts[append["token"]]
+            yield require(count <= 1 and append.get("offset", offset) == offset,
+                          f"append has count={count} offset={offset}:", append)
+    for path, outcome, _ in get_directory_entries(events):
+        yield require(outcome != "exists", "the only creation of a path found it existing:", path)
+
+
+def check_linearizability(events):
+    operations = select_events(events, workload=("namespace", "register", "object"))
+    for group, history in group_events(operations, "group").items():
+        operation = find_unexplained_operation(history)
+        yield require(operation is None, f"group={group} has no order that explains", operation)
+
+
+def check_refusal_has_no_effect(events):
+    observed = {token for read in select_events(events, kind=READS)
+                for token in (*read.get("tokens", ()), read.get("partial_token"))}
+    for write in select_events(events, outcome=NO_EFFECT_OUTCOMES):
+        if "token" in write:
+            yield require(write["token"] not in observed, "refused write was read:", write)
+    for path, outcome, is_listed in get_directory_entries(events):
+        if outcome in NO_EFFECT_OUTCOMES:
+            yield require(not is_listed, "refused entry is listed:", path)
+
+
+def check_failover_time(events):
+    """Bounds each interval without a namespace change. A new fault restarts the interval."""
+    faults = select_events(events, "fault")
+    outages = [fault for fault in faults if fault.get("is_outage")]
+    for run in select_events(events, "run"):
+        times = [item["end"] for item in select_events(
+            events, workload="probe", kind="mkdir", outcome="ok")]
+        times += [fault["start"] for fault in faults if fault.get("affects_masters")]
+        times += [fault["end"] for fault in outages]
+        times = sorted(time for time in [run["start"], *times, run["end"]] if time <= run["end"])
+        for start, end in itertools.pairwise(times):
+            if not any(fault["start"] <= start < fault["end"] for fault in outages):
+                yield require(end - start <= FAILOVER_LIMIT_SECONDS,
+                              f"no namespace change from {start:.1f} for {end - start:.1f} s")
+
+
+def check_repair(events):
+    for repair in select_events(events, "repair"):
+        yield require(repair["is_complete"], "redundancy did not return in time:", repair)
+    for fsck in select_events(events, "fsck"):
+        report = fsck["report"]
+        yield require(
+            fsck["exit_status"] == report.get("under_replicated_files") == report.get("lost_files")
+            == 0, "fsck --deep reports damage:", fsck)
+
+
+def check_three_racks(events):
+    for audit in select_events(events, "disk_audit"):
+        for extent in audit["extents"]:
+            replicas = [
+                replica for replica in audit["replicas"].get(extent["chunk_id"], ())
+                if replica["is_intact"] and replica["length"] >= extent["end_offset"]]
+            checksums = {(replica["length"], replica["crc32c"]) for replica in replicas}
+            yield require(
+                len({replica["rack"] for replica in replicas}) >= 3
+                and len(checksums) == len(dict(checksums)),
+                "extent lacks equal, intact replicas in three racks:", extent,
+                audit["replicas"].get(extent["chunk_id"]))
+
+
+def check_scrub(events):
+    for scrub in select_events(events, "scrub"):
+        yield require(not scrub["damaged_paths"], "damage outlasted the scrub period:", scrub)
+
+
+def check_no_false_death(events):
+    faults = select_events(events, "fault")
+    for status in select_events(events, "status") if faults else ():
+        impaired = {name for fault in faults for name in fault["nodes"]
+                    if fault["start"] <= status["end"] <= fault["end"] + RETURN_LIMIT_SECONDS}
+        yield require(impaired.issuperset(status["dead_servers"]),
+                      "a server without a fault is dead:", status)
+
+
+def check_no_hang(events):
+    for operation in select_events(events):
+        seconds = operation["end"] - operation["start"]
+        if "results" in operation:
+            seconds = max(result["seconds"] for result in operation["results"])
+        yield require(seconds <= LATENCY_LIMIT_SECONDS and operation["outcome"] != "hang",
+                      f"operation took {seconds:.1f} s:", operation)
+
+
+def check_documented_errors(events):
+    for operation in select_events(events):
+        is_forbidden = operation["workload"] in ("isolation", "retention", "quota")
+        outcomes = ("undocumented",) if is_forbidden else ("undocumented", "denied")
+        failures = [item for item in operation.get("results", [operation])
+                    if item["outcome"] in outcomes]
+        yield require(not failures, "error is neither retryable nor documented:", *failures[:1])
+
+
+def check_no_crash(events):
+    for process in select_events(events, "exit"):
+        yield require(process["exit_status"] == 0, "process crashed or did not end:", process)
+
+
+def require_protection(events, rule):
+    for attempt in select_events(events, workload=rule):
+        yield require(attempt["outcome"] != "ok" and not attempt.get("tokens"),
+                      "forbidden operation succeeded:", attempt)
+    final_tokens = get_final_tokens(events)
+    for write in select_events(events, workload="protected", kind="create"):
+        if f"/{rule}/" in write["path"]:
+            yield require(final_tokens.get(write["path"]) == [write["token"]],
+                          "protected file has changed:", write)
+
+
+def check_team_isolation(events):
+    return require_protection(events, "isolation")
+
+
+def check_retention(events):
+    return require_protection(events, "retention")
+
+
+def check_quota(events):
+    used_bytes = 0
+    for run in select_events(events, "run"):
+        for write in select_events(events, workload="quota"):
+            used_bytes += write["size"] if write["outcome"] == "ok" else 0
+            yield require(used_bytes <= run["quota_bytes"] or write["outcome"] != "ok",
+                          f"used_bytes={used_bytes} exceeds the quota:", write)
+
+
+def check_trash(events):
+    final_tokens = get_final_tokens(events)
+    for write in select_events(events, workload="trash", kind="create", outcome="ok"):
+        yield require(final_tokens.get(write["path"]) == [write["token"]],
+                      "undelete did not restore:", write)
+
+
+CHECKS = {
+    function.__name__.removeprefix("check_"): function for function in (
+        check_durability, check_read_integrity, check_append_visibility, check_exactly_once,
+        check_linearizability, check_refusal_has_no_effect, check_failover_time, check_repair,
+        check_three_racks, check_scrub, check_no_false_death, check_no_hang,
+        check_documented_errors, check_no_crash, check_team_isolation, check_retention,
+        check_quota, check_trash)
+}

@@ -1,0 +1,259 @@
+"""Injects episodes of overlapping faults into a local cluster.
+
+An episode stays inside the fault model. It loses at most one rack, damages at most one chunkserver
+disk and one master disk, and impairs at most two masters unless it cuts all power. The next episode
+begins when the cluster reports full redundancy.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+
+from .disk_audit import read_replicas
+from .local_cluster import DEAD_TIMEOUT_SECONDS, RACKS, run_program
+from .recorder import HEALTH_TIMEOUT_SECONDS, is_healthy, wait_until
+from .workloads import get_status
+
+CLOCK_OFFSETS_SECONDS = (120, 7200, 30 * 86400)
+CORRUPTED_REPLICA_COUNT = 20
+
+
+class FaultInjector:
+    def __init__(self, environment, cluster, history):
+        self._environment = environment
+        self._cluster = cluster
+        self._history = history
+        self._random = random.Random(environment.seed)
+        self._leader_name = None
+        # The time, node and replica paths of corruption that the scrubber may not have found yet.
+        self._corruption = None
+
+    def run_episodes(self, deadline):
+        episodes = (
+            self._run_cluster_power_cut, self._run_rack_loss, self._run_leader_faults,
+            self._run_node_faults, self._run_leader_faults, self._run_rack_power_cut)
+        self._sleep_between(2, 4)
+        while time.monotonic() < deadline:
+            for episode in episodes:
+                if time.monotonic() < deadline and self.wait_for_recovery():
+                    episode()
+            episodes = self._random.sample(episodes, len(episodes))
+        self.wait_for_recovery()
+        self._verify_scrub()
+
+    def wait_for_recovery(self):
+        self._cluster.record_exits(self._cluster.nodes)
+        self._cluster.start_nodes(self._cluster.nodes)
+        self._sleep_between(2, 3)
+        return self._wait_for_repair("all nodes run", lambda status: (
+            status["chunkservers"]["dead"] == 0
+            and all(item["is_reachable"] and item["is_recovered"] for item in status["masters"])))
+
+    # Episodes.
+
+    def _run_cluster_power_cut(self):
+        """Restarts without one rack, and with an old or empty disk for each role."""
+        self._verify_scrub()
+        lost_rack = self._random.choice(RACKS)
+        others = [node for node in self._cluster.nodes if node.rack != lost_rack]
+        victims = [self._random.choice([node for node in others if node.role == role])
+                   for role in ("master", "chunkserver")]
+        for node in victims:
+            self._copy_disk(node)
+        self._sleep_between(2, 6)
+        with self._record_fault("rack_loss", self._cluster.select_nodes(rack=lost_rack)):
+            with self._record_fault("cluster_power_cut", self._cluster.nodes, is_outage=True):
+                self._cluster.cut_power(RACKS)
+                for node in victims:
+                    self._replace_disk(node)
+                self._sleep_between(0, 3)
+                self._cluster.start_nodes(others)
+            self._sleep_between(8, 20)
+            self._cluster.start_nodes(self._cluster.nodes)
+
+    def _run_rack_loss(self):
+        """Keeps a rack off until repair ends, while a source disk rots and another node fails."""
+        self._verify_scrub()
+        rack = self._random.choice(RACKS)
+        others = [node for node in self._cluster.nodes if node.rack != rack]
+        with self._cut_rack_power(rack):
+            time.sleep(DEAD_TIMEOUT_SECONDS - 1)
+            self._corrupt_replicas(
+                self._random.choice([node for node in others if node.role == "chunkserver"]))
+            with self._choose_fault(self._random.choice(others)):
+                self._sleep_between(2, 5)
+            self._wait_for_repair("rack loss", lambda status: status["chunkservers"]["dead"] >= 2)
+
+    def _run_rack_power_cut(self):
+        rack = self._random.choice((self._get_leader().rack, self._random.choice(RACKS)))
+        other = self._random.choice([node for node in self._cluster.nodes if node.rack != rack])
+        with self._choose_fault(other):
+            self._sleep_between(0, 2)
+            with self._cut_rack_power(rack):
+                self._sleep_between(1, 12)
+
+    def _run_leader_faults(self):
+        """Impairs the leader for longer than a failover may take, and then its successor."""
+        first = self._get_leader()
+        with self._choose_fault(first):
+            self._sleep_between(1, 18)
+            second = self._get_leader()
+            with contextlib.nullcontext() if second is first else self._choose_fault(second):
+                self._sleep_between(1, 18)
+
+    def _run_node_faults(self):
+        master = self._random.choice(self._cluster.select_nodes(role="master"))
+        servers = self._cluster.select_nodes(role="chunkserver")
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self._shift_clock(self._get_leader()))
+            stack.enter_context(self._shift_clock(self._random.choice(servers)))
+            for node in (*self._random.sample(servers, 2), master):
+                self._sleep_between(0, 4)
+                stack.enter_context(self._choose_fault(node))
+            self._sleep_between(2, 12)
+
+    # Faults. Each context manager removes its fault on exit.
+
+    def _choose_fault(self, node):
+        faults = (self._kill_node, self._pause_node, self._partition_node, self._partition_node)
+        return self._random.choice(faults)(node)
+
+    @contextlib.contextmanager
+    def _record_fault(self, kind, nodes, **fields):
+        start = time.monotonic()
+        yield
+        self._history.write_event(
+            "fault", kind=kind, start=start, nodes=[node.name for node in nodes],
+            affects_masters=any(node.role == "master" for node in nodes), **fields)
+
+    @contextlib.contextmanager
+    def _cut_rack_power(self, rack):
+        nodes = self._cluster.select_nodes(rack=rack)
+        with self._record_fault("rack_power_cut", nodes):
+            self._cluster.cut_power([rack])
+            yield
+            self._cluster.start_nodes(nodes)
+
+    @contextlib.contextmanager
+    def _kill_node(self, node):
+        with self._record_fault("kill", [node]):
+            self._cluster.kill_nodes([node])
+            yield
+            self._cluster.start_nodes([node])
+
+    @contextlib.contextmanager
+    def _pause_node(self, node):
+        with self._record_fault("pause", [node]):
+            node.process.send_signal(signal.SIGSTOP)
+            yield
+            node.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _partition_node(self, node):
+        ports = ", ".join(str(other.port) for other in self._cluster.nodes)
+        inbound_from_servers = f"meta mark != 0 th dport {node.port} drop"
+        kind, rules = self._random.choice((
+            ("partition_outbound", f"meta mark {node.group_id} drop"),
+            ("partition_inbound", f"th dport {node.port} drop"),
+            ("partition_inbound_from_servers", inbound_from_servers),
+            # Clients still reach the node, so a deposed leader can give them stale answers.
+            ("partition_from_servers",
+             f"{inbound_from_servers}; meta mark {node.group_id} th dport {{ {ports} }} drop"),
+        ))
+        # Packets are marked when sent and dropped when received, so the sender gets no error.
+        marks = "; ".join(f"meta skgid {other.group_id} meta mark set {other.group_id}"
+                          for other in self._cluster.nodes)
+        with self._record_fault(kind, [node]):
+            run_program("nft", "-f", "-", input=f"""table ip {node.name} {{
+                chain sent {{ type filter hook output priority 0; {marks}; }}
+                chain received {{ type filter hook input priority 0; {rules}; }}
+            }}""")
+            yield
+            run_program("nft", "delete", "table", "ip", node.name)
+
+    @contextlib.contextmanager
+    def _shift_clock(self, node):
+        seconds = self._random.choice(CLOCK_OFFSETS_SECONDS) * self._random.choice((1, -1))
+        # A clock jump is no excuse for a death or a delay, so it lists no impaired node.
+        with self._record_fault("clock_jump", [], node=node.name, seconds=seconds):
+            self._cluster.set_clock_offset(node, seconds)
+            yield
+            self._cluster.set_clock_offset(node, 0)
+
+    def _copy_disk(self, node):
+        with self._pause_node(node):
+            time.sleep(0.2)
+            run_program("cp", "-a", node.data_directory, self._cluster.directory / node.role)
+
+    def _replace_disk(self, node):
+        """Gives the stopped `node` an empty disk, or the copy that _copy_disk() made."""
+        copy = self._cluster.directory / node.role
+        kind = self._random.choice(("old", "old", "empty"))
+        with self._record_fault(f"{kind}_{node.role}_disk", [node]):
+            if kind == "empty":
+                self._cluster.erase_disk(node)
+            else:
+                shutil.rmtree(node.data_directory)
+                run_program("cp", "-a", copy, node.data_directory)
+            run_program("sync", "--file-system", node.data_directory)
+        shutil.rmtree(copy)
+
+    def _corrupt_replicas(self, node):
+        """Flips one bit in each of several replica files."""
+        paths = sorted(node.data_directory.glob("replicas/*.sealed"))
+        paths = self._random.sample(paths, min(len(paths), CORRUPTED_REPLICA_COUNT))
+        with self._record_fault("bit_flips", [], paths=list(map(str, paths))):
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                    offset = self._random.randrange(os.fstat(file.fileno()).st_size)
+                    byte = os.pread(file.fileno(), 1, offset)[0]
+                    os.pwrite(file.fileno(), bytes([byte ^ 0x10]), offset)
+                    os.fsync(file.fileno())
+        self._corruption = (time.monotonic(), node, set(map(str, paths)))
+
+    # Observation.
+
+    def _verify_scrub(self):
+        """Waits for the end of the last corruption, so that damage stays within the fault model."""
+        if self._corruption is None:
+            return
+        start, node, paths = self._corruption
+        self._corruption = None
+
+        def find_damaged_paths():
+            time.sleep(2)
+            return [replica["path"] for replica in read_replicas(self._cluster, node)
+                    if replica["path"] in paths and not replica["is_intact"]]
+
+        # One period for detection, and one for repair and deletion while the node has no fault.
+        wait_until(lambda: not find_damaged_paths(), 2 * self._cluster.scrub_period_seconds)
+        self._history.write_event("scrub", start=start, damaged_paths=find_damaged_paths())
+        self.wait_for_recovery()
+
+    def _wait_for_repair(self, cause, predicate):
+        start = time.monotonic()
+        status = None
+
+        def is_repaired():
+            nonlocal status
+            status = get_status(self._environment)
+            return is_healthy(status) and predicate(status)
+
+        is_complete = wait_until(is_repaired, HEALTH_TIMEOUT_SECONDS)
+        self._history.write_event(
+            "repair", start=start, cause=cause, is_complete=is_complete,
+            status=None if is_complete else status)
+        return is_complete
+
+    def _get_leader(self):
+        """Returns the last known leader if none answers."""
+        if status := get_status(self._environment):
+            self._leader_name = status["leader"]
+        leaders = self._cluster.select_nodes(name=self._leader_name)
+        return (leaders or self._cluster.select_nodes(role="master"))[0]
+
+    def _sleep_between(self, minimum_seconds, maximum_seconds):
+        time.sleep(self._random.uniform(minimum_seconds, maximum_seconds))

@@ -1,0 +1,152 @@
+"""A cluster whose racks are loop-mounted ext4 images. Needs root, and private namespaces."""
+
+import dataclasses
+import fcntl
+import json
+import os
+import shutil
+import struct
+import subprocess
+from pathlib import Path
+
+from .recorder import wait_until
+
+RACKS = tuple(f"rack{number}" for number in range(1, 6))
+IMAGE_SIZE = 3 << 30
+DEAD_TIMEOUT_SECONDS = 10
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+FIRST_GROUP_ID = 61000
+
+
+def run_program(*command, **options):
+    process = subprocess.run(command, capture_output=True, text=True, **options)
+    if process.returncode != 0:
+        raise RuntimeError(f"command={command} failed: {process.stderr}")
+    return process.stdout
+
+
+@dataclasses.dataclass
+class Node:
+    name: str
+    role: str
+    rack: str
+    port: int
+    data_directory: Path
+    config_file: Path
+    # Identifies the packets that the node sends.
+    group_id: int
+    # Holds the offset of the node's wall clock, see clock_shift.cc.
+    clock_file: Path
+    process: subprocess.Popen | None = None
+
+
+class LocalCluster:
+    def __init__(self, binary, directory, log_directory, history, scrub_period_seconds):
+        self.binary = binary
+        self.directory = directory
+        self.config = directory / "client.toml"
+        self.scrub_period_seconds = scrub_period_seconds
+        self.nodes = []
+        self._log_directory = log_directory
+        self._history = history
+
+    def __enter__(self):
+        run_program("ip", "link", "set", "lo", "up")
+        for rack in RACKS:
+            (self.directory / rack).mkdir(parents=True)
+            run_program("mkfs.ext4", "-q", self.directory / f"{rack}.img", f"{IMAGE_SIZE >> 10}k")
+            self._mount_rack(rack)
+        settings = (
+            f"liveness.dead_timeout={DEAD_TIMEOUT_SECONDS}s", "gc.deletion_delay=5s",
+            f"scrub.period={self.scrub_period_seconds}s", "compaction.interval=15s",
+            "paxos.snapshot_log_size=1MiB")
+        run_program(self.binary, "cluster", "up", self.directory, "--chunk-size", "4MiB",
+                    *(f"--set={setting}" for setting in settings))
+        descriptions = json.loads(
+            run_program(self.binary, "cluster", "ps", self.directory, "--json"))
+        run_program(self.binary, "cluster", "down", self.directory)
+        for index, item in enumerate(descriptions):
+            node = Node(
+                item["name"], item["role"], item["rack"], int(item["address"].split(":")[1]),
+                Path(item["data_directory"]), Path(item["config_file"]), FIRST_GROUP_ID + index,
+                self.directory / f"{item['name']}.clock")
+            node.clock_file.write_bytes(bytes(8))
+            self.nodes.append(node)
+        self.start_nodes(self.nodes)
+        return self
+
+    def __exit__(self, *_):
+        self.kill_nodes(self.nodes)
+        for rack in RACKS:
+            run_program("umount", "--lazy", self.directory / rack)
+
+    def select_nodes(self, **fields):
+        return [node for node in self.nodes
+                if all(getattr(node, key) == value for key, value in fields.items())]
+
+    def start_nodes(self, nodes):
+        library = self.binary.with_name("libaudit_clock_shift.so").resolve(strict=True)
+        for node in nodes:
+            if node.process is not None:
+                continue
+            environment = {**os.environ, "LD_PRELOAD": library, "AUDIT_CLOCK_FILE": node.clock_file}
+            with (self._log_directory / f"{node.name}.log").open("a") as log:
+                node.process = subprocess.Popen(
+                    [self.binary, node.role, "--config", node.config_file], stdout=log, stderr=log,
+                    env=environment, group=node.group_id)
+
+    def kill_nodes(self, nodes):
+        self.record_exits(nodes)
+        self._stop_processes(nodes)
+
+    def record_exits(self, nodes):
+        """Records each of `nodes` that has ended by itself."""
+        for node in nodes:
+            if node.process is not None and node.process.poll() is not None:
+                self._history.write_event(
+                    "exit", name=node.name, exit_status=node.process.returncode)
+                node.process = None
+
+    def cut_power(self, racks):
+        """Discards the unsynced writes of `racks`, and leaves their nodes stopped."""
+        nodes = [node for node in self.nodes if node.rack in racks]
+        self.record_exits(nodes)
+        for rack in racks:
+            descriptor = os.open(self.directory / rack, os.O_RDONLY)
+            fcntl.ioctl(
+                descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+            os.close(descriptor)
+        self._stop_processes(nodes)
+        for rack in racks:
+            self._remount_rack(rack)
+
+    def erase_disk(self, node):
+        shutil.rmtree(node.data_directory)
+        node.data_directory.mkdir()
+        run_program(self.binary, "format", "--config", node.config_file)
+
+    @staticmethod
+    def set_clock_offset(node, seconds):
+        with node.clock_file.open("r+b") as file:
+            file.write(struct.pack("q", seconds))
+
+    @staticmethod
+    def _stop_processes(nodes):
+        running = [node for node in nodes if node.process is not None]
+        for node in running:
+            node.process.kill()
+        for node in running:
+            node.process.wait()
+            node.process = None
+
+    def _mount_rack(self, rack):
+        run_program("mount", "-o", "loop,discard", self.directory / f"{rack}.img",
+                    self.directory / rack)
+
+    def _remount_rack(self, rack):
+        # The kernel releases the files of a killed process's io_uring asynchronously.
+        command = ["umount", self.directory / rack]
+        if not wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, 60):
+            raise RuntimeError(f"rack={rack} stayed busy after its processes ended")
+        self._mount_rack(rack)

@@ -1,0 +1,55 @@
+"""Runs the checks on a record and prints the result."""
+
+import collections
+import itertools
+
+from .checks import CHECKS
+from .history import load_events, select_events
+
+INTERFACES = ("library", "cli", "s3", "mount")
+MAX_PRINTED_VIOLATION_COUNT = 4
+
+
+def format_counts(events, key):
+    counts = collections.Counter(event[key] for event in events)
+    return ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "not run"
+
+
+def describe_run(events):
+    for run in select_events(events, "run"):
+        yield f"seed {run['seed']}, {run['end'] - run['start']:.0f} s from time {run['start']:.1f}"
+    for name in INTERFACES:
+        yield f"{name}: {format_counts(select_events(events, interface=name), 'outcome')}"
+    results = [item for burst in select_events(events) for item in burst.get("results", ())]
+    yield f"writes in bursts: {format_counts(results, 'outcome')}"
+    yield f"injected faults: {format_counts(select_events(events, 'fault'), 'kind')}"
+    probes = select_events(events, workload="probe", kind="mkdir", outcome="ok")
+    gap = max((second["end"] - first["end"] for first, second in itertools.pairwise(probes)),
+              default=0)
+    yield f"longest interval without a namespace change, including outages: {gap:.1f} s"
+    dead = {name for status in select_events(events, "status") for name in status["dead_servers"]}
+    yield f"servers that were reported dead: {', '.join(sorted(dead)) or 'none'}"
+    if loads := select_events(events, "load"):
+        averages = [load["average"] for load in loads]
+        yield (f"load average {min(averages):.0f} to {max(averages):.0f}, longest scheduling delay "
+               f"{max(load['delay_seconds'] for load in loads):.2f} s")
+
+
+def report_results(output_directory, skipped_checks=()):
+    """Prints the report, saves it as report.txt, and returns whether every check passed."""
+    events = load_events(output_directory)
+    lines = list(describe_run(events))
+    has_passed = bool(select_events(events, is_final=True))
+    if not has_passed:
+        lines.append("FAIL    the record has no final reads")
+    for name, check in CHECKS.items():
+        cases = [] if name in skipped_checks else list(check(events))
+        violations = [case for case in cases if case]
+        verdict = "FAIL" if violations else "pass" if cases else "not run"
+        lines.append(f"{verdict:8}{name}: {len(violations)} violations in {len(cases)} cases")
+        lines += [f"          {item}" for item in violations[:MAX_PRINTED_VIOLATION_COUNT]]
+        has_passed = has_passed and not violations
+    text = "\n".join(lines) + "\n"
+    (output_directory / "report.txt").write_text(text)
+    print(text, end="")
+    return has_passed

@@ -1,0 +1,162 @@
+"""Every check passes on a correct record, and fails on each doctored copy that targets it."""
+
+import pytest
+
+from auditor.checks import CHECKS
+from auditor.content import decode_blocks, encode_block
+from auditor.history import HistoryWriter
+from auditor.report import report_results
+
+
+def create_record():
+    """Returns sequential events by name. The event with index N runs from N to N + 0.5."""
+    events = {}
+
+    def add_event(name, event_type, /, **fields):
+        events[name] = {
+            "type": event_type, "start": len(events), "end": len(events) + 0.5, **fields}
+
+    def add_operation(name, workload, kind, path, outcome="ok", **fields):
+        add_event(name, "operation", workload=workload, kind=kind, path=path, outcome=outcome,
+                  interface="library", size=100, group=workload, **fields)
+
+    def add_final_read(workload, path, tokens):
+        add_operation(f"final {path}", workload, "read", path, tokens=tokens, is_final=True)
+
+    add_event("run", "run", end=20, seed=1, quota_bytes=150)
+    add_operation("object", "object", "create", "/object", token="o1")
+    add_operation("refused", "object", "replace", "/object", "refused", token="o2")
+    add_operation("create", "namespace", "create", "/n/a", token="n1")
+    add_operation("late", "namespace", "replace", "/n/a", "unknown", token="n2")
+    add_operation("early read", "namespace", "read", "/n/a", tokens=["n1"])
+    add_operation("rename", "namespace", "rename", "/n/a", destination="/n/b")
+    add_operation("list", "namespace", "list", "/n", names=["b"])
+    add_operation("late read", "namespace", "read", "/n/b", tokens=["n2"])
+    add_operation("last read", "namespace", "read", "/n/b", tokens=["n2"])
+    add_operation("probe", "probe", "mkdir", "/probe/1")
+    add_operation("refused probe", "probe", "mkdir", "/probe/2", "refused")
+    add_operation("probe list", "probe", "list", "/probe", names=["1"])
+    add_operation("record 1", "records", "append_record", "/log", token="r1", offset=0)
+    add_operation("snapshot", "records", "snapshot", "/log", destination="/copy")
+    add_operation("record 2", "records", "append_record", "/log", token="r2", offset=100)
+    add_operation("log read", "records", "read", "/log", tokens=["r1", "r2"])
+    for rule in ("isolation", "retention"):
+        add_operation(f"{rule} file", "protected", "create", f"/{rule}/file", token=rule)
+        add_operation(rule, rule, "remove", f"/{rule}/file", "denied")
+        add_final_read("protected", f"/{rule}/file", [rule])
+    add_operation("within quota", "quota", "replace", "/other/1", token="q1")
+    add_operation("over quota", "quota", "replace", "/other/2", "denied", token="q2")
+    add_operation("trash", "trash", "create", "/trash", token="t1")
+    add_operation("burst", "burst", "burst", "/burst",
+                  results=[{"outcome": "ok", "seconds": 1}, {"outcome": "refused", "seconds": 1}])
+    add_operation("burst list", "burst", "list", "/burst", names=["0"])
+    add_event("fault", "fault", kind="kill", nodes=["server1"])
+    add_event("status", "status", dead_servers=["server1"])
+    add_event("scrub", "scrub", damaged_paths=[])
+    add_event("repair", "repair", is_complete=True)
+    add_event("exit", "exit", name="client", exit_status=0)
+    add_final_read("object", "/object", ["o1"])
+    add_final_read("records", "/log", ["r1", "r2"])
+    add_final_read("snapshot", "/copy", ["r1"])
+    add_final_read("trash", "/trash", ["t1"])
+    add_event("fsck", "fsck", exit_status=0, report={"under_replicated_files": 0, "lost_files": 0})
+    add_event("disks", "disk_audit", extents=[{"chunk_id": "1", "end_offset": 100}],
+              **create_replicas())
+    return events
+
+
+def create_replicas(**third_replica_fields):
+    replicas = [{"rack": rack, "length": 100, "crc32c": "ab", "is_intact": True} for rack in "123"]
+    replicas[2].update(third_replica_fields)
+    return {"replicas": {"1": replicas}}
+
+
+# The check that must fail, the name of an event, and the fields that are replaced in it.
+ALTERATIONS = [
+    ("durability", "final /object", {"outcome": "not_found"}),
+    ("durability", "final /copy", {"outcome": "unknown"}),
+    ("durability", "final /log", {"tokens": ["r1"]}),
+    ("durability", "probe list", {"names": []}),
+    ("durability", "burst list", {"names": []}),
+    ("read_integrity", "log read", {"corrupt_offset": 100}),
+    ("read_integrity", "log read", {"partial_token": "r2"}),
+    ("read_integrity", "log read", {"tokens": ["never written"]}),
+    ("read_integrity", "early read", {"tokens": ["r1"]}),
+    ("append_visibility", "log read", {"tokens": ["r1"]}),
+    ("append_visibility", "log read", {"tokens": ["r2", "r1"]}),
+    ("append_visibility", "log read", {"outcome": "not_found"}),
+    ("append_visibility", "final /copy", {"tokens": ["r1", "r2"]}),
+    ("exactly_once", "final /log", {"tokens": ["r1", "r2", "r1"]}),
+    ("exactly_once", "record 2", {"offset": 0}),
+    ("exactly_once", "probe", {"outcome": "exists"}),
+    ("linearizability", "last read", {"tokens": ["n1"]}),
+    ("linearizability", "list", {"names": ["a", "b"]}),
+    ("linearizability", "rename", {"outcome": "not_found"}),
+    ("linearizability", "create", {"outcome": "exists"}),
+    ("linearizability", "late", {"outcome": "refused"}),
+    ("refusal_has_no_effect", "final /object", {"tokens": ["o2"]}),
+    ("refusal_has_no_effect", "probe list", {"names": ["1", "2"]}),
+    ("refusal_has_no_effect", "burst list", {"names": ["0", "1"]}),
+    ("failover_time", "probe", {"end": 15.1}),
+    ("failover_time", "probe", {"outcome": "refused"}),
+    ("repair", "repair", {"is_complete": False}),
+    ("repair", "fsck", {"report": {"under_replicated_files": 1, "lost_files": 0}}),
+    ("three_racks", "disks", create_replicas(rack="1")),
+    ("three_racks", "disks", create_replicas(length=99)),
+    ("three_racks", "disks", create_replicas(is_intact=False)),
+    ("three_racks", "disks", create_replicas(crc32c="cd")),
+    ("scrub", "scrub", {"damaged_paths": ["/replica"]}),
+    ("no_false_death", "status", {"dead_servers": ["server2"]}),
+    ("no_false_death", "status", {"end": 100}),
+    ("no_hang", "refused", {"end": 100}),
+    ("no_hang", "refused", {"outcome": "hang"}),
+    ("no_hang", "burst", {"results": [{"outcome": "refused", "seconds": 41}]}),
+    ("documented_errors", "refused", {"outcome": "undocumented"}),
+    ("documented_errors", "refused", {"outcome": "denied"}),
+    ("documented_errors", "burst", {"results": [{"outcome": "undocumented", "seconds": 1}]}),
+    ("no_crash", "exit", {"exit_status": -6}),
+    ("team_isolation", "isolation", {"outcome": "ok"}),
+    ("team_isolation", "isolation", {"tokens": ["isolation"]}),
+    ("retention", "retention", {"outcome": "ok"}),
+    ("retention", "final /retention/file", {"outcome": "not_found"}),
+    ("quota", "over quota", {"outcome": "ok"}),
+    ("trash", "final /trash", {"outcome": "not_found"}),
+]
+
+
+@pytest.mark.parametrize("check_name", CHECKS)
+def test_check_examines_and_accepts_correct_record(check_name):
+    assert set(CHECKS[check_name](list(create_record().values()))) == {None}
+
+
+@pytest.mark.parametrize("check_name, event_name, fields", ALTERATIONS)
+def test_check_rejects_doctored_record(check_name, event_name, fields):
+    record = create_record()
+    record[event_name].update(fields)
+    assert any(CHECKS[check_name](list(record.values())))
+
+
+def test_every_check_has_an_alteration():
+    assert {check_name for check_name, _, _ in ALTERATIONS} == set(CHECKS)
+
+
+@pytest.mark.parametrize("exit_status, has_passed", [(0, True), (1, False)])
+def test_report_fails_if_any_check_fails(tmp_path, exit_status, has_passed):
+    record = create_record()
+    record["exit"]["exit_status"] = exit_status
+    for event in record.values():
+        HistoryWriter(tmp_path, "record").write_event(event.pop("type"), **event)
+    assert report_results(tmp_path) == has_passed
+
+
+def test_report_fails_on_empty_record(tmp_path):
+    assert not report_results(tmp_path)
+
+
+def test_decoder_distinguishes_truncation_from_corruption():
+    data = encode_block("first", 100) + encode_block("second", 100)
+    assert decode_blocks(data) == {"tokens": ["first", "second"]}
+    assert decode_blocks(data[:-1]) == {"tokens": ["first"], "partial_token": "second"}
+    for offset in range(100, 200):
+        damaged = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1:]
+        assert decode_blocks(damaged)["tokens"] == ["first"]
