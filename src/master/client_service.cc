@@ -20,6 +20,14 @@ uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
   return request.has_lookup_extents() ? 8 * kKiB : 128 * kKiB;
 }
 
+// True from the election of a restored leader until its FreezeCluster command is applied.
+bool IsFreezePending(const CommandLog& log) {
+  const ClusterState& state = log.GetClusterState();
+  const std::optional<Leadership> leadership = log.GetLog().GetLeadership();
+  return leadership && leadership->restore_epoch != state.GetRestoreEpoch() &&
+         state.GetFreezeReason().empty();
+}
+
 uint64_t CountCommittedBytes(const proto::Commit& commit) {
   uint64_t byte_count = 0;
   for (const proto::Extent& extent : commit.extents()) byte_count += extent.length();
@@ -49,6 +57,9 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   proto::MutationRequest& mutation = request.header;
   const Principal& principal = context.principal;
   CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  if (IsFreezePending(log_)) {
+    co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
+  }
   // The state machine authenticates too; this keeps revoked keys from filling the log.
   if (!log_.GetState().Authenticate(principal).ok()) {
     CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
@@ -125,6 +136,7 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
                          ErrorReason::kSessionExpired);
   }
   expiry_manager_.RenewSession(session_id);
+  if (request.header.has_slow_write()) expiry_manager_.RenewChunks(session_id);
 
   proto::KeepAliveResponse response;
   response.set_session_timeout_ms(ToMilliseconds(expiry_manager_.GetSessionTimeout()));

@@ -86,6 +86,7 @@ Task<> ExpiryManager::SealIdleChunks() {
   while (true) {
     co_await runtime_.Sleep(settings_.chunk_idle_timeout / kTicksPerTimeout);
     idle_counter.StartTick();
+    const auto writing_sessions = std::exchange(writing_sessions_, {});
     for (ChunkId cursor = 0; log_.GetLog().GetLeadership(); co_await runtime_.Yield()) {
       const ClusterState& cluster = log_.GetClusterState();
       auto chunk = cluster.GetOpenChunks().upper_bound(cursor);
@@ -95,6 +96,7 @@ Task<> ExpiryManager::SealIdleChunks() {
            ++count, ++chunk) {
         cursor = chunk->first;
         if (!pinned_sessions_.contains(chunk->second) &&
+            !writing_sessions.contains(chunk->second) &&
             idle_counter.Observe(cursor, cluster.GetChunks().FindChunk(cursor)->length)) {
           command.mutable_seal_chunks()->add_chunk_ids(cursor);
         }

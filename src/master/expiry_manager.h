@@ -24,6 +24,9 @@ class ExpiryManager {
   // Restarts the timer of a session. Ignores an unknown one.
   void RenewSession(SessionId session_id);
 
+  // Restarts the idle timers of the open chunks of an existing session.
+  void RenewChunks(SessionId session_id) { writing_sessions_.insert(session_id); }
+
   // Neither a pinned session nor its open chunks expire under this leader.
   void PinSession(SessionId session_id) { pinned_sessions_.insert(session_id); }
   void UnpinSession(SessionId session_id) { pinned_sessions_.erase(session_id); }
@@ -40,6 +43,8 @@ class ExpiryManager {
   const MasterSettings& settings_;
   // The sessions that sent a request since the last tick.
   absl::flat_hash_set<SessionId> renewed_sessions_;
+  // The sessions that reported a slow write since the last tick of the chunk timers.
+  absl::flat_hash_set<SessionId> writing_sessions_;
   absl::flat_hash_set<SessionId> pinned_sessions_;
 };
 

@@ -26,6 +26,9 @@ std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
   if (const absl::Status status = Authenticate(tables, command); !status.ok()) {
     return EncodeRefusal(status);
   }
+  if (const absl::Status status = tables.cluster.CheckNotFrozen(); !status.ok()) {
+    return EncodeRefusal(status);
+  }
   if (tables.sessions.GetSessionCount(GetCaller(command)) >= kMaxTeamSessions) {
     return EncodeRefusal(MakeOverloadedError(
         absl::StrFormat("the team has reached its limit of %d sessions", kMaxTeamSessions),
@@ -70,6 +73,8 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
     EndSession(tables, session_id, time_unix_ms);
     return absl::OkStatus();
   }
+  // Until the next epoch, a new session, key or file could get an id of the lost history.
+  RETURN_IF_ERROR(tables.cluster.CheckNotFrozen());
   if (tables.sessions.FindSession(session_id)->result_bytes > kMaxSessionResultBytes) {
     return MakeOverloadedError(absl::StrFormat("the pending results of the session exceed %d bytes",
                                                kMaxSessionResultBytes),

@@ -74,6 +74,17 @@ TEST_F(SessionTest, ExpiryReleasesChunksAndStagingFilesWithoutKey) {
   EXPECT_EQ(GetChunkCount(), 1U);
 }
 
+TEST_F(SessionTest, FrozenClusterIssuesNoIdsAndChangesNoFile) {
+  ASSERT_OK(PutFile("/f", 1));
+  ApplyText("cluster {freeze_cluster {reason: 'restored'}}");
+  for (const char* request : {"open_session {}", "open_or_create_file {path: '/g'}",
+                              "create_team {name: 'team'}", "remove {path: '/f' purge: true}"}) {
+    EXPECT_TRUE(IsRetryable(Mutate(request).status())) << request;
+  }
+  ApplyText("cluster {start_epoch {epoch: 1}}");
+  EXPECT_OK(Mutate("remove {path: '/f' purge: true}"));
+}
+
 TEST_F(SessionTest, NewEpochDoesNotReuseIdsOfLostHistory) {
   const std::vector<std::string> old_records = GetRecords();
   const SessionId lost_session_id = Mutate("open_session {}").value().session_id();

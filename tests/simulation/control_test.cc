@@ -238,23 +238,58 @@ TEST_F(ControlTest, DeletionWaitsForItsDelayEvenIfTheClocksJump) {
   EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckDisksAreEmpty());
 }
 
-TEST_F(ControlTest, OldMastersFreezeAndNeverDeleteNewerReplicas) {
+class MasterRollbackTest : public ControlTest {
+ protected:
+  void SaveMasterDisks() {
+    for (const ServerNode* master : SelectNodes("master")) {
+      images_.push_back(master->disks.front()->SaveImage());
+    }
+  }
+
+  // Returns once the cluster is frozen.
+  void RestoreMasterDisks() {
+    const Nodes masters = SelectNodes("master");
+    CutPower(masters);
+    for (size_t index = 0; index < masters.size(); ++index) {
+      masters[index]->disks.front()->RestoreImage(images_[index]);
+    }
+    StartNodes(masters);
+    client_ = cluster_->StartClient("second-client", 5s);
+    GetWorld().RunFor(30s);
+    EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("has seen a master state"));
+  }
+
+  std::vector<SimulatedDisk::Image> images_;
+};
+
+TEST_F(MasterRollbackTest, ReplicasThatMovedInTheLostHistoryAreFoundAgain) {
+  StartCluster(16);
+  SaveMasterDisks();
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+  for (const ReplicaInfo& replica : layout.extents.front().replicas) {
+    proto::DrainRequest request;
+    request.set_target(replica.server_name);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+    GetWorld().RunFor(30s);
+    ASSERT_THAT(ListReplicas(SelectNodes(replica.server_name)), IsEmpty());
+  }
+  RestoreMasterDisks();
+
+  ASSERT_OK(Administer([](auto& request) { request.mutable_accept_restore(); }));
+  GetWorld().RunFor(1min);
+  ExpectFullRedundancy();
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 16 * kReplicaCount);
+}
+
+TEST_F(MasterRollbackTest, OldMastersFreezeAndNeverDeleteNewerReplicas) {
   StartCluster(8);
-  const Nodes masters = SelectNodes("master");
-  std::vector<SimulatedDisk::Image> images;
-  for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
+  SaveMasterDisks();
   ASSERT_OK(WriteFile("/data/newer"));
   GetWorld().RunFor(15s);
   const std::set<std::string> replicas = ListReplicas(SelectNodes());
-  CutPower(masters);
-  for (size_t index = 0; index < masters.size(); ++index) {
-    masters[index]->disks.front()->RestoreImage(images[index]);
-  }
-  StartNodes(masters);
-  client_ = cluster_->StartClient("second-client", 5s);
-  GetWorld().RunFor(30s);
-  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("has seen a master state"));
+  RestoreMasterDisks();
   EXPECT_FALSE(WriteFile("/data/refused").ok());
+  EXPECT_TRUE(IsRetryable(client_.RunTask(client_.core->CreateDirectory("/refused")).status()));
 
   ASSERT_OK(Administer([](auto& request) { request.mutable_accept_restore(); }));
   ASSERT_OK(WriteFile("/data/accepted"));

@@ -159,11 +159,13 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
                                          Differences& differences) const {
   const ClusterState& state = context_.GetState();
   const std::optional<ReplicaState> replica = state.GetChunks().FindReplica(chunk_id, disk);
-  if (replica == ReplicaState::kGood && state.GetChunks().FindChunk(chunk_id)->length != length) {
+  const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
+  const bool has_committed_length = record != nullptr && record->length == length;
+  if (replica == ReplicaState::kGood && !has_committed_length) {
     differences.suspect_chunk_ids.push_back(chunk_id);
   } else if (!replica && !state.GetPendingDeletions(disk).contains(chunk_id) &&
              !state.IsRepairRunning(chunk_id, disk) &&
-             state.GetChunks().WasIssued(chunk_id, state.GetEpoch())) {
+             (has_committed_length || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()))) {
     differences.unlisted_chunk_ids.push_back(chunk_id);
   }
 }

@@ -88,6 +88,8 @@ class ClusterState {
 
   // Empty unless the cluster is frozen.
   const std::string& GetFreezeReason() const { return freeze_reason_; }
+  // Returns Unavailable while the cluster is frozen.
+  absl::Status CheckNotFrozen() const;
   const proto::BackgroundPolicy& GetBackgroundPolicy() const { return background_policy_; }
 
   const absl::btree_map<ChunkId, SessionId>& GetOpenChunks() const { return open_chunks_; }
@@ -136,7 +138,6 @@ class ClusterState {
 
   absl::StatusOr<DiskIndex> ResolveDisk(DiskId disk_id) const;
   absl::StatusOr<ServerIndex> ResolveServer(const std::string& name) const;
-  absl::Status CheckNotFrozen() const;
 
   // Returns the indexes of `disk_ids` if they are three available, reconciled, non-draining disks
   // in three racks.

@@ -97,12 +97,15 @@ absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {
   RETURN_IF_ERROR(CheckNotFrozen());
   ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
   for (const ChunkId chunk_id : command.chunk_ids()) {
-    if (!chunks_.WasIssued(chunk_id, epoch_) || chunks_.FindReplica(chunk_id, disk_index) ||
-        IsRepairRunning(chunk_id, disk_index) ||
+    if (chunks_.FindReplica(chunk_id, disk_index) || IsRepairRunning(chunk_id, disk_index) ||
         GetPendingDeletions(disk_index).contains(chunk_id)) {
       continue;
     }
-    ScheduleDeletion(chunk_id, disk_index, 0);
+    if (chunks_.WasIssued(chunk_id, epoch_)) {
+      ScheduleDeletion(chunk_id, disk_index, 0);
+    } else if (chunks_.FindChunk(chunk_id) != nullptr) {
+      SetReplicaState(chunk_id, disk_index, ReplicaState::kDamaged);
+    }
   }
   return absl::OkStatus();
 }
