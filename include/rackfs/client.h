@@ -82,8 +82,8 @@ class Client {
   FileWriter CreateFile(PublishOptions target);
   // Creates a file with the content `data`.
   Future<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
-  // Returns a writer that appends to `file`. A missing path is created at once. The writer fails
-  // with ErrorReason::kFileChanged if another writer changes the file.
+  // Returns a writer that appends to `file`. Its first commit or flush creates a missing path. It
+  // fails with ErrorReason::kFileChanged if another writer creates or changes the file.
   Future<absl::StatusOr<FileWriter>> OpenAppender(FileReference file);
   // Returns a writer that replaces the bytes of an existing or staging file from `offset` on, in
   // several steps that are each atomic.

@@ -76,7 +76,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buff
 Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
   absl::StatusOr<FileInfo> info = co_await GetFileInfo(file);
   if (absl::IsNotFound(info.status()) && file.file_id == 0) {
-    info = co_await OpenOrCreateFile(file.path);
+    co_return CreateStreamWriter(*context_, AppendTarget{.path = std::move(file.path)});
   }
   CO_RETURN_IF_ERROR(info.status());
   CO_RETURN_IF_ERROR(RequireRegularFile(*info));

@@ -110,6 +110,7 @@ Task<> ClientSession::KeepAlive(SessionId session_id) {
     co_await runtime_.Sleep(runtime_.AddJitter(interval));
     if (session_id_ != session_id) co_return;
     proto::KeepAliveRequest request;
+    request.set_has_slow_write(slow_write_count_ > 0);
     request.set_session_id(session_id);
     const auto response =
         co_await masters_.CallLeader(kKeepAliveMethod, request, {.is_continuation = true});

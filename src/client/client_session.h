@@ -32,6 +32,10 @@ class ClientSession {
   // Zero while no session is open.
   SessionId GetSessionId() const { return session_id_; }
 
+  // While the sum of the `count` arguments is positive, the masters seal no chunk of the session
+  // for being idle.
+  void AddSlowWrites(int count) { slow_write_count_ += count; }
+
  private:
   Task<absl::Status> EnsureOpen(MasterCallOptions options);
   Task<absl::StatusOr<proto::MutationResponse>> SendInSession(proto::MutationRequest request,
@@ -47,6 +51,7 @@ class ClientSession {
   bool is_opening_ = false;
   bool is_closed_ = false;
   absl::Status open_status_;
+  int slow_write_count_ = 0;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;
 };

@@ -1,4 +1,6 @@
+#include "chunkserver/replica_format.h"
 #include "client/testing.h"
+#include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
@@ -49,6 +51,28 @@ TEST_F(FileStreamReaderTest, StreamFailsInsteadOfMixingVersions) {
   std::string output;
   EXPECT_EQ(GetReason(DrainStream(*stream, output)), ErrorReason::kFileChanged);
   EXPECT_TRUE(data_.GetView().starts_with(output));
+}
+
+TEST_F(ClientCoreTest, ExtentThatMatchesOnlyItsBlockChecksumsIsDataLoss) {
+  constexpr uint32_t kLength = 100;
+  WriteRandomFile("/file", kLength);
+  const ExtentInfo extent = LocateExtents("/file").at(0);
+  const Buffer other_data = GenerateData(kLength);
+  const std::array checksums = {ComputeCrc32c(other_data.GetView())};
+  const Buffer record =
+      EncodeRecord(extent.chunk_id, {.length = kLength}, checksums, other_data).at(0);
+  for (const ReplicaInfo& replica : extent.replicas) {
+    world_.GetHost(replica.server_name).KillProcesses();
+    ASSERT_OK(GetDisk(replica).OverwriteBytes(
+        absl::StrFormat("replicas/%016x.open", extent.chunk_id), 0, record.GetView()));
+    cluster_.StartNode(cluster_.GetNode(replica.server_name));
+  }
+  world_.RunFor(5s);
+
+  const absl::Status status = RunTask(core_.ReadFile("/file")).status();
+
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+  EXPECT_THAT(std::string(status.message()), ::testing::HasSubstr("committed checksum"));
 }
 
 TEST_F(FileStreamReaderTest, IdleStreamsDoNotBlockOthers) {

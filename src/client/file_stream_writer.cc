@@ -83,6 +83,9 @@ class FileStreamWriter : public StreamWriter,
  private:
   TimePoint GetTime() const { return context_.runtime.GetTime(); }
   bool IsNewFile() const { return std::holds_alternative<NewFileTarget>(target_); }
+  bool IsAppendTargetMissing() const {
+    return std::holds_alternative<AppendTarget>(target_) && file_.file_id == 0;
+  }
 
   // Returns null if the writer has failed.
   Task<Semaphore::Permit> ReserveMemory(uint64_t byte_count) {
@@ -110,6 +113,12 @@ class FileStreamWriter : public StreamWriter,
     co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
     is_flushing_ = false;
     CO_RETURN_IF_ERROR(status_);
+    if (IsAppendTargetMissing()) {
+      if (const absl::Status status = co_await CommitPrefix(0); !status.ok()) {
+        Fail(DescribeEffect(status));
+        co_return status_;
+      }
+    }
     flushed_bytes_ = committed_bytes_;
     if (const auto* target = std::get_if<OffsetTarget>(&target_); target && file_.file_id == 0) {
       proto::QueryRequest request;
@@ -135,11 +144,16 @@ class FileStreamWriter : public StreamWriter,
     publication.set_file_id(file_.file_id);
     publication.set_expected_size(written_bytes_);
     *publication.mutable_target() = EncodePublishOptions(options);
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await context_.session.ApplyMutation(
-                            std::move(request), {.has_effect = true, .is_continuation = true}));
+    const auto response = co_await context_.session.ApplyMutation(
+        std::move(request), {.has_effect = true, .is_continuation = true});
+    // The staging file was discarded with its session.
+    if (absl::IsNotFound(response.status()) &&
+        context_.session.GetSessionId() != staging_session_id_) {
+      co_return MakeInterruptedUploadError(response.status());
+    }
+    CO_RETURN_IF_ERROR(response.status());
     has_staging_file_ = false;
-    co_return DecodeFileInfo(response.file());
+    co_return DecodeFileInfo(response->file());
   }
 
   void WakeCommitter() {
@@ -180,7 +194,9 @@ class FileStreamWriter : public StreamWriter,
     if (IsNewFile() && !has_staging_file_) CO_RETURN_IF_ERROR(co_await CreateStagingFile());
     proto::Commit commit;
     commit.mutable_file()->set_file_id(file_.file_id);
-    if (std::holds_alternative<AppendTarget>(target_)) {
+    if (IsAppendTargetMissing()) {
+      commit.mutable_create()->set_path(std::get<AppendTarget>(target_).path);
+    } else if (std::holds_alternative<AppendTarget>(target_)) {
       commit.mutable_append()->set_expected_size(file_.size);
       commit.mutable_append()->set_expected_version(file_.version);
     } else if (const auto* target = std::get_if<OffsetTarget>(&target_)) {
@@ -207,6 +223,7 @@ class FileStreamWriter : public StreamWriter,
                                                  std::move(request), {.is_continuation = true}));
     file_ = DecodeFileInfo(response.file());
     has_staging_file_ = true;
+    staging_session_id_ = context_.session.GetSessionId();
     co_return absl::OkStatus();
   }
 
@@ -231,10 +248,16 @@ class FileStreamWriter : public StreamWriter,
       if (!is_transient) return error;
       return MakeInterruptedUploadError(error);
     }
-    if (!IsRetryable(error) || committed_bytes_ == flushed_bytes_) return error;
-    return absl::AbortedError(
-        absl::StrFormat("the write stopped part-way: committed_bytes=%d written_bytes=%d: %s",
-                        committed_bytes_, written_bytes_, error.message()));
+    if (IsAppendTargetMissing() && absl::IsAlreadyExists(error)) {
+      return WithReason(absl::AbortedError(absl::StrFormat("another writer created the file: %s",
+                                                           error.message())),
+                        ErrorReason::kFileChanged);
+    }
+    if (committed_bytes_ == flushed_bytes_) return error;
+    return AddContext(
+        IsRetryable(error) ? absl::AbortedError(error.message()) : error,
+        absl::StrFormat("the write stopped part-way: committed_bytes=%d written_bytes=%d",
+                        committed_bytes_, written_bytes_));
   }
 
   ClientContext& context_;
@@ -247,6 +270,7 @@ class FileStreamWriter : public StreamWriter,
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;
   bool has_staging_file_ = false;
+  SessionId staging_session_id_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   uint64_t flushed_bytes_ = 0;

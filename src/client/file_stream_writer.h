@@ -15,9 +15,11 @@ struct NewFileTarget {
   PublishOptions options;
 };
 
-// Appends on condition that nobody else changes `file`.
+// Appends on condition that nobody else changes `file`. If `file.file_id` is zero, the first commit
+// creates the file at `path`.
 struct AppendTarget {
   FileInfo file;
+  std::string path;
 };
 
 struct OffsetTarget {

@@ -83,11 +83,58 @@ TEST_F(FileStreamWriterTest, FlushedAppendsMergeIntoOneExtent) {
 
 TEST_F(FileStreamWriterTest, AppenderFailsIfAnotherWriterChangesTheFile) {
   ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  ASSERT_OK(RunTask(writer->Flush()));
   ASSERT_OK(RunTask(core_.AppendRecord("/log", Buffer::CopyFrom("record"))));
   ASSERT_OK(RunTask(writer->Write(GenerateData(10))));
 
   EXPECT_EQ(GetReason(RunTask(writer->Flush()).status()), ErrorReason::kFileChanged);
   ExpectContent("/log", "record");
+}
+
+TEST_F(FileStreamWriterTest, AppenderFailsIfAnotherWriterCreatesTheFile) {
+  ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  const Buffer content = WriteRandomFile("/log", 10);
+  ASSERT_OK(RunTask(writer->Write(GenerateData(10))));
+
+  EXPECT_EQ(GetReason(RunTask(writer->Flush()).status()), ErrorReason::kFileChanged);
+  ExpectContent("/log", content.GetView());
+}
+
+TEST_F(FileStreamWriterTest, RetryableFailureOfAnAppenderCreatesNoFile) {
+  for (const char* rack : {"rack0", "rack1", "rack2"}) {
+    FailChunkservers(rack, &SimulatedHost::KillProcesses);
+  }
+  ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  ASSERT_OK(RunTask(writer->Write(GenerateData(10))));
+
+  EXPECT_TRUE(IsRetryable(RunTask(writer->Flush()).status()));
+  EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo("/log")).status()));
+}
+
+TEST_F(FileStreamWriterTest, UploadWhoseSessionExpiresBeforePublicationIsRetryable) {
+  const std::shared_ptr<StreamWriter> writer = core_.CreateFile({.path = "/file"});
+  ASSERT_OK(RunTask(writer->Write(GenerateData(10))));
+  ASSERT_OK(RunTask(writer->Flush()));
+  client_.process->Pause();
+  world_.RunFor(2 * cluster_.GetOptions().master.session_timeout);
+  client_.process->Resume();
+  world_.RunFor(10s);
+
+  const absl::Status status = RunTask(writer->Close({})).status();
+  EXPECT_TRUE(IsRetryable(status)) << status;
+}
+
+TEST_F(FileStreamWriterTest, AtomicWriteMayTakeLongerThanTheChunkIdleTimeout) {
+  WriteRandomFile("/file", 1);
+  GetClientInterface().egress.bytes_per_second = 1'000'000;
+  const Buffer data = GenerateData(40 * kMiB);
+  const TimePoint start_time = world_.GetTime();
+
+  ASSERT_OK(RunTask(core_.WriteAt("/file", 0, data)));
+
+  EXPECT_GT(GetSecondsSince(start_time),
+            2 * ToSeconds(cluster_.GetOptions().master.chunk_idle_timeout));
+  ExpectContent("/file", data.GetView());
 }
 
 TEST_F(FileStreamWriterTest, AppendThatFailsPartWayIsNotRetryable) {

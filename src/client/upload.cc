@@ -88,12 +88,14 @@ class Upload {
     absl::StatusOr<FileInfo> staging_file =
         state_.WaitForResult(client.CreateStagingFile({target, staging_key, attributes}));
     if (!staging_file.ok()) return DescribeUnpublishedError(staging_file.status());
-    const absl::Status status =
+    absl::Status status =
         staging_file->attributes == attributes
             ? FillStagingFile(client, *staging_file)
             : MakeSourceChangedError(source_,
                                      "has changed since its upload was interrupted; the partial "
                                      "upload is discarded, and the next one starts over");
+    // A staging file without a key is discarded when its session expires.
+    if (absl::IsNotFound(status)) status = MakeInterruptedUploadError(status);
     absl::StatusOr<FileInfo> result =
         status.ok()
             ? state_.WaitForResult(client.PublishStagingFile(staging_file->file_id, *size_, target))

@@ -22,6 +22,9 @@ constexpr uint64_t kMinStripeBacklogBytes = 16 * kMiB;
 // Failures without progress in between that are retried without a delay.
 constexpr int kImmediateRetryCount = 3;
 
+// An atomic write that takes longer asks the masters to keep its chunks open.
+constexpr Duration kSlowWriteTime = 2s;
+
 }  // namespace
 
 void WritePipeline::AddData(const Buffer& data) {
@@ -285,7 +288,12 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& con
       pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));
     }
   }
+  // The write cannot be committed in parts, so its chunks appear idle to the masters.
+  const TimePoint slow_time = context.runtime.GetTime() + kSlowWriteTime;
+  const int slow_write_count = co_await pipeline->WaitUntilDurable(byte_count, slow_time) ? 0 : 1;
+  context.session.AddSlowWrites(slow_write_count);
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
+  context.session.AddSlowWrites(-slow_write_count);
   pipeline->Cancel();
   if (!result.ok()) co_return result.status();
   co_return std::move(result->response);

@@ -152,3 +152,12 @@ def test_terminal_output_escapes_control_characters(shared_cluster, directory):
     with open(controller, "rb"), open(terminal, "wb"):
         shared_cluster.try_command("ls", directory, stdout=terminal)
         assert os.read(controller, 4096) == b"a\\x1b[2J\\x0ab\r\n"
+
+
+def test_refused_append_does_not_create_the_file(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.signal_nodes(rack="rack3", role="chunkserver")
+    for options in [(), ("--record",)]:
+        cluster.get_error("append", "--timeout=2s", *options, "-", "/log", stdin=b"refused",
+                          exit_status=75)
+    assert cluster.list_names("/") == []

@@ -34,13 +34,23 @@ absl::Status StreamInput(Client& client, const FileDescriptor& input, const File
       .status();
 }
 
+// A missing file is created together with its first record, so that a refusal has no effect.
+absl::StatusOr<uint64_t> AppendRecordOrCreateFile(Client& client, const std::string& path,
+                                                  const Buffer& record) {
+  absl::Status status = client.GetFileInfo(path).Get().status();
+  if (absl::IsNotFound(status)) {
+    status = client.WriteFile({.path = path}, record).Get().status();
+    if (status.ok()) return 0;
+  }
+  if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  return client.AppendRecord(path, record).Get();
+}
+
 absl::Status AppendRecord(Client& client, const std::string& local, const std::string& path) {
   ASSIGN_OR_RETURN(const Buffer record, ReadAtomicInput(local));
   if (record.empty())
     return absl::InvalidArgumentError("the input is empty; a record needs 1 byte");
-  ASSIGN_OR_RETURN(const FileInfo file, client.OpenOrCreateFile(path).Get());
-  ASSIGN_OR_RETURN(const uint64_t offset,
-                   client.AppendRecord(FileReference::FromId(file.file_id), record).Get());
+  ASSIGN_OR_RETURN(const uint64_t offset, AppendRecordOrCreateFile(client, path, record));
   PrintLine(absl::StrCat(offset));
   return absl::OkStatus();
 }
