@@ -84,4 +84,4 @@ found lost data or a wrong answer. Seeds 1 to 60 also passed under ASan and UBSa
 
 Replacement of a master, restore from a backup, teams and quotas, overload, and the repair bandwidth
 cap are outside the random scenarios. Stored data is damaged in one rack per seed, so the merging of
-three damaged replicas has only a directed test. The changed checks have had no independent review.
+three damaged replicas has only a directed test. [reviews.md](reviews.md) judges the changed checks.

@@ -1,5 +1,9 @@
 #include <algorithm>
 #include <deque>
+#include <optional>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include "common/status.h"
 #include "simulation/workload.h"
@@ -9,6 +13,17 @@ namespace {
 
 constexpr char kDirectory[] = "/appends";
 constexpr uint64_t kMaxFlushCount = 4;
+
+// Returns the bytes that a writer which stopped part-way says it has committed.
+std::optional<uint64_t> ParseCommittedBytes(const absl::Status& status) {
+  absl::string_view text = status.message();
+  uint64_t byte_count = 0;
+  if (absl::ConsumePrefix(&text, "the write stopped part-way: committed_bytes=") &&
+      absl::SimpleAtoi(text.substr(0, text.find(' ')), &byte_count)) {
+    return byte_count;
+  }
+  return std::nullopt;
+}
 
 // Every file is a prefix of a range of the data pool, so a read is checked by its size alone.
 class AppendWorkload final : public Workload {
@@ -35,7 +50,11 @@ class AppendWorkload final : public Workload {
 
   Task<absl::Status> VerifyFiles(ClientCore& client) override {
     for (AppendFile& file : files_) {
-      if (file.exists) co_await ReadFile(client, file);
+      if (file.exists) {
+        co_await ReadFile(client, file);
+      } else if (!file.has_writer && (co_await client.GetFileInfo(file.path)).ok()) {
+        co_return absl::InternalError("a refused append created its file: path=" + file.path);
+      }
     }
     co_return absl::OkStatus();
   }
@@ -56,21 +75,25 @@ class AppendWorkload final : public Workload {
     file.has_writer = true;
     const auto writer = co_await client.OpenAppender(file.path);
     Outcome outcome = context_.RecordMutation(writer.status(), "open_appender path=" + file.path);
-    file.exists |= writer.ok();
+    const uint64_t initial_size = file.max_size;
     uint64_t flush_count = context_.GetRandom().GetInRange(1, kMaxFlushCount);
     while (outcome == Outcome::kApplied && flush_count-- > 0) {
       const uint64_t flushed_size = file.max_size;
       absl::Status status = co_await WriteAndFlush(**writer, file, flush_count == 0);
-      // After these errors, any prefix of the bytes may be in the file.
-      if ((absl::IsAborted(status) && GetReason(status) == ErrorReason::kNone) ||
-          GetReason(status) == ErrorReason::kNoSpace) {
-        status = WithReason(status, ErrorReason::kOutcomeUnknown);
+      const std::optional<uint64_t> committed_bytes = ParseCommittedBytes(status);
+      const uint64_t end_size = committed_bytes ? initial_size + *committed_bytes : flushed_size;
+      // Apart from the prefix that it states, such an error is a refusal.
+      if (end_size > flushed_size && absl::IsAborted(status) &&
+          GetReason(status) == ErrorReason::kNone) {
+        status = absl::UnavailableError(status.message());
       }
       outcome =
           context_.RecordMutation(status, absl::StrFormat("append path=%s offset=%d end=%d",
                                                           file.path, flushed_size, file.max_size));
-      if (outcome == Outcome::kApplied) file.min_size = file.max_size;
-      if (outcome == Outcome::kNoEffect) file.max_size = flushed_size;
+      if (outcome == Outcome::kNoEffect) file.max_size = end_size;
+      file.min_size =
+          std::max(file.min_size, outcome == Outcome::kApplied ? file.max_size : end_size);
+      file.exists |= file.min_size > 0;
     }
     file.has_writer = outcome == Outcome::kUnknown;
   }

@@ -181,6 +181,7 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
     conditions.is_stalled = random_.DrawBernoulli(0.2);
   } else if (kind == kFillDisk) {
     conditions.is_full = true;
+    record_.has_filled_chunkserver_disk |= !node.is_master;
   } else if (kind == kFailSync) {
     conditions.failing_sync_count = 1;
   } else {

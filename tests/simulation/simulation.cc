@@ -28,7 +28,8 @@ class Simulation {
       : scenario_(scenario),
         cluster_(scenario.seed, scenario.cluster),
         log_(world_.GetEvents(), log_level),
-        context_(world_.GetEvents(), scenario.max_data_bytes, [this] { AuditAcknowledgement(); }),
+        context_(world_.GetEvents(), fault_record_, scenario.max_data_bytes,
+                 [this] { AuditAcknowledgement(); }),
         clients_(scenario.client_count),
         injector_(cluster_, scenario.faults, fault_record_, clients_,
                   [this](size_t index) { StartWorkers(index); }) {
@@ -121,7 +122,7 @@ class Simulation {
 
   // Retries for a minute, because the timeout of `client` may be shorter than the recovery, and the
   // masters refuse writes at once until they learn that a disk has space again.
-  static Task<absl::Status> WriteProbeFile(ClientNode client) {
+  Task<absl::Status> WriteProbeFile(ClientNode client) {
     Runtime& runtime = client.process->GetRuntime();
     const std::string& name = client.process->GetHost().GetName();
     const TimePoint deadline = runtime.GetTime() + 1min;
@@ -130,7 +131,9 @@ class Simulation {
     while (true) {
       const absl::Status status =
           (co_await client.core->WriteFile(target, Buffer::CopyFrom(name))).status();
-      if (status.ok() || runtime.GetTime() >= deadline) co_return status;
+      const bool is_transient =
+          context_.IsExpectedRefusal(status) || GetReason(status) == ErrorReason::kOutcomeUnknown;
+      if (!is_transient || runtime.GetTime() >= deadline) co_return status;
       co_await runtime.Sleep(100ms);
     }
   }
@@ -221,9 +224,9 @@ class Simulation {
   SimulatedCluster cluster_;
   SimulatedWorld& world_ = cluster_.GetWorld();
   ScopedSimulationLog log_;
+  FaultRecord fault_record_;
   WorkloadContext context_;
   std::vector<ClientNode> clients_;
-  FaultRecord fault_record_;
   FaultInjector injector_;
   InvariantChecker checker_{cluster_, fault_record_};
   std::vector<std::unique_ptr<Workload>> workloads_;

@@ -6,12 +6,18 @@
 
 namespace rackfs {
 
-WorkloadContext::WorkloadContext(EventQueue& events, uint64_t max_data_bytes,
-                                 std::function<void()> on_acknowledgement)
+WorkloadContext::WorkloadContext(EventQueue& events, const FaultRecord& faults,
+                                 uint64_t max_data_bytes, std::function<void()> on_acknowledgement)
     : events_(events),
+      faults_(faults),
       pool_(events.GetRandom()),
       max_data_bytes_(max_data_bytes),
       on_acknowledgement_(std::move(on_acknowledgement)) {}
+
+bool WorkloadContext::IsExpectedRefusal(const absl::Status& status) const {
+  return IsRetryable(status) ||
+         (GetReason(status) == ErrorReason::kNoSpace && faults_.has_filled_chunkserver_disk);
+}
 
 Outcome WorkloadContext::RecordMutation(const absl::Status& status,
                                         const std::string& description) {
@@ -22,8 +28,7 @@ Outcome WorkloadContext::RecordMutation(const absl::Status& status,
     return Outcome::kApplied;
   }
   const bool is_unknown = GetReason(status) == ErrorReason::kOutcomeUnknown;
-  const bool is_refusal = IsRetryable(status) || GetReason(status) == ErrorReason::kNoSpace;
-  if (!are_failures_allowed_ || !(is_unknown || is_refusal)) {
+  if (!are_failures_allowed_ || !(is_unknown || IsExpectedRefusal(status))) {
     ReportViolation(AddContext(status, "unexpected mutation error: " + description));
   }
   ++(is_unknown ? counts_.outcome_unknown : counts_.refused);

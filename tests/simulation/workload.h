@@ -9,6 +9,7 @@
 
 #include "client/client_core.h"
 #include "runtime/simulated/event_queue.h"
+#include "simulation/fault_record.h"
 #include "simulation/file_content.h"
 
 namespace rackfs {
@@ -26,8 +27,9 @@ struct OperationCounts {
 // What the workloads of one simulation share.
 class WorkloadContext {
  public:
-  // `on_acknowledgement` runs at the instant of each acknowledged mutation.
-  WorkloadContext(EventQueue& events, uint64_t max_data_bytes,
+  // `on_acknowledgement` runs at the instant of each acknowledged mutation. `faults` must outlive
+  // the context.
+  WorkloadContext(EventQueue& events, const FaultRecord& faults, uint64_t max_data_bytes,
                   std::function<void()> on_acknowledgement);
 
   TimePoint GetTime() const { return events_.GetTime(); }
@@ -39,6 +41,9 @@ class WorkloadContext {
   // While this is false, which is the default, every failed operation is a violation.
   void SetFailuresAllowed(bool are_allowed) { are_failures_allowed_ = are_allowed; }
 
+  // True for a retryable error, and for a lack of space after a disk has been filled.
+  bool IsExpectedRefusal(const absl::Status& status) const;
+
   // Count the result of an operation, and report an error that the injected faults cannot cause.
   Outcome RecordMutation(const absl::Status& status, const std::string& description);
   void RecordRead(const absl::Status& status, const std::string& description);
@@ -49,6 +54,7 @@ class WorkloadContext {
 
  private:
   EventQueue& events_;
+  const FaultRecord& faults_;
   DataPool pool_;
   uint64_t max_data_bytes_;
   std::function<void()> on_acknowledgement_;

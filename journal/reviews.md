@@ -1,0 +1,44 @@
+# Reviews
+
+All verdicts are model-labelled. The reviewer wrote none of the reviewed code or checks.
+
+## Replaced fault checks
+
+| Change | Verdict | Action |
+|---|---|---|
+| The simulation accepts a refusal for lack of space | Too lenient. That the refusal had no effect was checked, but it was accepted under any fault | Accepted only after a chunkserver's disk has been filled |
+| The simulation accepts a streaming append that stopped part-way | Too lenient. It counted as an unknown outcome, so any prefix passed, even one committed later. A lack of space did not say that a prefix was committed | The error states the committed bytes in both cases, and the file must have exactly that size |
+| Start-up counts as silence | As strict as P4 needs: a server sends no heartbeat before its start-up ends. The same change removed the excuse of a disk fault and cut the allowance from 5 s to 2 s | None |
+| The probe after the faults retries for a minute | The minute is unchanged, but every error was retried, a data loss included. The probe does not check the 15 s of P3; the failover tests do | Only expected refusals and unknown outcomes are retried |
+| Client memory is measured by time(1) | As strict: the same limit, on the peak resident size of the client alone, and its exit status is still checked | None |
+
+## Client, chunkserver, chunk table, master and mount
+
+Read for lost or wrong data, repeated mutations, retryable errors with an effect, wrong deletions, hangs
+and dangling references. Each bug in the table failed its test before the fix.
+
+| Bug | Fix | Test |
+|---|---|---|
+| After a restore of the masters, a chunk whose three replicas had moved since was `DataLoss`, although three intact copies existed. Surplus copies leaked | An unlisted replica of a known chunk of an earlier epoch is listed as damaged, and repair verifies it | `ReplicasThatMovedInTheLostHistoryAreFoundAgain` |
+| A frozen cluster accepted purges and other namespace changes, and issued session, key and file ids that the lost history had used | Every client mutation is refused until the new epoch | `FrozenClusterIssuesNoIdsAndChangesNoFile` |
+| A refused `append` exited with 75 but left a new empty file | The first commit creates the file | `RetryableFailureOfAnAppenderCreatesNoFile` |
+| An atomic write that took longer than `chunk.idle_timeout` never succeeded | Keep-alives restart the timers of its chunks | `AtomicWriteMayTakeLongerThanTheChunkIdleTimeout` |
+| An upload whose session expired before the publication returned `NotFound` | It is retryable | `UploadWhoseSessionExpiresBeforePublicationIsRetryable` |
+
+Two related changes have no test of their own: a restored leader refuses mutations before its freeze is
+applied, and a parallel upload whose staging file has expired is retryable.
+
+The kernel limits a FUSE request to 256 pages, so it splits an unaligned write of 1 MiB. The documented
+limit of an atomic `O_APPEND` write is now 1020 KiB. This follows from the kernel's source and was not reproduced.
+
+Judged and left:
+
+- **A whole-extent CRC mismatch tries no other replica.** It needs a replica whose wrong bytes match its block
+  checksums. Sealing, repair and scrubbing each compare with the committed CRC and mark such a replica, which readers
+  then try last. The result is an error, as P2 allows; it now has a test. A read of part of an extent would not detect it.
+- **`lost` counts chunks whose servers are all dead**, also during mass silence. It is an alarm, triggers no deletion,
+  and clears when a server returns.
+- **Compaction shortens the life of a backup of the masters.** It deletes chunks that the backup refers to, for files that
+  no user has changed. The docs name `gc.deletion_delay` as the remedy.
+- **Random simulation exercises compaction:** 11 of seeds 1 to 12 compacted 1 to 14 ranges. It has no quotas,
+  restores or replacement of masters.
