@@ -155,8 +155,11 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   if (reply.ok()) {
     context_.retry_budget.RecordSuccess();
     context_.send_window.RecordDelivery(byte_count);
-    context_.write_health.RecordWrite(chunk_.replicas(), send_time,
-                                      reply->header.disk_latencies_us());
+    // If later frames have overtaken a stalled chain, its latency says nothing about the others.
+    if (!is_abandoned_for_stall_ || !context_.write_health.HasCompletedSince(send_time)) {
+      context_.write_health.RecordWrite(chunk_.replicas(), send_time,
+                                        reply->header.disk_latencies_us());
+    }
   }
   if (!status_.ok()) co_return;
   send_window_bytes_ -= window_bytes;

@@ -115,7 +115,7 @@ Duration WriteHealth::GetStallTimeout(TimePoint progress_time, bool is_rewrite_c
   const Duration timeout = latency_.HasSample()
                                ? std::max(min_timeout, 2 * latency_.GetUpperBound())
                                : kInitialStallTimeout;
-  if (newest_completed_send_time_ > progress_time) return timeout;
+  if (HasCompletedSince(progress_time)) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));
 }
 

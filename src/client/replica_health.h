@@ -41,6 +41,9 @@ class WriteHealth {
   bool HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const;
   std::vector<DiskId> GetAvoidedDisks() const;
 
+  // Returns true if a frame that was sent after `time` has been acknowledged.
+  bool HasCompletedSince(TimePoint time) const { return newest_completed_send_time_ > time; }
+
   void RecordProbe(Duration latency) { probe_latency_.RecordLatency(latency); }
   // The time that a live server has to answer a probe after another server did.
   Duration GetProbeTimeout() const;
