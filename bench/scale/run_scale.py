@@ -156,7 +156,7 @@ class Scenarios:
         return self.measure_under_load(catch_up)
 
     def run_rack_loss(self) -> Report:
-        """Cuts the power of a rack, and measures from its death on, while it is being repaired."""
+        """Cuts the power of a rack. Measures until its death, and then during its repair."""
         cluster = self.cluster
         cluster.wait_for_redundancy()
         cluster.send_fleet_command("take-copies")

@@ -43,6 +43,7 @@ TEST_F(ClientSessionTest, BacklogOfAnElectionIsNotRepeatedAndCompletesAfterIt) {
   const TimePoint start_time = world_.GetTime();
 
   std::vector<Task<absl::StatusOr<FileInfo>>> calls;
+  calls.reserve(kCallCount);
   for (uint64_t index = 0; index < kCallCount; ++index) {
     calls.push_back(core_.CreateDirectory("/first/" + std::to_string(index)));
   }
