@@ -76,8 +76,9 @@ Task<absl::StatusOr<std::shared_ptr<Replica>>> LoadReplica(Device& device, Repli
   if (index && index->GetChunkEnd() >= name.length) {
     replica->index = *std::move(index);
   } else {
-    replica->has_damaged_index = true;
     CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, name.length));
+    replica->has_damaged_index = replica->index.GetChunkEnd() < name.length ||
+                                 file_size != replica->index.GetFileEnd() + kOmittedIndexBytes;
   }
   co_return replica;
 }

@@ -25,6 +25,10 @@ namespace rackfs {
 // Exceeds the stored index of every replica.
 inline constexpr uint64_t kMaxIndexBytes = 1 * kMiB;
 
+// A seal on a full disk replaces the index with a hole of this size, which needs no space and
+// distinguishes the file from a truncated one.
+inline constexpr uint64_t kOmittedIndexBytes = 1;
+
 struct RecordHeader {
   Record record;
   std::vector<uint32_t> checksums;

@@ -28,9 +28,12 @@ Task<absl::Status> AppendIndex(const Replica& replica, File& file) {
   const absl::Status status = co_await replica.device.Run(
       file.Write(file_end, {EncodeIndex(replica.chunk_id, replica.index)}));
   if (GetReason(status) != ErrorReason::kNoSpace) co_return status;
-  // The record headers suffice until a scrub has the replica rebuilt.
+  // The record headers suffice.
   spdlog::warn("sealing chunk {:016x} without an index: the disk is full", replica.chunk_id);
-  co_return co_await replica.device.Run(file.Truncate(file_end));
+  CO_RETURN_IF_ERROR(co_await replica.device.Run(file.Truncate(file_end)));
+  // Where even a hole needs space, a scrub reports the index as damaged and has it rebuilt.
+  (co_await file.Truncate(file_end + kOmittedIndexBytes)).IgnoreError();
+  co_return absl::OkStatus();
 }
 
 }  // namespace

@@ -72,7 +72,8 @@ class SimulatedDisk::FileHandle final : public File,
   Task<absl::Status> Truncate(uint64_t size) override {
     const auto self = shared_from_this();
     CO_RETURN_IF_ERROR(co_await AccessDevice(0));
-    CO_RETURN_IF_ERROR(ValidateModification(size));
+    // A hole needs no space.
+    CO_RETURN_IF_ERROR(ValidateModification(std::min(size, node_->inode.GetSize())));
     disk_.file_system_.ResizeFile(*node_, size);
     co_return absl::OkStatus();
   }
