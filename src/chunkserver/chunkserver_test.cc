@@ -107,6 +107,15 @@ class DiskFaultTest : public ChunkserverTest {
     neighbor_.disk_id = GetRegistration(first_).disks(1).disk_id();
   }
 
+  void FloodWithReads(const TestNode& node, const TestChunk& chunk) {
+    std::vector<Promise<absl::StatusOr<std::string>>> reads;
+    while (reads.size() < 200) {
+      reads.push_back(StartTask(runtime_, Read(node, chunk.id, 0, kMiB)));
+      world_.RunFor(100us);
+    }
+    EXPECT_EQ(GetReason(Await(reads.back().TakeValue())->status()), ErrorReason::kOverloaded);
+  }
+
   void ExpectNeighborUnaffected() {
     const TimePoint start = world_.GetTime();
     const TestChunk chunk = WriteSealedChunk({&neighbor_, &second_}, kMiB);
@@ -135,16 +144,36 @@ TEST_F(DiskFaultTest, FailingDiskIsUnhealthyThenOmittedAndCanRecover) {
 TEST_F(DiskFaultTest, SlowDiskCannotTakeTheBuffersOfTheOthers) {
   const TestChunk chunk = WriteSealedChunk({&first_}, kMiB);
   conditions_.slowdown_factor = 1000;
-  std::vector<Promise<absl::StatusOr<std::string>>> reads;
-  while (reads.size() < 200) {
-    reads.push_back(StartTask(runtime_, Read(first_, chunk.id, 0, kMiB)));
-    world_.RunFor(100us);
-  }
-  EXPECT_EQ(GetReason(Await(reads.back().TakeValue())->status()), ErrorReason::kOverloaded);
+  FloodWithReads(first_, chunk);
   ExpectNeighborUnaffected();
   world_.RunFor(5s);
   EXPECT_TRUE(AwaitHeartbeat(first_).disks(0).is_unhealthy());
   EXPECT_THAT(Await(WriteFrame({&first_}, MakeChunk(1), 0, 1)).ToString(), HasSubstr("stalled"));
+}
+
+TEST_F(DiskFaultTest, TwoStalledDisksLeaveBuffersToAThird) {
+  TestNode stalled = first_;
+  stalled.disk = &first_.host->AddDisk("/third");
+  first_.options.disk_directories.emplace_back("/third");
+  RestartNode(first_);
+  stalled.disk_id = GetRegistration(first_).disks(2).disk_id();
+  for (TestNode* node : {&first_, &stalled}) {
+    const TestChunk chunk = WriteSealedChunk({node}, kMiB);
+    node->disk->GetConditions().is_stalled = true;
+    FloodWithReads(*node, chunk);
+  }
+  ExpectNeighborUnaffected();
+}
+
+TEST_F(DiskFaultTest, FloodOfOneDiskLeavesBuffersToAnotherTeam) {
+  const TestChunk chunk = WriteSealedChunk({&first_}, kMiB);
+  conditions_.slowdown_factor = 20;
+  FloodWithReads(first_, chunk);
+  auto& client = client_process_.CreateComponent<RpcClient>(
+      runtime_, RpcClientOptions{.key = keys_.DeriveAccessKey(/*team_id=*/77, /*key_id=*/1)});
+  EXPECT_OK(Await(client.Call(kReadChunkMethod, first_.options.address,
+                              MakeReadRequest<proto::ReadChunkRequest>(first_, chunk.id, 0, kMiB),
+                              {.deadline = runtime_.GetTime() + 10s})));
 }
 
 TEST_F(DiskFaultTest, StalledDiskDoesNotPreventStartUp) {
@@ -192,6 +221,7 @@ TEST_F(DiskFaultTest, CompletelyFullDiskStillRestartsReadsSealsAndDeletes) {
   EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
   RestartNode(first_);
   EXPECT_TRUE(HasContent(first_, chunk));
+  EXPECT_FALSE(AwaitHeartbeat(first_).has_findings());
   EXPECT_FALSE(AwaitHeartbeat(first_).disks(0).is_unhealthy());
   EXPECT_EQ(Await(Delete(first_, chunk)), kOk);
   EXPECT_EQ(first_.FindReplicaPath(chunk), "");

@@ -32,7 +32,7 @@ ReplicaWriter::ReplicaWriter(std::shared_ptr<Replica> replica)
 
 absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
                                    std::span<const uint32_t> checksums,
-                                   Semaphore::Permit buffer_permit) {
+                                   BufferTicket buffer_ticket) {
   RETURN_IF_ERROR(status_);
   ReplicaIndex& index = replica_->index;
   if (offset < index.GetChunkEnd()) return CheckRepetition(offset, data.size(), checksums);
@@ -47,7 +47,7 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
   const Record record = index.GetNextRecord(data.size());
   index.AddRecord(record, checksums);
   queue_.push_back({record, EncodeRecord(replica_->chunk_id, record, checksums, data),
-                    std::move(buffer_permit)});
+                    std::move(buffer_ticket)});
   if (!std::exchange(is_writing_, true)) device_.GetRuntime().Spawn(RunWrites(shared_from_this()));
   return absl::OkStatus();
 }

@@ -13,6 +13,9 @@
 
 namespace rackfs {
 
+// Keeps a buffer charged to a memory budget until it is destroyed.
+using BufferTicket = std::shared_ptr<void>;
+
 // Returns the refusal of a write to a replica that will never accept one again.
 absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause);
 
@@ -27,10 +30,10 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   explicit ReplicaWriter(std::shared_ptr<Replica> replica);
 
   // Queues `data`, whose blocks the caller has verified against `checksums`, and holds
-  // `buffer_permit` until it is written. Does nothing for a repetition of an earlier append.
+  // `buffer_ticket` until it is written. Does nothing for a repetition of an earlier append.
   // Returns OutOfRange if `offset` lies beyond the end, and AlreadyExists for any other overlap.
   absl::Status Append(uint64_t offset, const Buffer& data, std::span<const uint32_t> checksums,
-                      Semaphore::Permit buffer_permit);
+                      BufferTicket buffer_ticket);
 
   // Returns OK once the first `length` bytes and the directory entry are durable.
   Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
@@ -46,7 +49,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   struct QueuedRecord {
     Record record;
     std::vector<Buffer> parts;
-    Semaphore::Permit buffer_permit;
+    BufferTicket buffer_ticket;
   };
 
   absl::Status CheckRepetition(uint64_t offset, uint64_t length,

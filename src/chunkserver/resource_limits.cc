@@ -23,10 +23,8 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   // The rest is for idle pooled buffers, connections and the inventory.
   const uint64_t sixteenth = options.settings.memory_limit_bytes / 16;
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
-  const uint64_t request_bytes = 6 * sixteenth;
-  return {.request_bytes = request_bytes,
+  return {.request_bytes = 6 * sixteenth,
           .read_ahead_bytes = sixteenth,
-          .client_buffer_bytes = disk_count == 1 ? request_bytes : request_bytes / 2,
           .background_read_bytes = std::max(sixteenth / disk_count, kMaxFrameBytes),
           .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, kMaxFrameBytes),
           .replica_cache = {.max_replica_count = kMaxOpenReplicaCount / disk_count,

@@ -14,7 +14,6 @@ struct ResourceLimits {
   uint64_t read_ahead_bytes = 0;
 
   // These apply to each disk, so that a slow disk cannot take the share of the others.
-  uint64_t client_buffer_bytes = 0;
   uint64_t background_read_bytes = 0;
   uint64_t repair_buffer_bytes = 0;
   ReplicaCacheLimits replica_cache;

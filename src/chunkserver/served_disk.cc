@@ -10,6 +10,18 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
+// One of several disks may hold half of the memory that the others leave, so that slow disks leave
+// some to the rest. The sum stays below the usage at which the RPC server refuses for all disks.
+uint64_t ComputeClientBufferLimit(const ServerContext& server, const ServedDisk& disk) {
+  if (server.disks.size() == 1) return server.limits.request_bytes;
+  uint64_t free_bytes = server.limits.request_bytes * 3 / 4;
+  for (const std::unique_ptr<ServedDisk>& other : server.disks) {
+    if (other.get() != &disk)
+      free_bytes -= std::min(free_bytes, other->client_buffers.GetBytesInFlight());
+  }
+  return free_bytes / 2;
+}
+
 }  // namespace
 
 ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
@@ -18,7 +30,8 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       path(std::move(directory)),
       disk(std::move(opened_disk)),
       device(server.runtime, *disk),
-      client_buffers(server.runtime, server.limits.client_buffer_bytes),
+      client_buffers(server.runtime,
+                     {.max_running_count = server.limits.request_bytes / kSectorBytes}),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
       background_cap(server.runtime, GetBackgroundCap(server.options.settings,
@@ -39,11 +52,19 @@ void ServedDisk::StartBackgroundTasks() {
   device.GetRuntime().Spawn(store.RetryRemovals());
 }
 
-absl::StatusOr<Semaphore::Permit> ServedDisk::AdmitClientRequest(uint64_t bytes) {
+absl::StatusOr<BufferTicket> ServedDisk::AdmitClientRequest(const ServerContext& server,
+                                                            const RequestContext& context,
+                                                            uint64_t bytes) {
   RETURN_IF_ERROR(monitor.CheckResponsive());
-  if (Semaphore::Permit permit = client_buffers.TryAcquire(bytes)) return permit;
+  client_buffers.SetMaxBytes(ComputeClientBufferLimit(server, *this));
+  auto ticket = std::make_shared<AdmissionController::Ticket>();
+  if (client_buffers
+          .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server, *ticket)
+          .ok()) {
+    return ticket;
+  }
   return MakeOverloadedError(absl::StrFormat("disk is overloaded: path=%s queued_bytes=%d", path,
-                                             client_buffers.GetAcquiredCount()),
+                                             client_buffers.GetBytesInFlight()),
                              std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
 }
 

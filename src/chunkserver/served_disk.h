@@ -7,7 +7,9 @@
 
 #include "chunkserver/disk_monitor.h"
 #include "chunkserver/replica_store.h"
+#include "chunkserver/replica_writer.h"
 #include "chunkserver/resource_limits.h"
+#include "rpc/rpc_server.h"
 
 namespace rackfs {
 
@@ -27,7 +29,8 @@ struct ServedDisk {
   void StartBackgroundTasks();
 
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
-  absl::StatusOr<Semaphore::Permit> AdmitClientRequest(uint64_t bytes);
+  absl::StatusOr<BufferTicket> AdmitClientRequest(const ServerContext& server,
+                                                  const RequestContext& context, uint64_t bytes);
 
   // Waits until a repair may read or write `bytes` within the background cap of the disk.
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
@@ -36,7 +39,7 @@ struct ServedDisk {
   const std::string path;
   const std::shared_ptr<Disk> disk;
   Device device;
-  Semaphore client_buffers;
+  AdmissionController client_buffers;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;

@@ -90,6 +90,9 @@ class AdmissionController {
   // Returns the counters of each team, sorted by team id.
   std::vector<TeamTraffic> GetTeamTraffic() const;
 
+  // Applies to later requests.
+  void SetMaxBytes(uint64_t max_bytes) { capacity_[kBytes] = max_bytes; }
+
   uint64_t GetBytesInFlight() const { return total_usage_[kBytes]; }
 
  private:
