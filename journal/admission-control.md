@@ -55,4 +55,4 @@ forwarded flood must leave, so that flood cannot exclude another team's direct r
 If handlers are CPU-bound and connections are few, requests wait in socket buffers, where admission control cannot see
 them. Reading them faster in order to refuse them would spend the CPU time that is already short. A reader instead takes
 at most 32 KiB per turn, which isolates connections from each other, and the client refuses beyond 8,192 pending calls on
-one connection. This case has not been measured.
+one connection. Measured later, this collapsed; client-backlog-limit.md has the figures and the fix.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/backlog_limiter.h"
 #include "client/chunk_pool.h"
 #include "client/client_session.h"
 #include "client/master_client.h"
@@ -39,10 +40,15 @@ struct ClientContext {
   RpcClient rpc{runtime,
                 {.key = {.identity = config.access_key, .secret = config.secret_key},
                  .require_encryption = config.encryption}};
-  RequestBudget retry_budget{runtime,
-                             {.capacity = 256, .tokens_per_success = 0.5, .tokens_per_second = 20}};
+  RequestBudget retry_budget{
+      runtime, {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 20}};
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
+  // Streams are exempt: their windows bound their backlog.
+  BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
+  BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
+  // Small records share frames and commits, so each costs about as much as a mutation.
+  BacklogLimiter small_record_limiter{runtime, retry_budget, BacklogLimiter::kMetadataLimits};
   MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};

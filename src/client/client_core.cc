@@ -29,6 +29,11 @@ absl::Status RequireRegularFile(const FileInfo& file) {
       ErrorReason::kIsDirectory);
 }
 
+Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> writer, Buffer data) {
+  CO_RETURN_IF_ERROR(co_await writer->Write(std::move(data)));
+  co_return co_await writer->Close({});
+}
+
 }  // namespace
 
 ClientCore::ClientCore(Runtime& runtime, ClientConfig config)
@@ -46,7 +51,7 @@ Task<absl::Status> ClientCore::Close() {
 }
 
 Task<absl::StatusOr<Buffer>> ClientCore::ReadFile(FileReference file, FileRange range) {
-  return ReadFileRange(*context_, std::move(file), range);
+  return context_->read_limiter.RunOperation(ReadFileRange(*context_, std::move(file), range));
 }
 
 Task<absl::StatusOr<std::shared_ptr<RangeReader>>> ClientCore::OpenReader(FileReference file) {
@@ -68,9 +73,8 @@ std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint6
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {
-  const std::shared_ptr<StreamWriter> writer = CreateFile(std::move(target));
-  CO_RETURN_IF_ERROR(co_await writer->Write(std::move(data)));
-  co_return co_await writer->Close({});
+  co_return co_await context_->write_limiter.RunOperation(
+      WriteAndClose(CreateFile(std::move(target)), std::move(data)));
 }
 
 Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
@@ -85,7 +89,10 @@ Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(Fil
 
 Task<absl::StatusOr<uint64_t>> ClientCore::AppendRecord(FileReference file, Buffer record) {
   CO_RETURN_IF_ERROR(ValidateAtomicWriteSize(record, /*minimum_bytes=*/1));
-  co_return co_await record_appender_->AppendRecord(std::move(file), std::move(record));
+  BacklogLimiter& limiter =
+      record.size() <= kBlockBytes ? context_->small_record_limiter : context_->write_limiter;
+  co_return co_await limiter.RunOperation(
+      record_appender_->AppendRecord(std::move(file), std::move(record)));
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteAt(FileReference file, uint64_t offset,
@@ -100,7 +107,8 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteAt(FileReference file, uint64_t 
   *commit.mutable_file() = EncodeFileReference(file);
   commit.mutable_write_at()->set_offset(offset);
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await WriteAtomically(*context_, {std::move(data)}, std::move(commit)));
+                      co_await context_->write_limiter.RunOperation(
+                          WriteAtomically(*context_, {std::move(data)}, std::move(commit))));
   co_return DecodeFileInfo(response.file());
 }
 

@@ -17,6 +17,13 @@ constexpr Duration kInitialKeepAliveInterval = 250ms;
 
 Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyMutation(
     proto::MutationRequest request, MasterCallOptions options) {
+  auto mutation = ApplyWithRetries(std::move(request), options);
+  if (options.is_continuation || !options.has_effect) return mutation;
+  return limiter_.RunOperation(std::move(mutation));
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
+    proto::MutationRequest request, MasterCallOptions options) {
   const TimePoint deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
   options.deadline = deadline;
   Backoff backoff;

@@ -37,6 +37,8 @@ class ClientSession {
   void AddSlowWrites(int count) { slow_write_count_ += count; }
 
  private:
+  Task<absl::StatusOr<proto::MutationResponse>> ApplyWithRetries(proto::MutationRequest request,
+                                                                 MasterCallOptions options);
   Task<absl::Status> EnsureOpen(MasterCallOptions options);
   Task<absl::StatusOr<proto::MutationResponse>> SendInSession(proto::MutationRequest request,
                                                               MasterCallOptions options);
@@ -54,6 +56,7 @@ class ClientSession {
   int slow_write_count_ = 0;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;
+  BacklogLimiter limiter_{runtime_, masters_.GetRetryBudget(), BacklogLimiter::kMetadataLimits};
 };
 
 }  // namespace rackfs

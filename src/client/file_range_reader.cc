@@ -40,6 +40,11 @@ class FileRangeReader : public RangeReader {
   const FileInfo& GetFileInfo() const override { return file_; }
 
   Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) override {
+    return context_.read_limiter.RunOperation(ReadCurrentVersion(offset, length));
+  }
+
+ private:
+  Task<absl::StatusOr<Buffer>> ReadCurrentVersion(uint64_t offset, uint64_t length) {
     const FileReference file = FileReference::FromId(file_.file_id);
     const FileRange range{offset, length};
     if (extents_->FindExtent(offset)) {
@@ -64,7 +69,6 @@ class FileRangeReader : public RangeReader {
     co_return co_await ReadFileRange(context_, file, range);
   }
 
- private:
   ClientContext& context_;
   const FileInfo file_;
   std::shared_ptr<ExtentCache> extents_;

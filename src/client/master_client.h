@@ -9,6 +9,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "client/attempt_set.h"
+#include "client/backlog_limiter.h"
 #include "client/retry.h"
 #include "protocol/master_methods.h"
 #include "rackfs/client_config.h"
@@ -38,7 +39,9 @@ class MasterClient {
   // Any master answers a query.
   Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request,
                                                        MasterCallOptions options = {}) {
-    return CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
+    auto query = CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
+    if (options.is_continuation) return query;
+    return query_limiter_.RunOperation(std::move(query));
   }
 
   template <typename Request, typename Response>
@@ -46,6 +49,8 @@ class MasterClient {
                                             MasterCallOptions options = {}) {
     return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
   }
+
+  const RequestBudget& GetRetryBudget() const { return retry_budget_; }
 
   // Returns the index of the master at `address`, which is added if it is unknown.
   size_t AddMaster(const Address& address);
@@ -181,6 +186,7 @@ class MasterClient {
   size_t leader_index_ = 0;
   size_t query_index_ = 0;
   LatencyEstimator query_latency_{50ms};
+  BacklogLimiter query_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
 };
 
 }  // namespace rackfs

@@ -21,6 +21,9 @@ class RequestBudget {
   void RecordSuccess() { AddTokens(limits_.tokens_per_success); }
   bool TryConsumeToken();
 
+  // Counts the requests for a token that found a sixteenth of the capacity used.
+  uint64_t GetShortageCount() const { return shortage_count_; }
+
  private:
   void AddTokens(double count);
 
@@ -28,6 +31,18 @@ class RequestBudget {
   Limits limits_;
   double token_count_;
   TimePoint refill_time_;
+  uint64_t shortage_count_ = 0;
+};
+
+// A sum that decays with a time constant of one second, and so approximates a rate per second.
+class DecayingSum {
+ public:
+  void AddAmount(TimePoint now, double amount);
+  double GetValue(TimePoint now) const;
+
+ private:
+  double value_ = 0;
+  TimePoint update_time_;
 };
 
 // Jittered exponential delays between the attempts of one operation.

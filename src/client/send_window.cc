@@ -1,20 +1,18 @@
 #include "client/send_window.h"
 
-#include <cmath>
-
 #include "common/constants.h"
 
 namespace rackfs {
 namespace {
 
 constexpr uint64_t kMinWindowBytes = 4 * kMiB;
-constexpr double kDecaySeconds = 1;
 
 }  // namespace
 
 Task<> SendWindow::AcquireBytes(uint64_t byte_count) {
   const Semaphore::Permit turn = co_await order_.Acquire();
-  while (acquired_bytes_ + byte_count > kMinWindowBytes + static_cast<uint64_t>(GetRecentBytes())) {
+  while (acquired_bytes_ + byte_count >
+         kMinWindowBytes + static_cast<uint64_t>(recent_bytes_.GetValue(runtime_.GetTime()))) {
     co_await release_.Wait();
   }
   acquired_bytes_ += byte_count;
@@ -26,13 +24,7 @@ void SendWindow::ReleaseBytes(uint64_t byte_count) {
 }
 
 void SendWindow::RecordDelivery(uint64_t byte_count) {
-  recent_bytes_ = GetRecentBytes() + static_cast<double>(byte_count);
-}
-
-double SendWindow::GetRecentBytes() {
-  const TimePoint now = runtime_.GetTime();
-  recent_bytes_ *= std::exp(-ToSeconds(now - std::exchange(decay_time_, now)) / kDecaySeconds);
-  return recent_bytes_;
+  recent_bytes_.AddAmount(runtime_.GetTime(), static_cast<double>(byte_count));
 }
 
 }  // namespace rackfs

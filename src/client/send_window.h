@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "client/retry.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -14,7 +15,7 @@ namespace rackfs {
 class SendWindow {
  public:
   explicit SendWindow(Runtime& runtime)
-      : runtime_(runtime), order_(runtime, 1), release_(runtime), decay_time_(runtime.GetTime()) {}
+      : runtime_(runtime), order_(runtime, 1), release_(runtime) {}
 
   // Calls complete in order.
   Task<> AcquireBytes(uint64_t byte_count);
@@ -22,15 +23,11 @@ class SendWindow {
   void RecordDelivery(uint64_t byte_count);
 
  private:
-  double GetRecentBytes();
-
   Runtime& runtime_;
   Semaphore order_;
   ConditionVariable release_;
   uint64_t acquired_bytes_ = 0;
-  // The delivered bytes, decayed exponentially up to `decay_time_`.
-  double recent_bytes_ = 0;
-  TimePoint decay_time_;
+  DecayingSum recent_bytes_;
 };
 
 }  // namespace rackfs

@@ -1,0 +1,125 @@
+#include "client/backlog_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rackfs {
+namespace {
+
+// The limits stay in force for this long after a refusal.
+constexpr Duration kRefusalDuration = 1s;
+
+// These are multiples of the target delay. A lower latency can show that there is no queue.
+constexpr double kFastLatencyFactor = 0.25;
+// The interval in which the rate is sampled, and the time over which the samples are averaged.
+constexpr double kIntervalFactor = 0.25;
+constexpr double kSmoothingFactor = 3;
+// The time without a success that is an outage, and not a gap between batches of replies.
+constexpr double kStallFactor = 6;
+
+// The first refusal needs a longer queue, so that clients beside a flood see none.
+constexpr double kFirstRefusalFactor = 4;
+
+// A refusal by a server multiplies the limit by the first, and each interval by the second.
+constexpr double kDecreaseFactor = 0.5;
+constexpr double kIncreaseFactor = 1.05;
+constexpr double kMinRefusalLimit = 8;
+
+}  // namespace
+
+BacklogLimiter::BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Limits limits)
+    : runtime_(runtime),
+      retry_budget_(retry_budget),
+      limits_(limits),
+      refusal_(MakeOverloadedError(
+          "the cluster is overloaded: this client starts operations faster than they complete",
+          limits.target_delay)) {}
+
+bool BacklogLimiter::AdmitOperation(TimePoint now) {
+  ResetIfStalled(now);
+  if (!IsRefusing(now)) refusal_limit_ = kUnlimited;
+  // Refusing new operations leaves the remaining retries to those that have already waited.
+  const uint64_t shortage_count = retry_budget_.GetShortageCount();
+  if (std::exchange(shortage_count_, shortage_count) < shortage_count && pending_count_ > 0) {
+    DecreaseRefusalLimit(now);
+  }
+  if (pending_count_ < limits_.base_count) {
+    backlog_start_time_ = now;
+    previous_rate_ = recent_successes_.GetValue(now);
+  }
+  if (static_cast<double>(pending_count_) >= std::min(refusal_limit_, ComputeQueueLimit(now))) {
+    refusal_end_time_ = now + kRefusalDuration;
+    return false;
+  }
+  ++pending_count_;
+  if (IsInBurst(now)) burst_count_ = pending_count_;
+  return true;
+}
+
+double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
+  const auto base_count = static_cast<double>(limits_.base_count);
+  const double factor = IsRefusing(now) ? 1 : kFirstRefusalFactor;
+  if (delay_limit_ != kUnlimited) return factor * (base_count + delay_limit_);
+  if (IsInBurst(now)) return kUnlimited;
+  // A flood can delay the first replies for long. Unlike an outage, it raises the arrival rate.
+  return std::max(static_cast<double>(burst_count_),
+                  factor * (base_count + previous_rate_ * ToSeconds(now - backlog_start_time_)));
+}
+
+bool BacklogLimiter::IsInBurst(TimePoint now) const {
+  return now - backlog_start_time_ <= kIntervalFactor * limits_.target_delay;
+}
+
+void BacklogLimiter::DecreaseRefusalLimit(TimePoint now) {
+  refusal_end_time_ = now + kRefusalDuration;
+  // The operations that started before the last decrease do not show its effect.
+  if (latest_completed_start_time_ <= decrease_time_) return;
+  decrease_time_ = now;
+  refusal_limit_ =
+      std::max(kMinRefusalLimit,
+               kDecreaseFactor * std::min(refusal_limit_, static_cast<double>(pending_count_)));
+}
+
+void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& status) {
+  const TimePoint now = runtime_.GetTime();
+  --pending_count_;
+  latest_completed_start_time_ = std::max(latest_completed_start_time_, start_time);
+  if (IsOverloaded(status)) {
+    DecreaseRefusalLimit(now);
+  } else if (!IsRetryable(status)) {
+    RecordSuccess(now, now - start_time);
+  }
+}
+
+void BacklogLimiter::RecordSuccess(TimePoint now, Duration latency) {
+  ResetIfStalled(now);
+  last_success_time_ = now;
+  recent_successes_.AddAmount(now, 1);
+  if (!IsRefusing(now) && pending_count_ < limits_.base_count &&
+      latency < kFastLatencyFactor * limits_.target_delay) {
+    ResetDelayLimit();
+    return;
+  }
+  const Duration interval = now - interval_start_time_;
+  if (interval_success_count_ > 0 && interval >= kIntervalFactor * limits_.target_delay) {
+    const double sample = static_cast<double>(std::exchange(interval_success_count_, 0)) *
+                          ToSeconds(limits_.target_delay) / ToSeconds(interval);
+    const double weight = interval / (interval + kSmoothingFactor * limits_.target_delay);
+    delay_limit_ = delay_limit_ == kUnlimited ? sample : std::lerp(delay_limit_, sample, weight);
+    refusal_limit_ *= kIncreaseFactor;
+  }
+  if (interval_success_count_++ == 0) interval_start_time_ = now;
+}
+
+void BacklogLimiter::ResetIfStalled(TimePoint now) {
+  if (!IsRefusing(now) && now - last_success_time_ > kStallFactor * limits_.target_delay) {
+    ResetDelayLimit();
+  }
+}
+
+void BacklogLimiter::ResetDelayLimit() {
+  delay_limit_ = kUnlimited;
+  interval_success_count_ = 0;
+}
+
+}  // namespace rackfs
