@@ -2,13 +2,16 @@ import contextlib
 import os
 import re
 import shutil
+import tempfile
 import uuid
+from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
 
 from deployed_cluster import DeployedCluster, generate_loopback_racks
-from local_cluster import LocalCluster
+from local_cluster import GIB, LocalCluster
+from loop_file_system import LoopFileSystem
 from s3_gateway import Gateway
 
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Cc]heck failed|terminate called")
@@ -57,6 +60,39 @@ def deployed_cluster(tmp_path):
         yield new_cluster
     finally:
         remove_cluster(new_cluster)
+
+
+@pytest.fixture
+def memory_directory():
+    if shutil.disk_usage("/dev/shm").total < 4 * GIB:
+        pytest.skip("needs 4 GiB in /dev/shm")
+    with tempfile.TemporaryDirectory(prefix="rackfs-test-", dir="/dev/shm") as path:
+        yield Path(path)
+
+
+@pytest.fixture
+def memory_cluster(memory_directory):
+    """Like `cluster`, but the disk load of other processes does not affect its speed."""
+    new_cluster = LocalCluster(memory_directory / "cluster")
+    yield new_cluster
+    remove_cluster(new_cluster)
+
+
+@pytest.fixture
+def create_file_system(cluster, memory_directory):
+    """A function that mounts a LoopFileSystem in memory for nodes of `cluster`."""
+    file_systems = []
+
+    def mount_file_system(mount_point, size):
+        image_file = memory_directory / f"{len(file_systems)}.img"
+        file_systems.append(LoopFileSystem(image_file, mount_point, size))
+        file_systems[-1].mount_image()
+        return file_systems[-1]
+
+    yield mount_file_system
+    cluster.stop_nodes()
+    for file_system in file_systems:
+        file_system.unmount_image()
 
 
 @pytest.fixture(scope="session")

@@ -1,5 +1,6 @@
 """Runs the rackfs binary, and local clusters of real processes."""
 
+import contextlib
 import json
 import os
 import random
@@ -138,6 +139,14 @@ class LocalCluster(CommandLine):
         for node in self.get_nodes(**fields):
             if node.pid is not None:
                 os.kill(node.pid, signal_number)
+
+    @contextlib.contextmanager
+    def pause_nodes(self, **fields: object) -> Iterator[None]:
+        self.signal_nodes(signal.SIGSTOP, **fields)
+        try:
+            yield
+        finally:
+            self.signal_nodes(signal.SIGCONT, **fields)
 
     def audit_disks(self) -> list[tuple[Node, dict[str, Any]]]:
         """Returns (node, replica) for every replica on the disks of the running chunkservers."""

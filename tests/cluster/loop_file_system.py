@@ -1,5 +1,6 @@
 """An ext4 file system in an image file, on which a power cut discards unsynced writes."""
 
+import errno
 import fcntl
 import os
 import struct
@@ -16,7 +17,7 @@ class LoopFileSystem:
         self.mount_point = mount_point
         with open(image_file, "wb") as image:
             image.truncate(size)
-        subprocess.run(["mkfs.ext4", "-q", image_file], check=True)
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image_file], check=True)
         mount_point.mkdir(parents=True)
 
     def mount_image(self) -> None:
@@ -27,6 +28,22 @@ class LoopFileSystem:
     def unmount_image(self) -> None:
         if os.path.ismount(self.mount_point):
             subprocess.run(["umount", self.mount_point], check=True)
+
+    def fill_space(self) -> None:
+        """Allocates every free block, including those reserved for root."""
+        with open(self.mount_point / "filler", "wb") as filler:
+            size = 0
+            for step_bytes in [1 << 20, 1 << 10]:
+                try:
+                    while True:
+                        os.posix_fallocate(filler.fileno(), size, step_bytes)
+                        size += step_bytes
+                except OSError as error:
+                    assert error.errno == errno.ENOSPC
+        assert os.statvfs(self.mount_point).f_bavail == 0
+
+    def release_space(self) -> None:
+        (self.mount_point / "filler").unlink()
 
     def cut_power(self) -> None:
         """Fails all further I/O without writing the journal or the page cache."""

@@ -13,6 +13,7 @@ from workload import Workload
 MAX_FAILOVER_SECONDS = 3
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 def test_leader_failure_loses_and_repeats_nothing(cluster, signal_number):
     cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")
@@ -36,6 +37,7 @@ def test_leader_failure_loses_and_repeats_nothing(cluster, signal_number):
     assert max(recovery_seconds) < MAX_FAILOVER_SECONDS
 
 
+@pytest.mark.timed
 def test_rack_loss_is_invisible_to_clients_and_repaired_within_bound(cluster):
     dead_timeout_seconds = 2
     host_bandwidth = 20_000_000

@@ -1,32 +1,37 @@
 """Power cuts of the whole cluster, with each rack on its own ext4 image."""
 
+import shutil
+
 import pytest
 
-from local_cluster import GIB
-from loop_file_system import LoopFileSystem
+from local_cluster import GIB, wait_until
 from workload import Workload
 
 pytestmark = pytest.mark.root
 
 
 @pytest.fixture
-def file_systems(cluster, tmp_path):
-    images = [LoopFileSystem(tmp_path / f"rack{number}.img", cluster.directory / f"rack{number}",
-                             4 * GIB) for number in range(1, 6)]
-    try:
-        for image in images:
-            image.mount_image()
-        yield images
-    finally:
-        cluster.stop_nodes()
-        for image in images:
-            image.unmount_image()
+def file_systems(cluster, create_file_system):
+    return [create_file_system(cluster.directory / f"rack{number}", 4 * GIB)
+            for number in range(1, 6)]
 
 
 def remount_images(file_systems):
     for file_system in file_systems:
         file_system.unmount_image()
         file_system.mount_image()
+
+
+def cut_power_under_load(cluster, file_systems, root):
+    """Returns the workload, with all nodes stopped and the images mounted again."""
+    with Workload(cluster, root, command_timeout="5s") as workload:
+        workload.wait_for_steps(15)
+        for file_system in file_systems:
+            file_system.cut_power()
+        cluster.signal_nodes()
+    cluster.stop_nodes()
+    remount_images(file_systems)
+    return workload
 
 
 def test_power_cut_discards_unsynced_file(file_systems):
@@ -46,14 +51,7 @@ def test_acknowledged_operations_survive_with_one_rack_left_off(cluster, file_sy
     workloads = []
     for cut_index in range(2):
         lost_rack = cluster.get_leader().rack
-        with Workload(cluster, f"/load{cut_index}", command_timeout="5s") as workload:
-            workload.wait_for_steps(15)
-            for file_system in file_systems:
-                file_system.cut_power()
-            cluster.signal_nodes()
-        workloads.append(workload)
-        cluster.stop_nodes()
-        remount_images(file_systems)
+        workloads.append(cut_power_under_load(cluster, file_systems, f"/load{cut_index}"))
 
         cluster.start_nodes("--except-rack", lost_rack)
 
@@ -61,3 +59,35 @@ def test_acknowledged_operations_survive_with_one_rack_left_off(cluster, file_sy
         for earlier_workload in workloads:
             earlier_workload.verify_results()
         cluster.start_nodes()
+
+
+@pytest.mark.parametrize("leader_fate", ["lost", "old"])
+def test_nothing_is_lost_with_one_rack_lost_and_old_disks_in_another(cluster, file_systems,
+                                                                     tmp_path, leader_fate):
+    """The copy of the old rack is taken in mid-operation, and includes its master."""
+    cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"liveness.dead_timeout": "3s"})
+    with Workload(cluster, "/early") as early_workload:
+        early_workload.wait_for_steps(5)
+        leader_rack = cluster.get_leader().rack
+        other_rack = next(node.rack for node in cluster.get_nodes() if node.rack != leader_rack)
+        old_rack, lost_rack = ((leader_rack, other_rack) if leader_fate == "old"
+                               else (other_rack, leader_rack))
+        with cluster.pause_nodes(rack=old_rack):
+            for node in cluster.get_nodes(rack=old_rack):
+                shutil.copytree(node.data_directory, tmp_path / node.name)
+        early_workload.wait_for_steps(5)
+    wait_until(lambda: cluster.get_report("status")["chunks"]["under_replicated"] == 0)
+    late_workload = cut_power_under_load(cluster, file_systems, "/late")
+    for node in cluster.get_nodes(rack=old_rack):
+        shutil.rmtree(node.data_directory)
+        shutil.move(tmp_path / node.name, node.data_directory)
+
+    cluster.start_nodes("--except-rack", lost_rack)
+
+    for workload in [early_workload, late_workload]:
+        workload.verify_results()
+    paths = [entry["path"] for entry in cluster.get_report("ls", "-r", "/")
+             if entry["type"] == "file"]
+    wait_until(lambda: cluster.find_underreplicated_chunks(paths) == [])
+    assert cluster.get_report("fsck", "--deep")["lost_files"] == 0

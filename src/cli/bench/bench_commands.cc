@@ -7,6 +7,7 @@ void AddBenchCommands(Command& root) {
   AddArchiveCommand(bench);
   AddMetadataCommand(bench);
   AddStreamCommand(bench);
+  AddOverloadCommand(bench);
 }
 
 }  // namespace rackfs

@@ -11,5 +11,6 @@ void AddBenchCommands(Command& root);
 void AddArchiveCommand(Command& bench);
 void AddMetadataCommand(Command& bench);
 void AddStreamCommand(Command& bench);
+void AddOverloadCommand(Command& bench);
 
 }  // namespace rackfs

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "client/client_core.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace rackfs {
+
+enum class OverloadOperation : uint8_t { kStat, kUpdate, kRead, kWrite };
+
+inline bool TransfersData(OverloadOperation operation) {
+  return operation == OverloadOperation::kRead || operation == OverloadOperation::kWrite;
+}
+
+struct OperationRecord {
+  enum class Result : uint8_t { kSuccess, kRefusal, kFailure };
+
+  // The scheduled arrival in an open loop.
+  TimePoint start_time;
+  TimePoint end_time;
+  Result result;
+};
+
+// The Poisson arrivals that follow the previous interval.
+struct ArrivalInterval {
+  TimePoint end_time;
+  double operations_per_second;
+};
+
+// A client with its own thread, which repeats one operation of the client library on one file.
+//
+// Thread ownership: start each task on GetRuntime(), and call the rest only while none is running.
+class OverloadClient {
+ public:
+  // The file at `path` holds `content`.
+  OverloadClient(const ClientConfig& config, std::string path, Buffer content,
+                 OverloadOperation operation, std::stop_token stop_token);
+  ~OverloadClient() { thread_.Stop(); }
+
+  Runtime& GetRuntime() { return thread_.GetRuntime(); }
+
+  Task<> CloseSession() { (co_await client_.Close()).IgnoreError(); }
+
+  // Keeps enough operations pending to saturate a small cluster.
+  Task<> RunClosedLoop(TimePoint end_time);
+  Task<> RunOpenLoop(std::vector<ArrivalInterval> intervals);
+
+  std::vector<OperationRecord> TakeRecords() { return std::exchange(records_, {}); }
+
+  // The first error that is not a refusal.
+  const absl::Status& GetStatus() const { return status_; }
+
+ private:
+  Task<> RepeatOperation(TimePoint end_time);
+  Task<> RecordOperation(TimePoint start_time);
+  Task<absl::Status> RunOperation();
+
+  RuntimeThread thread_;
+  const std::string path_;
+  const OverloadOperation operation_;
+  const std::stop_token stop_token_;
+  const Buffer content_;
+  ClientCore client_;
+  std::vector<OperationRecord> records_;
+  absl::Status status_;
+};
+
+}  // namespace rackfs
