@@ -42,3 +42,5 @@ Judged and left:
   no user has changed. The docs name `gc.deletion_delay` as the remedy.
 - **Random simulation exercises compaction:** 11 of seeds 1 to 12 compacted 1 to 14 ranges. It has no quotas,
   restores or replacement of masters.
+
+With the fixes and the tightened checks, seeds 1 to 300 and 20,001 to 21,200 passed.
