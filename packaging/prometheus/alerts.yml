@@ -55,7 +55,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: New data is refused. See `rackfs status`.
+          summary: Changes are refused. See `rackfs status`.
 
       - alert: RackfsNoLeader
         expr: max by (job) (rackfs_paxos_is_leader) == 0

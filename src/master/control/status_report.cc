@@ -131,7 +131,7 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             status.repair().remaining_bytes());
   set_gauge("repair_held", "1 while mass silence restricts repair",
             status.repair().is_held() ? 1 : 0);
-  set_gauge("frozen", "1 while a rollback of the masters blocks writes",
+  set_gauge("frozen", "1 while a rollback of the masters blocks changes",
             status.freeze_reason().empty() ? 0 : 1);
   set_gauge("scrub_age_seconds", "Age of the oldest unverified replica",
             status.scrub().oldest_unverified_age_seconds());
