@@ -7,7 +7,7 @@ packages=(
   clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev
   libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  liburing-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev
+  nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev
 )
 if [[ ${1:-} == lint ]]; then
   packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
