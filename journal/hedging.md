@@ -1,0 +1,39 @@
+# Hedging reads and leaving slow chains
+
+## Problem
+
+One link or disk that is 100 times slower must not double the p99 of reads or appends, and a silent rack must not stall a
+client for a second. Extra requests cost bandwidth exactly when links are full.
+
+Commit 7934d78 has the alternatives behind environment variables. Unless stated, runs used the testbed with 100 Mbit/s
+hosts, 200 Mbit/s uplinks and 512 KiB requests, on a busy machine. Values are milliseconds for seeds 1, 2 and 3.
+
+## Reads
+
+| Policy | Slow link, 27% load: read p99 | Longest wait | Healthy, 79% load: p99 of all requests |
+|---|---|---|---|
+| No slow link, for reference | 136, 135, 126 | 352, 315, 328 | |
+| No hedge before 2 s | 145, 134, 137 | 3,683, 2,410, 3,543 | 1,246, 1,278 |
+| At mean + 4 deviations, 5% budget (kept) | 136, 128, 148 | 1,178, 2,465, 1,153 | 1,102, 1,358 |
+| At the mean, no budget | 115, 114, 125 | 1,646, 1,433, 1,130 | 3,390, 3,111 |
+
+The third round at 79% is omitted: the machine ran out of CPU, and every variant had a p99 of 3 to 6.5 s.
+
+I expected the p99 to need hedging. It does not: replica choice keeps more than 99% of the reads away from the slow link,
+and hedging only shortens the remaining ones. Eager hedging gains 12% at low load and nearly triples the p99 at high load.
+
+## Appends
+
+| Change | Scenario | Before | After |
+|---|---|---|---|
+| Probe after a fixed 150 ms, with a timeout from the probes' own latency | Silent rack, 200 Mbit/s hosts, longest wait | 3,660 | 700 |
+| Minimum stall timeout of 300 ms instead of 1 s | Slow link, append p99 (healthy: 306, 295, 269) | 587, 297, 361 | 348, 312, 363 |
+| Ignore late replies of an overtaken chain | Slow link, 200 Mbit/s hosts, longest wait | 612, 7,063 | 575, 823, 1,723 |
+
+The first and third had one cause: a timeout followed an estimate that something unrelated had raised, a preceding bulk
+upload or the slow chain itself. The simulated tests had neither. The product uses 500 ms rather than 300 ms, so that the
+probes can name a silent rack first, and only while at most 4 MiB would be sent again.
+
+Each client learns of a slow link separately, and 4% of new chunks include it, so about 1% of appends still wait for one
+stall timeout. The append p99 therefore lies on either side of that step from run to run. Removing the step needs the
+masters to learn of slow links, which is not built.
