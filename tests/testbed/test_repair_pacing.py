@@ -16,13 +16,14 @@ from traffic_meter import TrafficMeter, TrafficRecord
 pytestmark = [pytest.mark.timed, pytest.mark.root,
               pytest.mark.skipif(os.geteuid() != 0, reason="needs root")]
 
-# Slow enough for two cores to saturate the uplinks.
 FIFO_TOPOLOGY = Topology(host_bandwidth=50 * MEGABIT, rack_bandwidth=100 * MEGABIT)
 QUEUED_TOPOLOGY = replace(FIFO_TOPOLOGY, has_repair_queue=True)
 DEAD_TIMEOUT_SECONDS = 3
 SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s"}
 MAX_FAILOVER_SECONDS = 3
 MIN_SATURATION = 0.8
+# The load that saturates the uplinks uses more than two cores.
+MIN_CORE_COUNT = 4
 
 # Holds no master.
 LOST_RACK = "rack12"
@@ -77,6 +78,8 @@ def audit_rack_loss(cluster, fault_time, traffic):
 
 
 def lose_rack_under_saturation(cluster, during_repair=lambda: None):
+    if len(os.sched_getaffinity(0)) < MIN_CORE_COUNT:
+        pytest.skip(f"saturating the links needs {MIN_CORE_COUNT} cores")
     with start_load(cluster, roofline_fraction=2):
         fault_time, traffic = lose_rack(cluster, during_repair)
     loss = audit_rack_loss(cluster, fault_time, traffic)
