@@ -1,6 +1,6 @@
 // Executes the audit's requests with the client library, one at a time.
 //
-//   audit_driver CLIENT_CONFIG TIMEOUT_SECONDS
+//   audit_driver CLIENT_CONFIG TIMEOUT_MS
 //
 // A request on standard input and a reply on standard output are each one line of JSON, followed by
 // as many bytes of data as its field "size" states.
@@ -155,7 +155,7 @@ class Operation {
   Buffer output_;
 };
 
-absl::Status ServeRequests(const std::string& config_path, std::chrono::seconds timeout) {
+absl::Status ServeRequests(const std::string& config_path, std::chrono::milliseconds timeout) {
   auto config = rackfs::LoadClientConfig(config_path);
   if (!config.ok()) return config.status();
   config->timeout = timeout;
@@ -178,10 +178,10 @@ absl::Status ServeRequests(const std::string& config_path, std::chrono::seconds 
 
 int main(int argc, char** argv) try {
   if (argc != 3) {
-    std::cerr << "usage: audit_driver CLIENT_CONFIG TIMEOUT_SECONDS\n";
+    std::cerr << "usage: audit_driver CLIENT_CONFIG TIMEOUT_MS\n";
     return 2;
   }
-  const absl::Status status = ServeRequests(argv[1], std::chrono::seconds(std::stoi(argv[2])));
+  const absl::Status status = ServeRequests(argv[1], std::chrono::milliseconds(std::stoi(argv[2])));
   if (!status.ok()) std::cerr << status << '\n';
   return status.ok() ? 0 : 1;
 } catch (const std::exception& error) {

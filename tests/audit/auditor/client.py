@@ -31,11 +31,11 @@ class Environment:
     def run_as_administrator(self, *arguments, **options):
         return interfaces.run_command(self.binary, self.administrator_config, *arguments, **options)
 
-    def create_interfaces(self, identity):
+    def create_interfaces(self, identity, timeout_ms):
         config = self.get_config(identity)
-        available = [interfaces.CommandLine(self.binary, config)]
+        available = [interfaces.CommandLine(self.binary, config, timeout_ms)]
         if self.driver:
-            available.append(interfaces.Library(self.driver, config))
+            available.append(interfaces.Library(self.driver, config, timeout_ms))
         if self.s3_endpoint:
             available.append(interfaces.S3(self.s3_endpoint, config))
         if self.mount_point and identity == "owner":
@@ -46,12 +46,15 @@ class Environment:
 class Client:
     """Not thread-safe. `name` is unique in the run."""
 
-    def __init__(self, environment, name):
+    def __init__(self, environment, name, timeout_ms=interfaces.CLIENT_TIMEOUT_SECONDS * 1000,
+                 pause_probability=0):
         self.name = name
         self.root = f"/{environment.team}"
         self.random = random.Random(f"{environment.seed}/{name}")
         self.history = HistoryWriter(environment.output_directory, name)
         self._environment = environment
+        self._timeout_ms = timeout_ms
+        self._pause_probability = pause_probability
         self._interfaces = {}
         self._counter = itertools.count()
 
@@ -67,6 +70,8 @@ class Client:
         interface = self.random.choice(
             [item for item in candidates if item.name == preferred] or candidates)
         request = {"kind": kind, "path": path, **fields}
+        if interface.name == "library" and self.random.random() < self._pause_probability:
+            request["pause_after_seconds"] = self.random.uniform(0, 0.005)
         data = b""
         if size:
             request["token"] = self.create_token()
@@ -90,5 +95,6 @@ class Client:
 
     def _get_interfaces(self, identity):
         if identity not in self._interfaces:
-            self._interfaces[identity] = self._environment.create_interfaces(identity)
+            self._interfaces[identity] = self._environment.create_interfaces(
+                identity, self._timeout_ms)
         return self._interfaces[identity]

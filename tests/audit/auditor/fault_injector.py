@@ -34,17 +34,28 @@ class FaultInjector:
     def run_episodes(self, deadline):
         episodes = (
             self._run_cluster_power_cut, self._run_rack_loss, self._run_leader_faults,
-            self._run_node_faults, self._run_leader_faults, self._run_rack_power_cut)
+            self._run_node_faults, self._run_disk_replacement, self._run_leader_faults,
+            self._run_rack_power_cut)
         self._sleep_between(2, 4)
         while time.monotonic() < deadline:
             for episode in episodes:
-                if time.monotonic() < deadline and self.wait_for_recovery():
+                if time.monotonic() < deadline and self._wait_for_recovery():
                     episode()
             episodes = self._random.sample(episodes, len(episodes))
-        self.wait_for_recovery()
+        self._wait_for_recovery()
         self._verify_scrub()
 
-    def wait_for_recovery(self):
+    def destroy_rack(self):
+        """Removes a rack and its data for good, and waits for the repair."""
+        rack = self._random.choice(RACKS)
+        nodes = self._cluster.select_nodes(rack=rack)
+        with self._record_fault("rack_destruction", nodes):
+            self._cluster.kill_nodes(nodes)
+            for node in nodes:
+                self._cluster.erase_disk(node)
+            self._wait_for_rack_repair(rack)
+
+    def _wait_for_recovery(self):
         self._cluster.record_exits(self._cluster.nodes)
         self._cluster.start_nodes(self._cluster.nodes)
         self._sleep_between(2, 3)
@@ -69,7 +80,7 @@ class FaultInjector:
                 self._cluster.cut_power(RACKS)
                 for node in victims:
                     self._replace_disk(node)
-                self._sleep_between(0, 3)
+                self._sleep_between(0, 12)
                 self._cluster.start_nodes(others)
             self._sleep_between(8, 20)
             self._cluster.start_nodes(self._cluster.nodes)
@@ -85,7 +96,23 @@ class FaultInjector:
                 self._random.choice([node for node in others if node.role == "chunkserver"]))
             with self._choose_fault(self._random.choice(others)):
                 self._sleep_between(2, 5)
-            self._wait_for_repair("rack loss", lambda status: status["chunkservers"]["dead"] >= 2)
+            self._wait_for_rack_repair(rack)
+
+    def _run_disk_replacement(self):
+        """Rolls back the leader and a chunkserver while another master lacks recent entries."""
+        self._verify_scrub()
+        leader = self._get_leader()
+        victims = [leader, self._random.choice(self._cluster.select_nodes(role="chunkserver"))]
+        follower = self._random.choice(
+            [node for node in self._cluster.select_nodes(role="master") if node is not leader])
+        for node in victims:
+            self._copy_disk(node)
+        with self._choose_fault(follower):
+            self._sleep_between(2, 6)
+            for node in victims:
+                with self._kill_node(node):
+                    self._replace_disk(node)
+            self._sleep_between(0, 6)
 
     def _run_rack_power_cut(self):
         rack = self._random.choice((self._get_leader().rack, self._random.choice(RACKS)))
@@ -231,7 +258,11 @@ class FaultInjector:
         # One period for detection, and one for repair and deletion while the node has no fault.
         wait_until(lambda: not find_damaged_paths(), 2 * self._cluster.scrub_period_seconds)
         self._history.write_event("scrub", start=start, damaged_paths=find_damaged_paths())
-        self.wait_for_recovery()
+        self._wait_for_recovery()
+
+    def _wait_for_rack_repair(self, rack):
+        self._wait_for_repair("rack loss", lambda status: all(
+            server["state"] == "dead" for server in status["servers"] if server["rack"] == rack))
 
     def _wait_for_repair(self, cause, predicate):
         start = time.monotonic()

@@ -5,10 +5,13 @@ and, depending on the kind, `data`, `names` or `offset`.
 """
 
 import errno
+import functools
 import json
 import os
 import select
+import signal
 import subprocess
+import time
 import tomllib
 import uuid
 
@@ -20,13 +23,16 @@ except ImportError:
     boto3 = None
 
 CLIENT_TIMEOUT_SECONDS = 10
+# Longer than the session timeout of the audit's own cluster.
+CLIENT_PAUSE_SECONDS = 14
 HANG_TIMEOUT_SECONDS = 90
 MIB = 1 << 20
 
 
-def run_command(binary, config, *arguments, data=b"", timeout=HANG_TIMEOUT_SECONDS):
-    command = [binary, "--config", config, "--timeout", f"{CLIENT_TIMEOUT_SECONDS}s", *arguments]
-    return subprocess.run(command, input=data, capture_output=True, timeout=timeout)
+def run_command(binary, config, *arguments, data=b"", timeout_ms=CLIENT_TIMEOUT_SECONDS * 1000,
+                hang_timeout_seconds=HANG_TIMEOUT_SECONDS):
+    command = [binary, "--config", config, "--timeout", f"{timeout_ms}ms", *arguments]
+    return subprocess.run(command, input=data, capture_output=True, timeout=hang_timeout_seconds)
 
 
 class CommandLine:
@@ -54,15 +60,14 @@ class CommandLine:
     }
     kinds = tuple(ARGUMENTS)
 
-    def __init__(self, binary, config):
-        self._binary = binary
-        self._config = config
+    def __init__(self, binary, config, timeout_ms):
+        self._run_command = functools.partial(run_command, binary, config, timeout_ms=timeout_ms)
 
     def execute(self, request, data):
         kind = request["kind"]
         arguments = [word.format(**request) for word in self.ARGUMENTS[kind].split()]
         try:
-            process = run_command(self._binary, self._config, *arguments, data=data)
+            process = self._run_command(*arguments, data=data)
         except subprocess.TimeoutExpired:
             return {"outcome": "hang"}
         reply = {"data": process.stdout} if kind == "read" else {}
@@ -87,8 +92,8 @@ class Library:
     name = "library"
     kinds = (*CommandLine.kinds, "reread", "burst")
 
-    def __init__(self, driver, config):
-        self._command = [driver, config, str(CLIENT_TIMEOUT_SECONDS)]
+    def __init__(self, driver, config, timeout_ms):
+        self._command = [driver, config, str(timeout_ms)]
         self._process = None
 
     def execute(self, request, data):
@@ -98,6 +103,11 @@ class Library:
         process = self._process
         process.stdin.write(json.dumps({**request, "size": len(data)}).encode() + b"\n" + data)
         process.stdin.flush()
+        if "pause_after_seconds" in request:
+            time.sleep(request["pause_after_seconds"])
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(CLIENT_PAUSE_SECONDS)
+            process.send_signal(signal.SIGCONT)
         is_ready = select.select([process.stdout], [], [], HANG_TIMEOUT_SECONDS)[0]
         line = process.stdout.readline() if is_ready else b""
         if not line:

@@ -60,7 +60,7 @@ class LocalCluster:
         settings = (
             f"liveness.dead_timeout={DEAD_TIMEOUT_SECONDS}s", "gc.deletion_delay=5s",
             f"scrub.period={self.scrub_period_seconds}s", "compaction.interval=15s",
-            "paxos.snapshot_log_size=1MiB")
+            "paxos.snapshot_log_size=1MiB", "session.timeout=10s", "chunk.idle_timeout=10s")
         run_program(self.binary, "cluster", "up", self.directory, "--chunk-size", "4MiB",
                     *(f"--set={setting}" for setting in settings))
         descriptions = json.loads(

@@ -18,6 +18,8 @@ DIRECTORIES = (
     "isolation", "retention", "temporary",
 )
 HEALTH_TIMEOUT_SECONDS = 180
+# Of stopping a library client in the middle of an operation.
+PAUSE_PROBABILITY = 0.002
 
 
 def wait_until(predicate, timeout_seconds):
@@ -85,9 +87,7 @@ def create_files(environment, duration_seconds):
 
 @contextlib.contextmanager
 def run_service(environment, config, name, *arguments):
-    command = [
-        environment.binary, name, *arguments, "--config", config,
-        "--timeout", f"{interfaces.CLIENT_TIMEOUT_SECONDS}s"]
+    command = [environment.binary, name, *arguments, "--config", config, "--timeout", "2s"]
     with (environment.output_directory / f"{name}.log").open("w") as log:
         process = subprocess.Popen(command, stdout=log, stderr=log)
     try:
@@ -138,8 +138,9 @@ def record_workloads(environment, duration_seconds):
         start = time.monotonic()
         deadline = start + duration_seconds
         bodies = [
-            (workloads.run_mixed_workload, Client(environment, f"client{index}"), start)
-            for index in range(workloads.CLIENT_COUNT)
+            (workloads.run_mixed_workload,
+             Client(environment, f"client{index}", timeout_ms, PAUSE_PROBABILITY), start)
+            for index, timeout_ms in enumerate(workloads.CLIENT_TIMEOUTS_MS)
         ] + [
             (workloads.run_failover_probe, Client(environment, "probe")),
             (workloads.run_bursts, Client(environment, "burst")),
@@ -196,7 +197,8 @@ def record_final_state(environment):
         list(pool.map(read_partition, range(workloads.CLIENT_COUNT)))
     client = Client(environment, "final")
     client.execute_until_answered("probe", "list", f"{client.root}/probe")
-    process = environment.run_as_administrator("fsck", client.root, "--deep", "--json", timeout=600)
+    process = environment.run_as_administrator(
+        "fsck", client.root, "--deep", "--json", hang_timeout_seconds=600)
     history.write_event(
         "fsck", exit_status=process.returncode, message=process.stderr.decode(),
         report=json.loads(process.stdout or "{}"))

@@ -7,16 +7,18 @@ import time
 
 from .interfaces import MIB
 
-CLIENT_COUNT = 8
+# One client for each. Short timeouts turn faults into refusals and unknown outcomes.
+CLIENT_TIMEOUTS_MS = (30, 100, 300, 300, 1000, 1000, 3000, 10_000, 10_000, 10_000)
+CLIENT_COUNT = len(CLIENT_TIMEOUTS_MS)
 # All clients move to new shared files this often, which bounds the linearizability search.
 EPOCH_SECONDS = 10
 SHARED_NAMES = ("a", "b", "c")
 REGISTER_SIZE = 60_000
-MAX_OBJECT_COUNT = 60
+MAX_OBJECT_COUNT = 40
 QUOTA_BYTES = 2_000_000
 BURST_INTERVAL_SECONDS = 45
 # Pairs of file count and file size.
-BURSTS = ((300, MIB), (5000, 100))
+BURSTS = ((500, MIB), (20_000, 100))
 
 
 class MixedWorkload:
