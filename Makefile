@@ -1,13 +1,15 @@
-# PRESET is release, asan or tsan. PYTEST_FLAGS selects tests, such as PYTEST_FLAGS="-m large".
+# PRESET is release, asan or tsan. CTEST_FLAGS and PYTEST_PATHS narrow `make test`.
 PRESET ?= release
 JOBS ?= $(shell nproc)
-PYTEST_FLAGS ?= -m "not large"
+CTEST_FLAGS ?=
+PYTEST_PATHS ?= tests --ignore tests/package
 
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTEST := RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest
 
-.PHONY: all configure test package test-package lint demo clean
+.PHONY: all configure test test-large package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -19,9 +21,16 @@ configure:
 test: configure
 	@scripts/install_dependencies.sh test
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
-	RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest tests \
-		--ignore tests/package --numprocesses $(PYTEST_WORKERS) $(PYTEST_FLAGS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
+	$(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS) -m "not large and not timed"
+# Tests that assert a time or memory bound run alone, and not under a sanitizer.
+ifeq ($(PRESET),release)
+	$(PYTEST) tests --ignore tests/package -m "timed and not large"
+endif
+
+test-large: all
+	@scripts/install_dependencies.sh test
+	$(PYTEST) tests --ignore tests/package -m large
 
 package: configure
 	@scripts/install_dependencies.sh package

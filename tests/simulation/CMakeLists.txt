@@ -11,8 +11,11 @@ target_link_libraries(rackfs_simulate PRIVATE rackfs_simulation CLI11::CLI11)
 set(record_test SimulationTest.RecordsOf64Writers*)
 set(model_test SimulationTest.RandomOperationSequences*)
 set_tests_properties(simulation_test PROPERTIES ENVIRONMENT GTEST_FILTER=-${record_test}:${model_test})
-if(NOT RACKFS_SANITIZERS STREQUAL "thread")
+if(NOT RACKFS_SANITIZERS)
+  # Too slow under AddressSanitizer, and the seeds below append records too.
   add_test(NAME simulation_record_test COMMAND simulation_test --gtest_filter=${record_test})
+endif()
+if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100)
 
