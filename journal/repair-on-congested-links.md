@@ -41,7 +41,7 @@ a connection between chunkservers needs no cooperation, so the meter uses that.
 ## Result
 
 The cap and the bound hold under any client load only if the network gives AF11 a queue. On saturated FIFO links at these
-rates, the peak is up to 25.9% and the time is 6 to 25% over the bound.
+rates, the peak is up to 25.9% and the time is 6 to 42% over the bound.
 
 A last run at four times the rates, with FIFO queues 97% busy and 1 MiB chunks, took 11.1 s against 7.25 s (peak 20%).
 The earlier runs at those rates had uplinks only 85% busy and did not hold the reply; I did not separate the two causes.
