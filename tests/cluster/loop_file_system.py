@@ -29,6 +29,14 @@ class LoopFileSystem:
         if os.path.ismount(self.mount_point):
             subprocess.run(["umount", self.mount_point], check=True)
 
+    def remount_image(self) -> None:
+        """Mounts a copy, since a mount namespace of another test can keep the old mount alive."""
+        self.unmount_image()
+        copy_file = self.image_file.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", self.image_file, copy_file], check=True)
+        copy_file.replace(self.image_file)
+        self.mount_image()
+
     def fill_space(self) -> None:
         """Allocates every free block, including those reserved for root."""
         with open(self.mount_point / "filler", "wb") as filler:

@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -40,17 +41,32 @@ def get_peak_memory_bytes(node):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) * KIB
 
 
+def time_commands(cluster, benchmark):
+    """Writes and reads as a third team until `benchmark` ends, and returns the longest time."""
+    durations = []
+    while benchmark.poll() is None:
+        content = str(len(durations)).encode()
+        start_time = time.monotonic()
+        cluster.run_command("put", "--overwrite", "-", "/file", "--timeout=5s", stdin=content)
+        assert cluster.run_command("cat", "/file", "--timeout=5s") == content
+        durations.append(time.monotonic() - start_time)
+        time.sleep(0.5)
+    return max(durations)
+
+
 def check_overload(cluster, control_groups, operation):
     nodes = cluster.get_nodes()
     initial_memory = [get_peak_memory_bytes(node) for node in nodes]
     with cluster.start_command("bench", "overload", operation, "--json",
                                stdout=subprocess.PIPE) as benchmark:
         control_groups.limit_cpu(benchmark.pid, core_fraction=4)
+        command_seconds = time_commands(cluster, benchmark)
         report = json.loads(benchmark.stdout.read())
     memory_growth = max(get_peak_memory_bytes(node) - initial_bytes
                         for node, initial_bytes in zip(nodes, initial_memory))
     capacities = [report["capacity_per_second"], report.get("final_capacity_per_second")]
-    print(f"capacities={capacities} memory_growth_mib={memory_growth // MIB}")
+    print(f"capacities={capacities} memory_growth_mib={memory_growth // MIB} "
+          f"command_seconds={command_seconds:.2f}")
     for phase in ["before", "overload", "recovery", "after"]:
         for team in TEAMS:
             print(phase, team, report[phase][team])

@@ -16,12 +16,6 @@ def file_systems(cluster, create_file_system):
             for number in range(1, 6)]
 
 
-def remount_images(file_systems):
-    for file_system in file_systems:
-        file_system.unmount_image()
-        file_system.mount_image()
-
-
 def cut_power_under_load(cluster, file_systems, root):
     """Returns the workload, with all nodes stopped and the images mounted again."""
     with Workload(cluster, root, command_timeout="5s") as workload:
@@ -30,7 +24,8 @@ def cut_power_under_load(cluster, file_systems, root):
             file_system.cut_power()
         cluster.signal_nodes()
     cluster.stop_nodes()
-    remount_images(file_systems)
+    for file_system in file_systems:
+        file_system.remount_image()
     return workload
 
 
@@ -40,7 +35,7 @@ def test_power_cut_discards_unsynced_file(file_systems):
     unsynced_file.write_text("content")
 
     file_systems[0].cut_power()
-    remount_images(file_systems[:1])
+    file_systems[0].remount_image()
 
     assert not unsynced_file.exists()
 

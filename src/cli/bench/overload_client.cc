@@ -13,8 +13,11 @@ namespace {
 constexpr uint64_t kTransferBytes = 256 * kKiB;
 
 // The pending operations in a closed loop.
-constexpr int kMetadataQueueDepth = 256;
+constexpr int kMetadataQueueDepth = 512;
 constexpr int kDataQueueDepth = 16;
+
+// Without it, a closed loop sends its requests in large batches, which an open loop cannot.
+constexpr Duration kThinkTime = 10ms;
 
 // Further arrivals of an open loop wait, and the wait counts as latency.
 constexpr size_t kMaxPendingOperations = 1 << 18;
@@ -61,7 +64,7 @@ Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
 Task<> OverloadClient::RepeatOperation(TimePoint end_time) {
   while (status_.ok() && GetRuntime().GetTime() < end_time && !stop_token_.stop_requested()) {
     co_await RecordOperation(GetRuntime().GetTime());
-    co_await GetRuntime().Yield();
+    co_await GetRuntime().Sleep(GetRuntime().AddJitter(kThinkTime));
   }
 }
 
