@@ -29,5 +29,5 @@ and they limit a new empty disk to about twice its share of writes. The 600 disk
 bound at scatter width 200 is 19,800. One placement among 12,000 disks took 1.6 to 3 microseconds on a busy
 machine.
 
-`repair-scheduling.md` measures the scatter width and the number of substitutes against repair time. Their
-effect on the probability of loss has not been simulated here.
+`repair-scheduling.md` measures the scatter width and the number of substitutes against repair time. `durability.md`
+simulates their effect on the probability of loss, and chooses the default width.
