@@ -8,7 +8,7 @@ All numbers here are simulated; `docs/scale.md` has the assumptions and the comp
 
 ## Method
 
-Counting losses would take thousands of simulated years, at 15 to 60 CPU seconds each. The model instead draws trial
+Counting losses would take thousands of simulated years, at about 15 CPU seconds each. The model instead draws trial
 power cuts against the current layout, 64 at once as bit masks, and integrates the risk of last replicas. Two checks: the
 trials agree with the closed formula (a test), and the rack repair at width 200 took 82 ± 6 minutes with samples of 4 GB,
 against 85 with real chunk sizes and the dead timeout in `policy_benchmark`.
