@@ -72,7 +72,7 @@ TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
 class ReplicaCacheTest : public DeviceTest {
  protected:
   OpenReplica InsertReplica(ChunkId chunk_id) {
-    const auto replica = std::make_shared<Replica>(device_, chunk_id);
+    const auto replica = std::make_shared<ReplicaFile>(device_, chunk_id);
     OpenReplica open_replica{replica, std::make_shared<ReplicaWriter>(replica)};
     cache_.Insert(open_replica);
     return open_replica;

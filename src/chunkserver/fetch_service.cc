@@ -22,7 +22,7 @@ Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, ChunkId chunk_i
                                                uint64_t length, TimePoint deadline,
                                                ReadPurpose purpose) {
   // An absent replica, or the range beyond its end, must not use the budget.
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
                       co_await disk.store.GetReplica(chunk_id));
   RateLimiter::Permit permit;
   if (offset < replica->length) {

@@ -191,7 +191,7 @@ Reply<proto::ReplicaOutcomes> DeleteReplicas(ServerContext& server, RequestConte
 
 Task<absl::Status> VerifyReplica(ServerContext& server, ServedDisk& disk, InspectionOptions options,
                                  proto::ChunkSummary committed) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
                       co_await disk.store.ReloadReplica(committed.chunk_id()));
   CO_ASSIGN_OR_RETURN(const Inspection inspection,
                       co_await InspectReplica(*replica, 0, committed.length(), options));

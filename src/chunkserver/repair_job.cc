@@ -88,7 +88,8 @@ absl::Status RepairJob::CheckActive() const {
 Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
                                            std::string path) {
   Device& device = disk_.device;
-  Replica replica{.device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
+  ReplicaFile replica{
+      .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
   CO_ASSIGN_OR_RETURN(replica.file, co_await device.OpenFile(path, OpenMode::kCreateOrTruncate));
   if (replica.length > record_bytes_) {
     // Records are written in any order; this keeps them contiguous on the device.

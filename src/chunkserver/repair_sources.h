@@ -58,7 +58,7 @@ class RepairSources {
   ServedDisk& disk_;
   const ChunkId chunk_id_;
   const TimePoint deadline_;
-  std::shared_ptr<Replica> local_replica_;
+  std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
   bool has_skipped_source_ = false;
 };

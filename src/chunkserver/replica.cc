@@ -11,13 +11,13 @@ namespace {
 // Holds the index of a 256 MiB replica, or many headers of small records.
 constexpr uint64_t kMetadataReadBytes = 32 * kKiB;
 
-Task<absl::StatusOr<Buffer>> ReadMetadata(const Replica& replica, uint64_t offset,
+Task<absl::StatusOr<Buffer>> ReadMetadata(const ReplicaFile& replica, uint64_t offset,
                                           uint64_t length) {
   return replica.device.ReadSectors(*replica.file, offset, length, IoPriority::kBackground);
 }
 
 // Returns nullopt if the index is absent or damaged.
-Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const Replica& replica,
+Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const ReplicaFile& replica,
                                                                   uint64_t file_size) {
   if (file_size == 0 || file_size % kSectorBytes != 0) co_return std::nullopt;
   const uint64_t tail_size = std::min(file_size, kMetadataReadBytes);
@@ -34,7 +34,7 @@ Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const Replica&
 }
 
 // Follows the record headers up to `chunk_length`. After a damaged one it tests every sector.
-Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const Replica& replica, uint64_t file_size,
+Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint64_t file_size,
                                                uint64_t chunk_length) {
   ReplicaIndex index;
   Buffer window;
@@ -59,8 +59,8 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const Replica& replica, uint64_t 
 
 }  // namespace
 
-Task<absl::StatusOr<std::shared_ptr<Replica>>> LoadReplica(Device& device, ReplicaName name) {
-  auto replica = std::make_shared<Replica>(device, name.chunk_id);
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name) {
+  auto replica = std::make_shared<ReplicaFile>(device, name.chunk_id);
   CO_ASSIGN_OR_RETURN(replica->file,
                       co_await device.OpenFile(name.FormatPath(), OpenMode::kReadOnly));
   CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.Run(replica->file->GetSize()));

@@ -13,7 +13,7 @@ namespace rackfs {
 
 // An open replica file and its index. The bytes below `length` never change, so a holder may keep
 // reading while the replica is appended to, sealed, replaced or deleted.
-struct Replica {
+struct ReplicaFile {
   Device& device;
   ChunkId chunk_id = 0;
   // Null until the first append has created the file.
@@ -31,6 +31,6 @@ struct Replica {
 // Opens a replica file for reading. Loads the stored index of a sealed replica, and otherwise, or
 // if that is damaged, rebuilds the index from the intact record headers. Returns NotFound if the
 // file is absent. `device` must outlive the result.
-Task<absl::StatusOr<std::shared_ptr<Replica>>> LoadReplica(Device& device, ReplicaName name);
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name);
 
 }  // namespace rackfs

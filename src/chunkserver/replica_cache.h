@@ -12,7 +12,7 @@
 namespace rackfs {
 
 struct OpenReplica {
-  std::shared_ptr<Replica> replica;
+  std::shared_ptr<ReplicaFile> replica;
   // Null unless this process created the replica and it is not sealed.
   std::shared_ptr<ReplicaWriter> writer;
 };

@@ -70,7 +70,7 @@ Task<> CheckReplica(Runtime& runtime, ReplicaName name, std::string file_bytes,
   RACKFS_CHECK((co_await file.value()->Write(0, {Buffer::CopyFrom(file_bytes)})).ok());
 
   Device device(runtime, *disk);
-  const std::shared_ptr<Replica> replica = (co_await LoadReplica(device, name)).value();
+  const std::shared_ptr<ReplicaFile> replica = (co_await LoadReplica(device, name)).value();
   Inspection inspection = (co_await InspectReplica(*replica, 0, data.size(), {})).value();
   inspection.damaged_ranges.push_back({.offset = data.size()});
   uint64_t offset = 0;

@@ -25,7 +25,7 @@ struct Batch {
 // Reads batches concurrently and verifies them in order.
 class Inspector {
  public:
-  Inspector(const Replica& replica, uint64_t offset, InspectionOptions options)
+  Inspector(const ReplicaFile& replica, uint64_t offset, InspectionOptions options)
       : replica_(replica),
         options_(options),
         verified_offset_(offset),
@@ -150,7 +150,7 @@ class Inspector {
     verified_offset_ = end;
   }
 
-  const Replica& replica_;
+  const ReplicaFile& replica_;
   const InspectionOptions options_;
   uint64_t verified_offset_;
   ConditionVariable progress_;
@@ -160,7 +160,7 @@ class Inspector {
 
 }  // namespace
 
-Task<absl::StatusOr<Inspection>> InspectReplica(const Replica& replica, uint64_t offset,
+Task<absl::StatusOr<Inspection>> InspectReplica(const ReplicaFile& replica, uint64_t offset,
                                                 uint64_t length, InspectionOptions options) {
   Inspector inspector(replica, offset, options);
   co_return co_await inspector.InspectUpTo(offset + length);

@@ -31,7 +31,7 @@ struct InspectionOptions {
 
 // Reads every record that overlaps [offset, offset + length) from the device and verifies it. An
 // error is transient. `replica` must outlive the call.
-Task<absl::StatusOr<Inspection>> InspectReplica(const Replica& replica, uint64_t offset,
+Task<absl::StatusOr<Inspection>> InspectReplica(const ReplicaFile& replica, uint64_t offset,
                                                 uint64_t length, InspectionOptions options);
 
 }  // namespace rackfs

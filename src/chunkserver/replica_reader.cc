@@ -52,7 +52,7 @@ Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, ui
 
 }  // namespace
 
-Task<absl::StatusOr<BlockRange>> ReadBlocks(const Replica& replica, uint64_t offset,
+Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t offset,
                                             uint64_t length, IoPriority priority) {
   const uint64_t end = std::min(offset + length, replica.length);
   BlockRange range;
@@ -75,7 +75,7 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const Replica& replica, uint64_t off
   co_return range;
 }
 
-Task<absl::StatusOr<uint32_t>> CombineStoredChecksums(const Replica& replica, uint64_t offset,
+Task<absl::StatusOr<uint32_t>> CombineStoredChecksums(const ReplicaFile& replica, uint64_t offset,
                                                       uint64_t length) {
   const uint64_t end = offset + length;
   uint32_t crc32c = 0;

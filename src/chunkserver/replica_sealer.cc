@@ -11,7 +11,7 @@ namespace {
 
 // An earlier process may have written data that never reached the device, so this syncs `file` and
 // then reads the data back.
-Task<absl::Status> CheckDeviceContent(const Replica& replica, File& file,
+Task<absl::Status> CheckDeviceContent(const ReplicaFile& replica, File& file,
                                       const proto::ChunkSummary& committed) {
   CO_RETURN_IF_ERROR(co_await replica.device.Run(file.Sync()));
   CO_ASSIGN_OR_RETURN(
@@ -23,7 +23,7 @@ Task<absl::Status> CheckDeviceContent(const Replica& replica, File& file,
                                                 inspection.damaged_ranges.front().offset));
 }
 
-Task<absl::Status> AppendIndex(const Replica& replica, File& file) {
+Task<absl::Status> AppendIndex(const ReplicaFile& replica, File& file) {
   const uint64_t file_end = replica.index.GetFileEnd();
   const absl::Status status = co_await replica.device.Run(
       file.Write(file_end, {EncodeIndex(replica.chunk_id, replica.index)}));
@@ -46,14 +46,14 @@ absl::Status CheckCommittedCrc(const proto::ChunkSummary& committed, uint32_t ac
       committed.chunk_id(), committed.crc32c(), actual_crc32c));
 }
 
-Task<absl::Status> CheckStoredChecksums(const Replica& replica,
+Task<absl::Status> CheckStoredChecksums(const ReplicaFile& replica,
                                         const proto::ChunkSummary& committed) {
   CO_ASSIGN_OR_RETURN(const uint32_t crc32c,
                       co_await CombineStoredChecksums(replica, 0, committed.length()));
   co_return CheckCommittedCrc(committed, crc32c);
 }
 
-Task<absl::Status> SealReplicaFile(Replica& replica, const proto::ChunkSummary& committed) {
+Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {
   Device& device = replica.device;
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
   std::shared_ptr<File> file = replica.file;

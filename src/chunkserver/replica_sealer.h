@@ -13,12 +13,12 @@ namespace rackfs {
 absl::Status CheckCommittedCrc(const proto::ChunkSummary& committed, uint32_t actual_crc32c);
 
 // Returns DataLoss unless the stored checksums of `replica` add up to the committed CRC.
-Task<absl::Status> CheckStoredChecksums(const Replica& replica,
+Task<absl::Status> CheckStoredChecksums(const ReplicaFile& replica,
                                         const proto::ChunkSummary& committed);
 
 // Checks an unsealed replica, which must have no write in flight, against its committed prefix.
 // Then discards the records beyond that prefix, appends the index and syncs the file. Returns
 // DataLoss, and changes nothing, if the replica does not hold the prefix. May be repeated.
-Task<absl::Status> SealReplicaFile(Replica& replica, const proto::ChunkSummary& committed);
+Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed);
 
 }  // namespace rackfs

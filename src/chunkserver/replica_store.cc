@@ -60,7 +60,7 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> ReplicaStore::GetWriter(ChunkId c
     return absl::OutOfRangeError(absl::StrFormat(
         "write beyond the end of an absent replica: chunk_id=%016x offset=%d", chunk_id, offset));
   }
-  const auto replica = std::make_shared<Replica>(device_, chunk_id);
+  const auto replica = std::make_shared<ReplicaFile>(device_, chunk_id);
   replica->generation = ++last_generation_;
   inventory_[chunk_id] = {.name = {.chunk_id = chunk_id}, .generation = replica->generation};
   auto writer = std::make_shared<ReplicaWriter>(replica);
@@ -68,13 +68,13 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> ReplicaStore::GetWriter(ChunkId c
   return writer;
 }
 
-Task<absl::StatusOr<std::shared_ptr<Replica>>> ReplicaStore::GetReplica(ChunkId chunk_id) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::GetReplica(ChunkId chunk_id) {
   if (auto replica = FindCachedReplica(chunk_id)) co_return replica;
   const ChunkLock lock = co_await LockChunk(chunk_id);
   co_return co_await GetLockedReplica(chunk_id);
 }
 
-Task<absl::StatusOr<std::shared_ptr<Replica>>> ReplicaStore::ReloadReplica(ChunkId chunk_id) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::ReloadReplica(ChunkId chunk_id) {
   const ChunkLock lock = co_await LockChunk(chunk_id);
   if (auto replica = writable_replicas_.Find(chunk_id).replica) co_return replica;
   readable_replicas_.Erase(chunk_id);
@@ -83,7 +83,7 @@ Task<absl::StatusOr<std::shared_ptr<Replica>>> ReplicaStore::ReloadReplica(Chunk
 
 Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint64_t offset,
                                                          uint64_t length, IoPriority priority) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, co_await GetReplica(chunk_id));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica, co_await GetReplica(chunk_id));
   // Bytes beyond the end are not damage: they can be in flight, or discarded by a seal.
   const uint64_t expected_end = std::min(offset + length, replica->length);
   CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, priority));
@@ -94,14 +94,14 @@ Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint6
       chunk_id, disk_id_, offset, replica->length));
 }
 
-void ReplicaStore::ReportDamage(const Replica& replica) {
+void ReplicaStore::ReportDamage(const ReplicaFile& replica) {
   if (!IsCurrent(replica)) return;
   findings_.AddFinding(disk_id_, replica.chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
   // The index may have a gap from a read error that has passed.
   readable_replicas_.Erase(replica.chunk_id);
 }
 
-bool ReplicaStore::IsCurrent(const Replica& replica) const {
+bool ReplicaStore::IsCurrent(const ReplicaFile& replica) const {
   const auto entry = inventory_.find(replica.chunk_id);
   return entry != inventory_.end() && entry->second.generation == replica.generation;
 }
@@ -111,7 +111,8 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   const ChunkLock lock = co_await LockChunk(chunk_id);
   co_await StopWriter(chunk_id, "sealed");
   if (!inventory_.contains(chunk_id)) tombstones_.AddTombstone(chunk_id, 0, runtime_.GetTime());
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, co_await GetLockedReplica(chunk_id));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
+                      co_await GetLockedReplica(chunk_id));
   const ReplicaName name = inventory_.at(chunk_id).name;
   if (name.is_sealed) {
     if (name.length == committed.length()) {
@@ -248,7 +249,7 @@ Task<ReplicaStore::ChunkLock> ReplicaStore::LockChunk(ChunkId chunk_id) {
   co_return ChunkLock(this, ChunkUnlocker{chunk_id});
 }
 
-std::shared_ptr<Replica> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
+std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
   if (auto replica = readable_replicas_.Find(chunk_id).replica) return replica;
   return writable_replicas_.Find(chunk_id).replica;
 }
@@ -259,15 +260,17 @@ void ReplicaStore::ForgetReplica(ChunkId chunk_id) {
   findings_.RemoveFinding(disk_id_, chunk_id);
 }
 
-Task<absl::StatusOr<std::shared_ptr<Replica>>> ReplicaStore::GetLockedReplica(ChunkId chunk_id) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::GetLockedReplica(
+    ChunkId chunk_id) {
   if (auto replica = FindCachedReplica(chunk_id)) co_return replica;
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<Replica> replica, co_await LoadLockedReplica(chunk_id));
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaFile> replica, co_await LoadLockedReplica(chunk_id));
   if (replica->has_damaged_index) ReportDamage(*replica);
   readable_replicas_.Insert({replica});
   co_return replica;
 }
 
-Task<absl::StatusOr<std::shared_ptr<Replica>>> ReplicaStore::LoadLockedReplica(ChunkId chunk_id) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::LoadLockedReplica(
+    ChunkId chunk_id) {
   if (!inventory_.contains(chunk_id)) {
     co_return absl::NotFoundError(
         absl::StrFormat("no such replica: chunk_id=%016x disk_id=%016x", chunk_id, disk_id_));

@@ -37,20 +37,20 @@ class ReplicaStore {
   // Returns the writer for an append at `offset`. Offset zero creates the replica.
   absl::StatusOr<std::shared_ptr<ReplicaWriter>> GetWriter(ChunkId chunk_id, uint64_t offset);
 
-  Task<absl::StatusOr<std::shared_ptr<Replica>>> GetReplica(ChunkId chunk_id);
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetReplica(ChunkId chunk_id);
 
   // Like GetReplica(), but reads the directory entry and index of a sealed replica again.
-  Task<absl::StatusOr<std::shared_ptr<Replica>>> ReloadReplica(ChunkId chunk_id);
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReloadReplica(ChunkId chunk_id);
 
   // Returns a non-empty intact prefix of the range, and records damage as a finding.
   Task<absl::StatusOr<BlockRange>> ReadRange(ChunkId chunk_id, uint64_t offset, uint64_t length,
                                              IoPriority priority);
 
   // Records a finding, unless `replica` has been replaced or deleted.
-  void ReportDamage(const Replica& replica);
+  void ReportDamage(const ReplicaFile& replica);
 
   // Returns false if `replica` has been replaced or deleted.
-  bool IsCurrent(const Replica& replica) const;
+  bool IsCurrent(const ReplicaFile& replica) const;
 
   // Stops writes and seals the replica at the committed length. A damaged replica is not modified.
   Task<absl::Status> SealReplica(proto::ChunkSummary committed);
@@ -92,13 +92,13 @@ class ReplicaStore {
   using ChunkLock = std::unique_ptr<ReplicaStore, ChunkUnlocker>;
 
   Task<ChunkLock> LockChunk(ChunkId chunk_id);
-  std::shared_ptr<Replica> FindCachedReplica(ChunkId chunk_id);
+  std::shared_ptr<ReplicaFile> FindCachedReplica(ChunkId chunk_id);
   void ForgetReplica(ChunkId chunk_id);
   void DeferRemoval(std::string path);
 
   // These require the lock of the chunk.
-  Task<absl::StatusOr<std::shared_ptr<Replica>>> GetLockedReplica(ChunkId chunk_id);
-  Task<absl::StatusOr<std::shared_ptr<Replica>>> LoadLockedReplica(ChunkId chunk_id);
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetLockedReplica(ChunkId chunk_id);
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadLockedReplica(ChunkId chunk_id);
   Task<> StopWriter(ChunkId chunk_id, const char* cause);
 
   Device& device_;

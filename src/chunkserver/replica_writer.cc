@@ -25,7 +25,7 @@ absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause) {
                     ErrorReason::kChunkSealed);
 }
 
-ReplicaWriter::ReplicaWriter(std::shared_ptr<Replica> replica)
+ReplicaWriter::ReplicaWriter(std::shared_ptr<ReplicaFile> replica)
     : replica_(std::move(replica)), device_(replica_->device), progress_(device_.GetRuntime()) {
   replica_->is_synced = true;
 }

@@ -27,7 +27,7 @@ absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause);
 class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
  public:
   // `replica` must be empty and have no file. Its length follows the durable prefix.
-  explicit ReplicaWriter(std::shared_ptr<Replica> replica);
+  explicit ReplicaWriter(std::shared_ptr<ReplicaFile> replica);
 
   // Queues `data`, whose blocks the caller has verified against `checksums`, and holds
   // `buffer_ticket` until it is written. Does nothing for a repetition of an earlier append.
@@ -64,7 +64,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Task<absl::Status> WriteBatch();
   Task<absl::Status> SyncWrittenRecords();
 
-  const std::shared_ptr<Replica> replica_;
+  const std::shared_ptr<ReplicaFile> replica_;
   Device& device_;
   std::deque<QueuedRecord> queue_;
   uint64_t written_length_ = 0;
