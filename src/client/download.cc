@@ -49,7 +49,7 @@ std::string MakeTrailer(const FileInfo& file) {
 absl::Status CheckDestination(const std::string& path, bool overwrite) {
   struct stat attributes = {};
   if (lstat(path.c_str(), &attributes) != 0) {
-    return errno == ENOENT ? absl::OkStatus() : MakeLocalError("stat", path);
+    return errno == ENOENT ? absl::OkStatus() : MakeErrnoError("stat", path);
   }
   if (S_ISDIR(attributes.st_mode)) {
     errno = EISDIR;
@@ -61,13 +61,13 @@ absl::Status CheckDestination(const std::string& path, bool overwrite) {
     return absl::FailedPreconditionError(
         absl::StrFormat("cannot replace %s, which is not a regular file", path));
   }
-  return MakeLocalError("create", path);
+  return MakeErrnoError("create", path);
 }
 
 // Opens and locks the partial file, which another download may be using or may have just renamed.
 absl::StatusOr<FileDescriptor> OpenPartialFile(const fs::path& path) {
   FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
-  if (!descriptor.IsValid()) return MakeLocalError("create", path.string());
+  if (!descriptor.IsValid()) return MakeErrnoError("create", path.string());
   struct stat opened = {};
   struct stat named = {};
   if ((flock(descriptor.GetValue(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) ||
@@ -84,14 +84,14 @@ absl::Status RenameDurably(const fs::path& source, const fs::path& destination, 
                 overwrite ? 0 : RENAME_NOREPLACE) != 0) {
     // EINVAL means that the file system, such as NFS, does not support RENAME_NOREPLACE.
     if (overwrite || errno != EINVAL || link(source.c_str(), destination.c_str()) != 0) {
-      return MakeLocalError("create", destination.string());
+      return MakeErrnoError("create", destination.string());
     }
     unlink(source.c_str());
   }
   const fs::path directory = destination.parent_path() / ".";
   const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.IsValid() || fsync(descriptor.GetValue()) != 0) {
-    return MakeLocalError("sync", directory.string());
+    return MakeErrnoError("sync", directory.string());
   }
   return absl::OkStatus();
 }
@@ -139,7 +139,7 @@ class Download {
                                            timespec{seconds.count(), (time - seconds).count()}};
     if (ftruncate(descriptor, file_.size) != 0 || futimens(descriptor, times.data()) != 0 ||
         fsync(descriptor) != 0) {
-      return MakeLocalError("sync", output_.GetName());
+      return MakeErrnoError("sync", output_.GetName());
     }
     return absl::OkStatus();
   }
@@ -160,7 +160,7 @@ class Download {
       }
     }
     if (attributes.st_size > 0 && ftruncate(output_.GetDescriptor(), 0) != 0) {
-      return MakeLocalError("truncate", output_.GetName());
+      return MakeErrnoError("truncate", output_.GetName());
     }
     if (is_resumable) RETURN_IF_ERROR(output_.WriteBytes(trailer, file_.size));
     return false;

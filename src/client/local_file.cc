@@ -14,7 +14,7 @@ namespace rackfs {
 
 absl::Status MakeStoppedError() { return absl::CancelledError("the transfer was stopped"); }
 
-absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
+absl::Status MakeErrnoError(std::string_view operation, std::string_view path) {
   const int error_number = errno;
   absl::StatusCode code = absl::ErrnoToStatusCode(error_number);
   if (IsRetryable(absl::Status(code, ""))) code = absl::StatusCode::kInternal;
@@ -25,7 +25,7 @@ int64_t ToUnixTimeNs(const timespec& time) { return time.tv_sec * 1'000'000'000 
 
 absl::StatusOr<struct stat> LocalFile::GetAttributes() const {
   struct stat attributes = {};
-  if (fstat(descriptor_, &attributes) != 0) return MakeLocalError("stat", name_);
+  if (fstat(descriptor_, &attributes) != 0) return MakeErrnoError("stat", name_);
   return attributes;
 }
 
@@ -42,7 +42,7 @@ absl::StatusOr<Buffer> LocalFile::ReadBytes(size_t length, std::optional<uint64_
     if (count > 0) {
       filled_bytes += count;
     } else if (errno != EINTR && errno != EAGAIN) {
-      return MakeLocalError("read", name_);
+      return MakeErrnoError("read", name_);
     }
   }
   // The memory budget counts the bytes of a slice, not those of its storage.
@@ -60,7 +60,7 @@ absl::Status LocalFile::WriteBytes(std::string_view bytes, std::optional<uint64_
       bytes.remove_prefix(count);
       if (offset) *offset += count;
     } else if (errno != EINTR && errno != EAGAIN) {
-      return MakeLocalError("write", name_);
+      return MakeErrnoError("write", name_);
     }
   }
   return absl::OkStatus();
@@ -76,7 +76,7 @@ absl::Status LocalFile::WaitForEvent(short event) const {
   while (!stop_token_.stop_requested()) {
     const int ready_count = poll(&request, 1, kStopCheckInterval.count());
     if (ready_count > 0) return absl::OkStatus();
-    if (ready_count < 0 && errno != EINTR) return MakeLocalError("poll", name_);
+    if (ready_count < 0 && errno != EINTR) return MakeErrnoError("poll", name_);
   }
   return MakeStoppedError();
 }

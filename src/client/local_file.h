@@ -16,8 +16,8 @@
 
 namespace rackfs {
 
-// Returns errno as an error that IsRetryable() rejects.
-absl::Status MakeLocalError(std::string_view operation, std::string_view path);
+// Returns errno as an error with the corresponding code, or Internal if that code is retryable.
+absl::Status MakeErrnoError(std::string_view operation, std::string_view path);
 
 int64_t ToUnixTimeNs(const timespec& time);
 

@@ -204,7 +204,7 @@ Future<absl::StatusOr<FileInfo>> Client::UploadFile(std::string local_path, Publ
                                                     TransferOptions options) {
   return loop_->StartTransfer([=](Client& client) -> absl::StatusOr<FileInfo> {
     const FileDescriptor descriptor(open(local_path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!descriptor.IsValid()) return MakeLocalError("open", local_path);
+    if (!descriptor.IsValid()) return MakeErrnoError("open", local_path);
     const LocalFile source(descriptor.GetValue(), local_path, options.stop_token);
     ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
     const bool is_resumable =

@@ -41,8 +41,6 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Discards the uncommitted bytes, and returns the chunks to the pool.
   void Cancel() { Fail(absl::CancelledError("the write was cancelled")); }
 
-  uint64_t GetUncommittedBytes() const { return uncommitted_bytes_; }
-
  private:
   struct Frame {
     bool IsDurable() const {
