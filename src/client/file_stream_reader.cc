@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client/extent_reader.h"
+#include "common/client_buffer_limits.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -11,7 +12,6 @@ namespace {
 
 // The read-ahead window grows by each piece for which the application had to wait.
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
-constexpr uint64_t kMaxWindowBytes = 48 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
@@ -42,7 +42,7 @@ class FileStreamReader : public StreamReader {
     if (status_.ok() && pieces_.empty()) status_ = co_await StartDemandedPiece();
     CO_RETURN_IF_ERROR(status_);
     if (!pieces_.front().result.IsSet()) {
-      window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + pieces_.front().length);
+      window_bytes_ = std::min(kMaxReadWindowBytes, window_bytes_ + pieces_.front().length);
     }
     ReadAhead();
     ExtentReader::Result result = *co_await pieces_.front().result.TakeValue();

@@ -5,11 +5,11 @@
 
 #include "client/proto_conversion.h"
 #include "client/write_pipeline.h"
+#include "common/client_buffer_limits.h"
 
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kWindowBytes = 96 * kMiB;
 constexpr size_t kMaxChainCount = 3;
 
 // Without a flush, a commit waits for this many bytes or for this long. The delay also bounds the
@@ -90,7 +90,7 @@ class FileStreamWriter : public StreamWriter,
   // Returns null if the writer has failed.
   Task<Semaphore::Permit> ReserveMemory(uint64_t byte_count) {
     co_await state_change_.WaitUntil(
-        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < kWindowBytes; });
+        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < kWriteWindowBytes; });
     if (!status_.ok()) co_return nullptr;
     if (Semaphore::Permit permit = context_.memory.writes.TryAcquireBytes(byte_count))
       co_return permit;

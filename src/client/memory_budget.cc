@@ -1,6 +1,7 @@
 #include "client/memory_budget.h"
 
 #include "client/retry.h"
+#include "common/client_buffer_limits.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -15,6 +16,10 @@ absl::Status MakeRefusal() {
 }
 
 }  // namespace
+
+static_assert(MemoryBudget::kWriteBytes + MemoryBudget::kReadAheadBytes +
+                  MemoryBudget::kDemandReadBytes ==
+              kMaxClientBufferBytes);
 
 Task<absl::StatusOr<Semaphore::Permit>> MemoryQueue::AcquireBytes(uint64_t byte_count,
                                                                   bool is_continuation) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/client_buffer_limits.h"
 #include "s3/content_hasher.h"
 #include "s3/errors.h"
 #include "s3/payload.h"
@@ -9,13 +10,10 @@
 namespace rackfs::s3 {
 namespace {
 
-// The most that the client library buffers for one writer, and for one read stream.
-constexpr uint64_t kWriteWindowBytes = 96 * kMiB;
-constexpr uint64_t kReadWindowBytes = 32 * kMiB;
 constexpr uint64_t kHashQueueBytes = (ContentHasher::kMaxPendingBlocks + 1) * kPayloadBlockBytes;
 
 uint64_t GetTotalBytes(MemoryDemand demand) {
-  return demand.gateway_bytes + std::min(demand.client_bytes, MemoryLimiter::kMaxClientBytes);
+  return demand.gateway_bytes + std::min(demand.client_bytes, kMaxClientBufferBytes);
 }
 
 }  // namespace
@@ -25,7 +23,7 @@ MemoryDemand GetUploadDemand(uint64_t size) {
 }
 
 MemoryDemand GetDownloadDemand(uint64_t size) {
-  return {std::min(size, kPayloadBlockBytes), std::min(size, kReadWindowBytes)};
+  return {std::min(size, kPayloadBlockBytes), std::min(size, kMaxReadWindowBytes)};
 }
 
 absl::StatusOr<MemoryLimiter::Reservation> MemoryLimiter::ReserveMemory(const void* client,

@@ -27,7 +27,6 @@ MemoryDemand GetDownloadDemand(uint64_t size);
 // Thread ownership: thread-safe. Lifetime: must outlive its reservations.
 class MemoryLimiter {
  public:
-  static constexpr uint64_t kMaxClientBytes = 256 * kMiB;
   static constexpr uint64_t kMinLimitBytes = 512 * kMiB;
 
   // Releases its memory when it is destroyed.
