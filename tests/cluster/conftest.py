@@ -10,7 +10,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from deployed_cluster import DeployedCluster, generate_loopback_racks
-from local_cluster import GIB, LocalCluster
+from local_cluster import GIB, CommandLine, LocalCluster
 from loop_file_system import LoopFileSystem
 from s3_gateway import Gateway
 
@@ -141,3 +141,14 @@ def expect_error():
         assert error.value.response["Error"]["Code"] == expected_code, error.value
 
     return check_error_code
+
+
+@pytest.fixture
+def add_team(shared_cluster, tmp_path):
+    """A function that creates a team, and returns its name and a client with its key."""
+    def create_team():
+        name = f"team-{uuid.uuid4().hex[:8]}"
+        shared_cluster.run_command("team", "add", name, "--client-config", tmp_path / name)
+        return name, CommandLine(tmp_path / name)
+
+    return create_team

@@ -6,14 +6,13 @@ import http.client
 import itertools
 import socket
 import time
-import uuid
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_cluster import GIB, MIB, CommandLine, generate_bytes, wait_until
+from local_cluster import GIB, MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
 
 CONTENT = generate_bytes(3 * MIB)
@@ -25,12 +24,6 @@ CHUNKED_HEADERS = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
 
 def encode_chunks(content, trailer=b"x-amz-checksum-crc32:" + CRC32):
     return b"%x\r\n%s\r\n0\r\n%s\r\n\r\n" % (len(content), content, trailer)
-
-
-def add_team(cluster, directory):
-    name = f"team-{uuid.uuid4().hex[:8]}"
-    cluster.run_command("team", "add", name, "--client-config", directory / name)
-    return name, CommandLine(directory / name)
 
 
 def test_unauthenticated_requests(gateway, bucket, expect_error):
@@ -64,8 +57,8 @@ def test_presigned_url_is_limited_to_its_request_and_lifetime(gateway, s3, bucke
     assert send_presigned_request("PUT", 60) == (200, b"")
 
 
-def test_grants_quotas_and_revocation_apply(shared_cluster, gateway, tmp_path, expect_error):
-    (name, team), (other_name, other_team) = (add_team(shared_cluster, tmp_path) for _ in range(2))
+def test_grants_quotas_and_revocation_apply(shared_cluster, gateway, add_team, expect_error):
+    (name, team), (other_name, other_team) = add_team(), add_team()
     s3, other_s3 = gateway.create_client(team), gateway.create_client(other_team)
     assert [entry["Name"] for entry in s3.list_buckets()["Buckets"]] == [name]
     s3.create_bucket(Bucket=name)

@@ -1,22 +1,8 @@
 """Keys, private directories, grants and quotas."""
 
 import stat
-import uuid
-
-import pytest
 
 from local_cluster import MIB, CommandLine, generate_bytes
-
-
-@pytest.fixture
-def add_team(shared_cluster, tmp_path):
-    """A function that creates a team, and returns its name and a client with its key."""
-    def create_team():
-        name = f"team-{uuid.uuid4().hex[:8]}"
-        shared_cluster.run_command("team", "add", name, "--client-config", tmp_path / name)
-        return name, CommandLine(tmp_path / name)
-
-    return create_team
 
 
 def test_secrets_are_in_private_files_and_not_in_logs(shared_cluster, add_team):
