@@ -21,6 +21,7 @@ absl::Status ArchiveDataset::CreateFiles() {
   for (size_t index = 0; index < layout_.team_count; ++index) RETURN_IF_ERROR(CreateTeam(index));
 
   std::vector<std::future<absl::Status>> uploads;
+  uploads.reserve(teams_.size());
   for (Team& team : teams_) {
     uploads.push_back(std::async(std::launch::async, [this, &team] {
       for (File& file : team.files) RETURN_IF_ERROR(CreateInitialFile(ChooseClient(team), file));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/str_cat.h>
 #include <nlohmann/json.hpp>
 
 namespace rackfs {
@@ -11,7 +12,7 @@ void AddRows(const std::string& key, const Json& value,
              std::vector<std::vector<std::string>>& rows) {
   if (value.is_object()) {
     for (const auto& [name, child] : value.items()) {
-      AddRows(key.empty() ? name : key + "." + name, child, rows);
+      AddRows(key.empty() ? name : absl::StrCat(key, ".", name), child, rows);
     }
   } else if (!value.is_array()) {
     rows.push_back({key, value.dump()});
