@@ -115,6 +115,12 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
       *command.mutable_update_background_policy() = request.update_background_policy();
       break;
+    case proto::AdministrationRequest::kStartBackup:
+      command.mutable_start_backup();
+      break;
+    case proto::AdministrationRequest::kFinishBackup:
+      *command.mutable_finish_backup() = request.finish_backup();
+      break;
     case proto::AdministrationRequest::OPERATION_NOT_SET:
       co_return absl::UnimplementedError("administration request has no known operation");
   }

@@ -17,14 +17,16 @@ Task<absl::StatusOr<Result>> ParseResult(Task<absl::StatusOr<std::string>> propo
   co_return result;
 }
 
+template <typename Result>
+Task<absl::StatusOr<Result>> RefuseWithoutClusterTime() {
+  co_return MakeOverloadedError("the clocks of a majority of the masters are not known yet", 100ms);
+}
+
 }  // namespace
 
 CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-                       std::function<int64_t()> get_cluster_time_ms)
-    : runtime_(runtime),
-      log_(log),
-      state_(state),
-      get_cluster_time_ms_(std::move(get_cluster_time_ms)) {}
+                       const LivenessMonitor& liveness)
+    : runtime_(runtime), log_(log), state_(state), liveness_(liveness) {}
 
 absl::Status CommandLog::CheckLeadership() const {
   if (log_.GetLeadership()) return absl::OkStatus();
@@ -39,6 +41,7 @@ absl::Status CommandLog::CheckLeadership() const {
 // Not a coroutine, so that `command` is freed while it is still in the cache.
 template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
+  if (!liveness_.HasClusterTime()) return RefuseWithoutClusterTime<Result>();
   command.set_format_version(kCommandFormatVersion);
   command.set_time_unix_ms(GetClusterTimeMs());
   return ParseResult<Result>(log_.Propose(command.SerializeAsString(), deadline));

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
+#include "master/control/liveness.h"
 #include "master/control/master_context.h"
 #include "metadata/metadata_state.h"
 #include "paxos/replicated_log.h"
@@ -16,14 +16,15 @@ namespace rackfs {
 // Thread ownership: belongs to `runtime`. Lifetime: the constructor's arguments must outlive it.
 class CommandLog : public MasterContext {
  public:
+  // `liveness` is not used during construction.
   CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-             std::function<int64_t()> get_cluster_time_ms);
+             const LivenessMonitor& liveness);
 
   const ReplicatedLog& GetLog() const override { return log_; }
   ReplicatedLog& GetLog() { return log_; }
   const MetadataState& GetState() const { return state_; }
   const ClusterState& GetClusterState() const override { return state_.GetClusterState(); }
-  int64_t GetClusterTimeMs() const { return get_cluster_time_ms_(); }
+  int64_t GetClusterTimeMs() const { return liveness_.GetClusterTimeMs(); }
 
   void SetClusterObserver(ClusterObserver* observer) override {
     state_.SetClusterObserver(observer);
@@ -37,7 +38,8 @@ class CommandLog : public MasterContext {
   absl::Status CheckLeadership() const;
 
   // Each has the errors of ReplicatedLog::Propose(). The first returns the state machine's error
-  // inside the response, and the other two as their status.
+  // inside the response, and the other two as their status. A command is refused as overloaded
+  // until the cluster time is known.
   Task<absl::StatusOr<proto::MutationResponse>> ProposeClientCommand(proto::ClientCommand command,
                                                                      TimePoint deadline);
   Task<absl::StatusOr<LogIndex>> ProposeInternalCommand(proto::Command command);
@@ -50,7 +52,7 @@ class CommandLog : public MasterContext {
   Runtime& runtime_;
   ReplicatedLog& log_;
   MetadataState& state_;
-  std::function<int64_t()> get_cluster_time_ms_;
+  const LivenessMonitor& liveness_;
 };
 
 }  // namespace rackfs

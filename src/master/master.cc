@@ -45,7 +45,7 @@ struct Master::Components {
                .cluster_id = options.cluster_id,
                .initial_members = options.initial_members,
                .settings = options.settings.paxos}),
-        log(runtime, paxos, state, [this] { return liveness.GetClusterTimeMs(); }),
+        log(runtime, paxos, state, liveness),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log, options.name),
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
                    options.settings.control),

@@ -131,6 +131,9 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
   }
   if (extents.size() >= old_extents.size()) RETURN_IF_ERROR(CheckGrowth(file, 0, extents.size()));
 
+  for (const Extent& extent : old_extents) {
+    if (!extent.IsHole()) tables_.cluster.HoldChunkForBackup(extent.GetChunkId());
+  }
   // The bytes stay the same, so a pending tree snapshot needs no copy.
   tables_.extents.WriteExtents(tables_.inodes.GetMutable(file.slot).GetFile().extents,
                                compact.offset(), extents);

@@ -24,6 +24,11 @@ std::optional<InodeSlot> FindExpiredInode(const Tables& tables, int64_t time_uni
   return std::nullopt;
 }
 
+std::optional<ChunkId> FindEndedBackupHold(const Tables& tables, int64_t time_unix_ms,
+                                           const proto::MaintainNamespace& command) {
+  return tables.cluster.GetBackupHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms());
+}
+
 // `slot` must be a file or an empty directory.
 void FreeInode(Tables& tables, InodeSlot slot) {
   tables.inodes.DetachInode(slot);
@@ -77,7 +82,8 @@ void FreeReleasedInodes(Tables& tables, int64_t budget) {
 bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
                       const proto::MaintainNamespace& command) {
   return GetGarbageCount(tables) > 0 || tables.copier.GetPendingSnapshotCount() > 0 ||
-         FindExpiredInode(tables, time_unix_ms, command).has_value();
+         FindExpiredInode(tables, time_unix_ms, command).has_value() ||
+         FindEndedBackupHold(tables, time_unix_ms, command).has_value();
 }
 
 void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
@@ -87,6 +93,11 @@ void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
     const std::optional<InodeSlot> slot = FindExpiredInode(tables, time_unix_ms, command);
     if (!slot) break;
     tree.ReleaseInode(*slot);
+  }
+  for (int64_t budget = kReleaseBudget; budget > 0; budget -= kChunkRemovalCost) {
+    const std::optional<ChunkId> chunk_id = FindEndedBackupHold(tables, time_unix_ms, command);
+    if (!chunk_id) break;
+    tables.cluster.ReleaseBackupHold(*chunk_id);
   }
   int64_t copy_budget = kCopyBudget;
   tables.copier.AdvanceSnapshots(copy_budget);

@@ -148,6 +148,74 @@ TEST_F(CompactionTest, SkipsLockedFiles) {
   EXPECT_EQ(FetchFileInfo("/records").extent_count, kRecordCount);
 }
 
+class BackupCompactionTest : public CompactionTest {
+ protected:
+  // Compacts files after a backup, and checks that the replicas that it references remain.
+  void SetUp() override {
+    options_.master.trash_lifetime = 10min;
+    StartCluster(1);
+    SetCompactionRate(0);
+    AppendRecords(kRecordCount);
+    GetWorld().RunFor(30s);
+    StartBackup();
+    FinishBackup();
+    backup_replicas_ = ListReplicas(SelectNodes());
+    SetCompactionRate(1);
+    GetWorld().RunFor(30s);
+    ASSERT_EQ(FetchFileInfo("/records").extent_count, 1);
+    ASSERT_TRUE(HasBackupReplicas());
+  }
+
+  void StartBackup() {
+    ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
+  }
+
+  void FinishBackup() {
+    const LogIndex log_index = cluster_->FindLeader()->master->GetLog()->GetAppliedIndex();
+    ASSERT_OK(Administer(
+        [&](auto& request) { request.mutable_finish_backup()->set_log_index(log_index); }));
+  }
+
+  bool HasBackupReplicas() {
+    return std::ranges::includes(ListReplicas(SelectNodes()), backup_replicas_);
+  }
+
+  std::set<std::string> backup_replicas_;
+};
+
+TEST_F(BackupCompactionTest, KeepsChunksUntilANewerBackupIsStored) {
+  StartBackup();
+  GetWorld().RunFor(30s);
+  EXPECT_TRUE(HasBackupReplicas());
+  FinishBackup();
+  GetWorld().RunFor(30s);
+  EXPECT_LT(GetStoredBytes(), GetLiveBytes() * 11 / 10);
+  ExpectContents();
+}
+
+TEST_F(BackupCompactionTest, KeepsChunksForTheTrashLifetime) {
+  GetWorld().RunFor(9min);
+  EXPECT_TRUE(HasBackupReplicas());
+  GetWorld().RunFor(1min);
+  EXPECT_LT(GetStoredBytes(), GetLiveBytes() * 11 / 10);
+  ExpectContents();
+}
+
+TEST_F(BackupCompactionTest, SnapshotOfTheStateContainsTheHolds) {
+  MetadataState& original = *cluster_->FindLeader()->master->GetState();
+  MetadataState copy;
+  const auto reader = original.CreateSnapshotReader();
+  const auto loader = copy.CreateSnapshotLoader();
+  while (const auto record = reader->ReadRecord()) ASSERT_OK(loader->AddRecord(*record));
+  ASSERT_OK(loader->Finish());
+  loader->Install();
+  const BackupHolds& expected = original.GetClusterState().GetBackupHolds();
+  const BackupHolds& actual = copy.GetClusterState().GetBackupHolds();
+  EXPECT_EQ(actual.GetHolds().size(), expected.GetHolds().size());
+  EXPECT_EQ(actual.GetProgress().SerializeAsString(), expected.GetProgress().SerializeAsString());
+  EXPECT_FALSE(actual.FindEndedHold(expected.GetProgress().start_unix_ms(), /*lifetime_ms=*/1));
+}
+
 class SnapshotCompactionTest : public CompactionTest,
                                public ::testing::WithParamInterface<size_t> {};
 

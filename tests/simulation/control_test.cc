@@ -226,6 +226,22 @@ TEST_F(ControlTest, ReplicasThatAnOldDiskLacksAreRepairedAndItsOrphansAreDeleted
   ExpectFullRedundancy();
 }
 
+TEST_F(ControlTest, WrongClockOfAMasterThatLeadsRightAfterItsStartExpiresNoTrash) {
+  StartCluster(1);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {})));
+  const Nodes masters = SelectNodes("master");
+  masters[0]->host->ShiftWallClock(2 * options_.master.trash_lifetime);
+  // The delay varies the order of the election and the first exchange of clocks.
+  for (Duration delay = 2s; delay < 4s; delay += 13ms) {
+    CutPower(masters);
+    StartNodes({masters[0]});
+    GetWorld().RunFor(delay);
+    StartNodes(masters);
+    GetWorld().RunFor(3s);
+    ASSERT_EQ(FetchStatus().chunks().total(), 1) << "delay_ms=" << ToMilliseconds(delay);
+  }
+}
+
 TEST_F(ControlTest, DeletionWaitsForItsDelayEvenIfTheClocksJump) {
   options_.master.control.deletion_delay = 1min;
   StartCluster(8);

@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "common/units.h"
 #include "paxos/backup.h"
+#include "protocol/master_methods.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace rackfs {
@@ -35,12 +36,16 @@ class MasterStateTool {
     // The backup holds the names of every team's files.
     umask(S_IRWXG | S_IRWXO);
     ASSIGN_OR_RETURN(const auto output, OpenParentDirectory(path));
+    proto::AdministrationRequest request;
+    request.mutable_start_backup();
+    RETURN_IF_ERROR(runtime_.RunUntilComplete(SendToLeader(request, timeout)));
     ASSIGN_OR_RETURN(const BackupInfo backup, runtime_.RunUntilComplete(ExportBackup(
                                                   runtime_, rpc_client_, options_, *output,
                                                   path.filename(), runtime_.GetTime() + timeout)));
     PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
                               FormatSize(backup.size_bytes), path.string()));
-    return absl::OkStatus();
+    request.mutable_finish_backup()->set_log_index(backup.log_index);
+    return runtime_.RunUntilComplete(SendToLeader(request, timeout));
   }
 
   absl::Status RestoreBackup(const fs::path& path) {
@@ -68,6 +73,24 @@ class MasterStateTool {
   }
 
  private:
+  // Tries the masters in turn, so `request` must be idempotent.
+  Task<absl::Status> SendToLeader(proto::AdministrationRequest request, Duration timeout) {
+    const std::vector<Member>& members = options_.initial_members;
+    const TimePoint deadline = runtime_.GetTime() + timeout;
+    std::optional<Address> leader_hint;
+    for (size_t attempt = 0;; ++attempt) {
+      const auto reply = co_await rpc_client_.Call(
+          kAdministerMethod, leader_hint.value_or(members[attempt % members.size()].address),
+          request, {.deadline = runtime_.GetTime() + 5s});
+      const absl::Status& status = reply.status();
+      const bool is_retryable = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+                                absl::IsUnknown(status);
+      if (!is_retryable || runtime_.GetTime() >= deadline) co_return status;
+      leader_hint = GetLeaderHint(status);
+      co_await runtime_.Sleep(100ms);
+    }
+  }
+
   absl::StatusOr<std::shared_ptr<Disk>> OpenDataDirectory() {
     RETURN_IF_ERROR(CheckDirectoryOwner(data_directory_));
     return runtime_.OpenDisk(data_directory_);

@@ -186,11 +186,15 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     if (view->second.request_time + kMaxViewAge < runtime_.GetTime()) continue;
     fresh_views.push_back(&view->second);
   }
-  UpdateMajoritySilences(fresh_views, members.size() / 2 + 1);
+  const size_t majority = members.size() / 2 + 1;
+  UpdateMajoritySilences(fresh_views, majority);
 
-  // The lower median errs toward keeping trash and retention locks longer.
-  std::ranges::sort(clock_offsets_ms);
-  clock_offset_ms_ = clock_offsets_ms[(clock_offsets_ms.size() - 1) / 2];
+  if (clock_offsets_ms.size() >= majority) {
+    // The lower median errs toward keeping trash and retention locks longer.
+    std::ranges::sort(clock_offsets_ms);
+    clock_offset_ms_ = clock_offsets_ms[(clock_offsets_ms.size() - 1) / 2];
+    has_cluster_time_ = true;
+  }
   reply_content.clock_offset_ms = clock_offset_ms_;
   receiver_.SetReplyContent(std::move(reply_content));
 }

@@ -46,7 +46,11 @@ class LivenessMonitor {
   Duration GetMajoritySilence(ServerIndex server_index) const;
 
   // The median of the masters' wall clocks, which one wrong clock cannot move.
+  // Until HasClusterTime() is true, this is the local wall clock.
   int64_t GetClusterTimeMs() const;
+
+  // True once the clocks of a majority of the masters have been read.
+  bool HasClusterTime() const { return has_cluster_time_; }
 
  private:
   struct PeerView {
@@ -83,6 +87,7 @@ class LivenessMonitor {
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
   absl::btree_map<std::string, PeerView> peer_views_;
   int64_t clock_offset_ms_ = 0;
+  bool has_cluster_time_ = false;
   size_t published_server_count_ = 0;
 };
 

@@ -20,7 +20,10 @@ void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms) {
 void ClusterState::EndCommand() {
   for (const ChunkId chunk_id : collection_candidates_) {
     const ChunkRecord* record = chunks_.FindChunk(chunk_id);
-    if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0) continue;
+    if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0 ||
+        backup_holds_.IsHeld(chunk_id)) {
+      continue;
+    }
     for (const Replica& replica : chunks_.GetReplicas(chunk_id)) {
       const bool is_stored = replica.state != ReplicaState::kMissing;
       ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? record->length : 0);
@@ -80,6 +83,12 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return AdvanceScrub(command.advance_scrub());
     case proto::ClusterCommand::kUpdateBackgroundPolicy:
       background_policy_.MergeFrom(command.update_background_policy());
+      return absl::OkStatus();
+    case proto::ClusterCommand::kStartBackup:
+      backup_holds_.StartBackup(log_index_, time_unix_ms_);
+      return absl::OkStatus();
+    case proto::ClusterCommand::kFinishBackup:
+      backup_holds_.FinishBackup(command.finish_backup().log_index());
       return absl::OkStatus();
     case proto::ClusterCommand::OPERATION_NOT_SET:
       break;
@@ -175,6 +184,11 @@ void ClusterState::RemoveReference(ChunkId chunk_id, uint64_t byte_count) {
   }
 }
 
+void ClusterState::ReleaseBackupHold(ChunkId chunk_id) {
+  backup_holds_.ReleaseChunk(chunk_id);
+  collection_candidates_.push_back(chunk_id);
+}
+
 absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   if (command.epoch() <= epoch_ || command.epoch() > kMaxEpoch) {
     return absl::FailedPreconditionError(
@@ -192,6 +206,9 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
     unconfirmed_chunks_.erase(chunk_id);
     chunks_.RemoveChunk(chunk_id);
   }
+  // A restored backup cannot contain its own FinishBackup, after which the held chunks were
+  // deleted.
+  backup_holds_.FinishBackup(log_index_);
   repair_tasks_.clear();
   repair_targets_.clear();
   pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());

@@ -12,6 +12,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/copy_on_write.h"
+#include "metadata/cluster/backup_holds.h"
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/server_table.h"
 #include "paxos/state_machine.h"
@@ -47,8 +48,8 @@ class ClusterObserver {
 // The replicated state below the namespace: servers, chunks, repair tasks and pending deletions. It
 // is deterministic and I/O-free, and enforces the rules under which a replica may be deleted.
 //
-// A sealed chunk without references is removed at the end of the command, and the deletion of its
-// replicas is scheduled.
+// A sealed chunk without references or a backup hold is removed at the end of the command, and the
+// deletion of its replicas is scheduled.
 class ClusterState {
  public:
   // Bracket every command of the log, including those of clients.
@@ -77,6 +78,10 @@ class ClusterState {
   // References are counted in bytes, so splitting or merging extents changes nothing.
   void AddReference(ChunkId chunk_id, uint64_t byte_count);
   void RemoveReference(ChunkId chunk_id, uint64_t byte_count);
+
+  const BackupHolds& GetBackupHolds() const { return backup_holds_; }
+  void HoldChunkForBackup(ChunkId chunk_id) { backup_holds_.HoldChunk(chunk_id); }
+  void ReleaseBackupHold(ChunkId chunk_id);
 
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
@@ -163,6 +168,7 @@ class ClusterState {
   absl::btree_map<ChunkId, SessionId> open_chunks_;
   absl::btree_set<ChunkId> unconfirmed_chunks_;
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;
+  BackupHolds backup_holds_;
   // One page for each disk.
   CopyOnWritePages<PendingDeletions> pending_deletions_;
 

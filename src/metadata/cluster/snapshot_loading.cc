@@ -103,6 +103,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     restore_epoch_ = record.header().restore_epoch();
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
+    backup_holds_.SetProgress(record.header().backup_progress());
     if (epoch_ > kMaxEpoch) return MakeMalformedError("epoch");
   }
   RETURN_IF_ERROR(LoadServersAndDisks(record, servers_));
@@ -131,6 +132,9 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     if (deletion.disk_index() >= servers_.GetDiskCount()) return MakeMalformedError("deletion");
     pending_deletions_.GetMutablePage(deletion.disk_index())[deletion.chunk_id()] = {
         deletion.log_index(), deletion.length()};
+  }
+  for (const Record::BackupHold& hold : record.backup_holds()) {
+    backup_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
   }
   return absl::OkStatus();
 }

@@ -121,6 +121,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   header.set_restore_epoch(restore_epoch_);
   header.set_freeze_reason(freeze_reason_);
   *header.mutable_background_policy() = background_policy_;
+  *header.mutable_backup_progress() = backup_holds_.GetProgress();
 
   auto reader = std::make_unique<SectionReader>();
   reader->AddCopy(1, std::array{header}, [](const Record::Header& value, Record& record) {
@@ -162,6 +163,13 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
                      output.set_log_index(entry.second.log_index);
                      output.set_length(entry.second.length);
                    });
+  reader->AddCopy(kSmallElementBatchSize, backup_holds_.GetHolds(),
+                  [](const auto& entry, Record& record) {
+                    Record::BackupHold& output = *record.add_backup_holds();
+                    output.set_chunk_id(entry.first);
+                    output.set_log_index(entry.second.log_index);
+                    output.set_backup_unix_ms(entry.second.backup_unix_ms);
+                  });
   return reader;
 }
 

@@ -1,0 +1,47 @@
+#include "metadata/cluster/backup_holds.h"
+
+namespace rackfs {
+
+void BackupHolds::StartBackup(LogIndex log_index, int64_t time_unix_ms) {
+  progress_.set_start_log_index(log_index);
+  progress_.set_start_unix_ms(time_unix_ms);
+}
+
+void BackupHolds::FinishBackup(LogIndex log_index) {
+  // If another backup has started since `log_index`, the holds of both must stay.
+  if (log_index < progress_.start_log_index()) return;
+  progress_.set_finished_log_index(progress_.start_log_index());
+}
+
+void BackupHolds::HoldChunk(ChunkId chunk_id) {
+  if (progress_.start_log_index() == 0) return;
+  SetHold(chunk_id, {progress_.start_log_index(), progress_.start_unix_ms()});
+}
+
+void BackupHolds::ReleaseChunk(ChunkId chunk_id) {
+  const auto hold = holds_.find(chunk_id);
+  if (hold == holds_.end()) return;
+  release_order_.erase({hold->second.log_index, chunk_id});
+  holds_.erase(hold);
+}
+
+std::optional<ChunkId> BackupHolds::FindEndedHold(int64_t time_unix_ms,
+                                                  uint64_t lifetime_ms) const {
+  if (release_order_.empty()) return std::nullopt;
+  const ChunkId chunk_id = release_order_.begin()->second;
+  const Hold& hold = holds_.at(chunk_id);
+  const bool is_expired =
+      hold.backup_unix_ms <= time_unix_ms &&
+      static_cast<uint64_t>(time_unix_ms) - static_cast<uint64_t>(hold.backup_unix_ms) >=
+          lifetime_ms;
+  if (is_expired || hold.log_index < progress_.finished_log_index()) return chunk_id;
+  return std::nullopt;
+}
+
+void BackupHolds::SetHold(ChunkId chunk_id, Hold hold) {
+  ReleaseChunk(chunk_id);
+  holds_[chunk_id] = hold;
+  release_order_.emplace(hold.log_index, chunk_id);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "common/identifiers.h"
+#include "proto/cluster_snapshot.pb.h"
+
+namespace rackfs {
+
+// The chunks that compaction has copied from since a backup of the masters was started. The backup
+// may reference them for files that no user has changed, so they outlive their last reference.
+class BackupHolds {
+ public:
+  // The start of the latest backup that may reference the chunk.
+  struct Hold {
+    LogIndex log_index = 0;
+    int64_t backup_unix_ms = 0;
+  };
+
+  void StartBackup(LogIndex log_index, int64_t time_unix_ms);
+
+  // Ends the holds of the backups before the one that contains the commands up to `log_index`.
+  void FinishBackup(LogIndex log_index);
+
+  // Does nothing if no backup has ever been started.
+  void HoldChunk(ChunkId chunk_id);
+  void ReleaseChunk(ChunkId chunk_id);
+  bool IsHeld(ChunkId chunk_id) const { return holds_.contains(chunk_id); }
+
+  // Returns a held chunk whose backup has been superseded or is older than `lifetime_ms`.
+  std::optional<ChunkId> FindEndedHold(int64_t time_unix_ms, uint64_t lifetime_ms) const;
+
+  // For snapshots.
+  const proto::BackupProgress& GetProgress() const { return progress_; }
+  void SetProgress(const proto::BackupProgress& progress) { progress_ = progress; }
+  const absl::btree_map<ChunkId, Hold>& GetHolds() const { return holds_; }
+  void SetHold(ChunkId chunk_id, Hold hold);
+
+ private:
+  proto::BackupProgress progress_;
+  absl::btree_map<ChunkId, Hold> holds_;
+  // Derived from holds_.
+  absl::btree_set<std::pair<LogIndex, ChunkId>> release_order_;
+};
+
+}  // namespace rackfs
