@@ -66,16 +66,16 @@ def run_system(name: str, parent_directory: str, rack_count: int) -> Iterator[Sy
 
 def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
     with run_system(name, arguments.directory, rack_count=3) as system:
-        for interface, command in system.interfaces.items():
-            for workload in arguments.workloads:
-                if (interface, workload) in UNSUPPORTED_WORKLOADS:
-                    continue
-                # One stream gets more objects in flight from the peers that stripe files.
-                is_striped = workload == "single" and {"rados", "blob"} & set(command)
-                size = {"parallel": "2GiB", "range": "256MiB"}.get(workload, "1GiB")
-                yield from extract_samples(interface, json.loads(run_program(
-                    *command, "--json", f"--workload={workload}", f"--size={size}",
-                    f"--duration={arguments.duration}", *(["--depth=16"] if is_striped else []))))
+        command = system.interfaces[name]
+        for workload in arguments.workloads:
+            if (name, workload) in UNSUPPORTED_WORKLOADS:
+                continue
+            # One stream gets more objects in flight from the peers that stripe files.
+            is_striped = workload == "single" and {"rados", "blob"} & set(command)
+            size = {"parallel": "2GiB", "range": "256MiB"}.get(workload, "1GiB")
+            yield from extract_samples(name, json.loads(run_program(
+                *command, "--json", f"--workload={workload}", f"--size={size}",
+                f"--duration={arguments.duration}", *(["--depth=16"] if is_striped else []))))
 
 
 def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
@@ -102,8 +102,9 @@ def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Samp
 
 def measure_round(arguments: argparse.Namespace) -> Iterator[Sample]:
     yield from measure_roofline(arguments.directory)
+    measure_system = measure_rack_loss if arguments.rack_loss else measure_workloads
     for name in arguments.systems or (["rackfs", "ceph"] if arguments.rack_loss else SYSTEMS):
-        yield from (measure_rack_loss if arguments.rack_loss else measure_workloads)(name, arguments)
+        yield from measure_system(name, arguments)
 
 
 def enter_private_namespaces() -> None:

@@ -221,7 +221,7 @@ class SeaweedFs(System):
 class MooseFs(System):
     """Its master refuses chunkservers on 127.0.0.0/8, so the loopback interface needs NETWORK."""
 
-    NETWORK = "10.77.0.1/16"
+    NETWORK = "198.18.0.1/16"
 
     def start_server(self, name: str, program: str, **settings: object) -> None:
         config_file = write_settings(
@@ -240,7 +240,7 @@ class MooseFs(System):
         for index in range(self.server_count):
             disks_file = self.directory / f"disks{index}.cfg"
             disks_file.write_text(f"{self.create_synchronous_directory(f'server{index}/data')}\n")
-            address = f"10.77.1.{index + 1}"
+            address = f"198.18.1.{index + 1}"
             self.start_server(
                 f"server{index}", "mfschunkserver", HDD_CONF_FILENAME=disks_file,
                 HDD_FSYNC_BEFORE_CLOSE=1, HDD_SPARSIFY_ON_WRITE=0, HDD_TEST_SPEED=0,
@@ -257,5 +257,7 @@ class MooseFs(System):
         time.sleep(2)
 
 
+# The system that provides each interface.
 SYSTEMS: dict[str, type[System]] = {
-    "rackfs": Rackfs, "ceph": Ceph, "seaweedfs": SeaweedFs, "moosefs": MooseFs}
+    "rackfs": Rackfs, "ceph": Ceph, "seaweedfs-blob": SeaweedFs, "rackfs-s3": Rackfs,
+    "seaweedfs-filer": SeaweedFs, "rackfs-mount": Rackfs, "moosefs": MooseFs}

@@ -12,6 +12,8 @@ namespace {
 using NodePointer = SimulatedFileSystem::NodePointer;
 
 constexpr Duration kStallPollInterval = 10ms;
+// A forward gap up to this size needs no seek.
+constexpr uint64_t kMaxSkippedBytes = 16 << 10;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ class SimulatedDisk::FileHandle final : public File,
   Task<absl::StatusOr<Buffer>> Read(uint64_t offset, size_t length) override {
     const auto self = shared_from_this();
     CO_RETURN_IF_ERROR(ValidateAlignment(offset, length));
+    disk_.SeekToRange(node_.get(), offset, length);
     CO_RETURN_IF_ERROR(co_await AccessDevice(std::min<uint64_t>(length, node_->inode.GetSize())));
     Buffer bytes = node_->inode.Read(offset, length, options_.use_direct_io);
     disk_.counters_.read_bytes += bytes.size();
@@ -41,6 +44,7 @@ class SimulatedDisk::FileHandle final : public File,
     size_t length = 0;
     for (const Buffer& part : parts) length += part.size();
     CO_RETURN_IF_ERROR(ValidateAlignment(offset, length));
+    disk_.SeekToRange(node_.get(), offset, length);
     CO_RETURN_IF_ERROR(co_await AccessDevice(length));
     CO_RETURN_IF_ERROR(ValidateModification(offset + length));
     if (length > 0 && offset + length > node_->inode.GetSize()) {
@@ -54,6 +58,7 @@ class SimulatedDisk::FileHandle final : public File,
   Task<absl::Status> Sync() override {
     const auto self = shared_from_this();
     const uint64_t change_count = node_->inode.GetChangeCount();
+    disk_.SeekToRange(nullptr, 0, 0);
     absl::Status status =
         co_await disk_.PerformOperation(runtime_, path_, disk_.conditions_.sync_latency);
     if (disk_.conditions_.failing_sync_count > 0) {
@@ -292,6 +297,14 @@ Task<absl::Status> SimulatedDisk::PerformOperation(SimulatedRuntime& runtime,
     co_return MakeSimulatedDiskError(conditions_.error_number, path);
   }
   co_return absl::OkStatus();
+}
+
+void SimulatedDisk::SeekToRange(const void* file, uint64_t offset, uint64_t length) {
+  if (file == nullptr || file != head_file_ || offset - head_offset_ > kMaxSkippedBytes) {
+    busy_until_ = std::max(busy_until_, events_.GetTime()) + conditions_.seek_time;
+  }
+  head_file_ = file;
+  head_offset_ = offset + length;
 }
 
 uint64_t SimulatedDisk::GetAvailableBytes() const {

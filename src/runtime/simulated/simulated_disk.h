@@ -23,6 +23,9 @@ struct DiskConditions {
   // Each operation takes between 0.5 and 1.5 times its latency, after its transfer.
   Duration access_latency = 100us;
   Duration sync_latency = 1ms;
+  // Occupies the disk before each file sync, and before each read or write that does not continue
+  // the previous one. The disk serves operations in their order of arrival.
+  Duration seek_time = Duration::zero();
   // Multiplies all latencies and transfer times.
   uint64_t slowdown_factor = 1;
   // No operation completes while this is set.
@@ -100,6 +103,8 @@ class SimulatedDisk {
   // Waits for the duration of an operation on `path` and returns its injected error, if any.
   Task<absl::Status> PerformOperation(SimulatedRuntime& runtime, const std::string& path,
                                       Duration latency, size_t byte_count = 0);
+  // Accounts for the seek to a range of `file`, which only identifies the file.
+  void SeekToRange(const void* file, uint64_t offset, uint64_t length);
   uint64_t GetAvailableBytes() const;
 
   EventQueue& events_;
@@ -107,6 +112,8 @@ class SimulatedDisk {
   DiskConditions conditions_;
   DiskCounters counters_;
   TimePoint busy_until_;
+  const void* head_file_ = nullptr;
+  uint64_t head_offset_ = 0;
   uint64_t operations_until_trigger_ = 0;
   EventQueue::Callback trigger_;
   std::weak_ptr<Disk> lock_holder_;
