@@ -47,7 +47,7 @@ class ReadStream {
   // As of the time of opening.
   const FileInfo& GetFileInfo() const;
 
-  // Returns the next bytes, about 1 MiB at most and without copying them, or an empty buffer at the
+  // Returns the next bytes, 4 MiB at most and without copying them, or an empty buffer at the
   // end of the range. An error is final, and follows all the bytes before it. Returns
   // ErrorReason::kFileChanged rather than bytes of another version of the file.
   Future<absl::StatusOr<Buffer>> ReadNext() const;

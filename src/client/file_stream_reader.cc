@@ -14,6 +14,10 @@ namespace {
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 
+// From this window on, pieces have kMaxFrameBytes, which amortizes the seek of a spinning disk. See
+// journal/spinning-disks.md.
+constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
+
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
 class FileStreamReader : public StreamReader {
  public:
@@ -72,26 +76,32 @@ class FileStreamReader : public StreamReader {
     Promise<ExtentReader::Result> result;
   };
 
+  uint64_t GetWindowBytes() const {
+    return std::min(window_bytes_,
+                    MemoryBudget::kReadAheadBytes / context_.memory.read_stream_count);
+  }
+
   // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
   uint64_t GetPieceLength(const proto::LocatedExtent& extent) const {
+    const uint64_t max_length =
+        GetWindowBytes() >= kMinLargePieceWindowBytes ? kMaxFrameBytes : kFrameBytes;
     const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
-    if (remaining_bytes <= kFrameBytes) return remaining_bytes;
+    if (remaining_bytes <= max_length) return remaining_bytes;
     const uint64_t chunk_offset =
         extent.extent().chunk_offset() + fetch_offset_ - extent.file_offset();
-    return kFrameBytes - chunk_offset % kFrameBytes;
+    return max_length - chunk_offset % kFrameBytes;
   }
 
   void ReadAhead() {
-    MemoryBudget& memory = context_.memory;
-    const uint64_t window_bytes =
-        std::min(window_bytes_, MemoryBudget::kReadAheadBytes / memory.read_stream_count);
+    const uint64_t window_bytes = GetWindowBytes();
     while (fetch_offset_ < end_offset_ && fetch_offset_ - read_offset_ < window_bytes &&
            pieces_.size() < kMaxPieceCount) {
       ExtentPointer extent = extents_->FindExtent(fetch_offset_);
       if (!extent) break;
-      Semaphore::Permit permit = memory.read_ahead.TryAcquire(GetPieceLength(*extent));
+      const uint64_t length = GetPieceLength(*extent);
+      Semaphore::Permit permit = context_.memory.read_ahead.TryAcquire(length);
       if (!permit) break;
-      StartPiece(std::move(extent), std::move(permit));
+      StartPiece(std::move(extent), length, std::move(permit));
     }
   }
 
@@ -101,15 +111,15 @@ class FileStreamReader : public StreamReader {
         co_await extents_->ResolveExtent(fetch_offset_, end_offset_, {.is_continuation = true}));
     ReadAhead();
     if (!pieces_.empty()) co_return absl::OkStatus();
-    CO_ASSIGN_OR_RETURN(Semaphore::Permit permit,
-                        co_await context_.memory.demand_reads.AcquireBytes(
-                            GetPieceLength(*extent), replicas_->HasMadeProgress()));
-    StartPiece(std::move(extent), std::move(permit));
+    const uint64_t length = std::min(kFrameBytes, GetPieceLength(*extent));
+    CO_ASSIGN_OR_RETURN(
+        Semaphore::Permit permit,
+        co_await context_.memory.demand_reads.AcquireBytes(length, replicas_->HasMadeProgress()));
+    StartPiece(std::move(extent), length, std::move(permit));
     co_return absl::OkStatus();
   }
 
-  void StartPiece(ExtentPointer extent, Semaphore::Permit permit) {
-    const uint64_t length = GetPieceLength(*extent);
+  void StartPiece(ExtentPointer extent, uint64_t length, Semaphore::Permit permit) {
     auto memory = std::make_shared<Semaphore::Permit>(std::move(permit));
     auto result = StartTask(context_.runtime, FetchPiece(replicas_, memory, fetch_offset_, length));
     pieces_.push_back({std::move(extent), length, std::move(memory), std::move(result)});

@@ -58,9 +58,8 @@ void MeasureStreams(SimulatedCluster& cluster, const char* name, size_t file_cou
 }
 
 void RunBenchmark(size_t stream_count, uint64_t seed) {
-  SimulatedCluster cluster(seed, {.rack_count = kReplicaCount,
-                                  .chunkservers_per_rack = 1,
-                                  .master = MasterSettings()});
+  SimulatedCluster cluster(
+      seed, {.rack_count = kReplicaCount, .chunkservers_per_rack = 1, .master = MasterSettings()});
   const ScopedSimulationLog log(cluster.GetWorld().GetEvents(), spdlog::level::critical);
   for (ServerNode& node : cluster.GetNodes()) {
     if (node.is_master) continue;
