@@ -1,0 +1,17 @@
+"""`rackfs bench stream`."""
+
+
+def test_default_workloads_report_every_phase_and_remove_their_files(cluster):
+    report = cluster.get_report("bench", "stream", "--size=9MiB", "--duration=50ms", "--streams=3")
+
+    assert list(report) == ["write_1", "read_1", "write_3", "read_3", "append", "range_read",
+                            "small_write", "small_read"]
+    assert report["read_3"]["latency"]["count"] == 3
+    assert report["write_1"]["bytes_per_second"] > 0
+    assert report["append"]["operations_per_second"] > 0
+    assert cluster.list_names("/") == []
+
+
+def test_invalid_workload_and_stream_count_are_refused(cluster):
+    assert "unknown workload: name=fast" in cluster.get_error("bench", "stream", "--workload=fast")
+    assert "--streams must be between" in cluster.get_error("bench", "stream", "--streams=0")
