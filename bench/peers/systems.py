@@ -34,7 +34,7 @@ def fetch_url(url: str) -> str:
         return ""
 
 
-def write_settings(path: Path, header: str = "", **settings: object) -> Path:
+def write_settings(path: Path, header: str = "", /, **settings: object) -> Path:
     path.write_text(header + "".join(f"{key} = {value}\n" for key, value in settings.items()))
     return path
 
@@ -115,7 +115,7 @@ class Rackfs(System):
         leader_rack = self.cluster.get_leader().rack
         self.cluster.signal_nodes(
             rack=next(node.rack for node in self.cluster.get_nodes() if node.rack != leader_rack))
-        wait_until(lambda: self.cluster.get_report("status")["chunkservers"]["dead"] == 2)
+        wait_until(lambda: bool(self.cluster.get_report("status")["chunkservers"]["dead"] == 2))
 
     def is_fully_redundant(self) -> bool:
         return bool(self.cluster.get_report("status")["chunks"]["under_replicated"] == 0)
@@ -164,7 +164,8 @@ class Ceph(System):
         for index in range(self.server_count):
             self.start_osd(index)
         self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
-        wait_until(lambda: self.run_ceph("osd", "stat")["num_up_osds"] == self.server_count, 120)
+        wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == self.server_count,
+                   timeout_seconds=120)
         self.run_ceph("osd", "pool", "create", "benchmark", self.GROUP_COUNT, self.GROUP_COUNT,
                       "replicated", "racks")
         wait_until(self.is_fully_redundant)

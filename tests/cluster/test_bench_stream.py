@@ -2,6 +2,7 @@
 
 
 def test_default_workloads_report_every_phase_and_remove_their_files(cluster):
+    cluster.start_nodes()
     report = cluster.get_report("bench", "stream", "--size=9MiB", "--duration=50ms", "--streams=3")
 
     assert list(report) == ["write_1", "read_1", "write_3", "read_3", "append", "range_read",
@@ -13,5 +14,6 @@ def test_default_workloads_report_every_phase_and_remove_their_files(cluster):
 
 
 def test_invalid_workload_and_stream_count_are_refused(cluster):
+    cluster.start_nodes()
     assert "unknown workload: name=fast" in cluster.get_error("bench", "stream", "--workload=fast")
     assert "--streams must be between" in cluster.get_error("bench", "stream", "--streams=0")
