@@ -19,6 +19,7 @@ prometheus::Counter& GetByteCounter(const std::string& kind) {
 }  // namespace
 
 struct FileSystem::Descriptor {
+  uint64_t file_id;
   std::shared_ptr<WriteQueue> writes;
   uint64_t initial_failure_count;
   bool is_writable;
@@ -27,9 +28,9 @@ struct FileSystem::Descriptor {
 
 absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name,
                                     mode_t mode, fuse_file_info* file) {
-  const DirectoryTable::Link link(parent, name);
+  const NodeTable::Link link(parent, name);
   PublishOptions target;
-  ASSIGN_OR_RETURN(target.path, directories_.GetPath(link));
+  ASSIGN_OR_RETURN(target.path, nodes_.GetPath(link));
   SetModeAttribute(mode, target.attributes);
   absl::StatusOr<FileInfo> created = client_.WriteFile(target, {}).Get();
   if (absl::IsAlreadyExists(created.status()) && (file->flags & O_EXCL) == 0) {
@@ -41,7 +42,7 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
   const fuse_entry_param entry = AddEntry(link, *created);
   AttachDescriptor(entry.ino, *file);
   // The kernel sends no release for an open that it has abandoned.
-  if (fuse_reply_create(request, &entry, file) != 0) DetachDescriptor(entry.ino, *file);
+  if (fuse_reply_create(request, &entry, file) != 0) DetachDescriptor(*file);
   return absl::OkStatus();
 }
 
@@ -51,7 +52,7 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
     RETURN_IF_ERROR(client_.Truncate(GetReference(inode), 0).Get().status());
   }
   AttachDescriptor(inode, *file);
-  if (fuse_reply_open(request, file) != 0) DetachDescriptor(inode, *file);
+  if (fuse_reply_open(request, file) != 0) DetachDescriptor(*file);
   return absl::OkStatus();
 }
 
@@ -107,8 +108,9 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int 
 
 // NOLINTEND(readability-convert-member-functions-to-static)
 
-absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  DetachDescriptor(inode, *file);
+absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t /*inode*/,
+                                     fuse_file_info* file) {
+  DetachDescriptor(*file);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
@@ -116,7 +118,7 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
 absl::Status FileSystem::FlushAllFiles() {
   const MutexLock lock(mutex_);
   absl::Status status;
-  for (const auto& [inode, open_inode] : open_inodes_) {
+  for (const auto& [file_id, open_inode] : open_inodes_) {
     status.Update(open_inode.writes->Flush(open_inode.writes->GetFailureCount()));
   }
   return status;
@@ -126,7 +128,7 @@ void FileSystem::DrainWrites(fuse_ino_t inode) {
   std::shared_ptr<WriteQueue> writes;
   {
     const MutexLock lock(mutex_);
-    const auto open_inode = open_inodes_.find(inode);
+    const auto open_inode = open_inodes_.find(nodes_.GetFileId(inode));
     if (open_inode == open_inodes_.end()) return;
     writes = open_inode->second.writes;
   }
@@ -137,25 +139,27 @@ void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
   std::shared_ptr<WriteQueue> writes;
   {
     const MutexLock lock(mutex_);
-    OpenInode& open_inode = open_inodes_[inode];
+    OpenInode& open_inode = open_inodes_[nodes_.GetFileId(inode)];
     if (open_inode.descriptor_count++ == 0) {
       open_inode.writes = std::make_shared<WriteQueue>(client_, GetReference(inode));
     }
     writes = open_inode.writes;
   }
   file.direct_io = 1;
-  file.fh = reinterpret_cast<uintptr_t>(new Descriptor{writes,
+  file.fh = reinterpret_cast<uintptr_t>(new Descriptor{nodes_.GetFileId(inode),
+                                                       writes,
                                                        writes->GetFailureCount(),
                                                        (file.flags & O_ACCMODE) != O_RDONLY,
                                                        {client_, GetReference(inode)}});
 }
 
-void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {
+void FileSystem::DetachDescriptor(const fuse_file_info& file) {
   const std::unique_ptr<Descriptor> descriptor(GetHandle<Descriptor>(file));
   // An asynchronous write can complete after the flush of close().
   if (descriptor->is_writable) descriptor->writes->Drain();
   const MutexLock lock(mutex_);
-  if (--open_inodes_[inode].descriptor_count == 0) open_inodes_.erase(inode);
+  if (--open_inodes_[descriptor->file_id].descriptor_count == 0)
+    open_inodes_.erase(descriptor->file_id);
 }
 
 }  // namespace rackfs

@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "common/mutex.h"
-#include "fuse/directory_table.h"
+#include "fuse/node_table.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
@@ -26,7 +26,7 @@ class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
   FileSystem(Client& client, std::string root_path, const FileInfo& root)
-      : client_(client), root_file_id_(root.file_id), directories_(std::move(root_path)) {}
+      : client_(client), nodes_(std::move(root_path), root.file_id) {}
 
   // Names, in namespace_operations.cc.
   absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);
@@ -69,23 +69,22 @@ class FileSystem {
   struct Descriptor;
 
   FileReference GetReference(fuse_ino_t inode) const {
-    return FileReference::FromId(inode == kRootInode ? root_file_id_ : inode - 1);
+    return FileReference::FromId(nodes_.GetFileId(inode));
   }
 
   // Counts the lookup that a reply with the result gives to the kernel.
-  fuse_entry_param AddEntry(const DirectoryTable::Link& link, const FileInfo& file);
+  fuse_entry_param AddEntry(const NodeTable::Link& link, const FileInfo& file);
 
-  absl::Status RemoveEntry(fuse_req_t request, const DirectoryTable::Link& link, EntryKind kind);
+  absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.
   void DrainWrites(fuse_ino_t inode);
 
   void AttachDescriptor(fuse_ino_t inode, fuse_file_info& file);
-  void DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file);
+  void DetachDescriptor(const fuse_file_info& file);
 
   Client& client_;
-  const uint64_t root_file_id_;
-  DirectoryTable directories_;
+  NodeTable nodes_;
 
   struct OpenInode {
     std::shared_ptr<WriteQueue> writes;
@@ -93,7 +92,8 @@ class FileSystem {
   };
 
   Mutex mutex_;
-  std::unordered_map<fuse_ino_t, OpenInode> open_inodes_ ABSL_GUARDED_BY(mutex_);
+  // By file id, which all nodes of a file share.
+  std::unordered_map<uint64_t, OpenInode> open_inodes_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns the object whose address an open operation stored in `file`.

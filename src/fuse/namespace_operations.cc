@@ -34,15 +34,13 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
 
 }  // namespace
 
-fuse_entry_param FileSystem::AddEntry(const DirectoryTable::Link& link, const FileInfo& file) {
-  const fuse_ino_t inode = GetInode(file.file_id);
-  if (file.is_directory) directories_.AddLookup(inode, link);
-  return {.ino = inode, .attr = ConvertToStat(file, inode)};
+fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
+  return {.ino = nodes_.AddLookup(file.file_id, link), .attr = ConvertToStat(file)};
 }
 
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  const DirectoryTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  const NodeTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
   ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(path).Get());
   const fuse_entry_param entry = AddEntry(link, file);
   fuse_reply_entry(request, &entry);
@@ -50,7 +48,7 @@ absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const
 }
 
 absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
-  directories_.ForgetLookups(inode, lookup_count);
+  nodes_.ForgetLookups(inode, lookup_count);
   fuse_reply_none(request);
   return absl::OkStatus();
 }
@@ -59,7 +57,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode,
                                        fuse_file_info* /*file*/) {
   DrainWrites(inode);
   ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetReference(inode)).Get());
-  const struct stat attributes = ConvertToStat(file, inode);
+  const struct stat attributes = ConvertToStat(file);
   fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
   return absl::OkStatus();
 }
@@ -76,15 +74,15 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   }
   ASSIGN_OR_RETURN(const FileInfo updated,
                    client_.UpdateFile(GetReference(inode), std::move(update)).Get());
-  const struct stat attributes = ConvertToStat(updated, inode);
+  const struct stat attributes = ConvertToStat(updated);
   fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, const char* name,
                                          mode_t mode) {
-  const DirectoryTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  const NodeTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
   ASSIGN_OR_RETURN(FileInfo directory, client_.CreateDirectory(path).Get());
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
     FileUpdate update;
@@ -99,8 +97,8 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
 
 absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, fuse_ino_t parent,
                                        const char* name) {
-  const DirectoryTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  const NodeTable::Link link(parent, name);
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
   ASSIGN_OR_RETURN(
       const FileInfo file,
       client_.WriteFile({.path = path, .attributes = {{kSymlinkAttribute, target}}}, {}).Get());
@@ -125,11 +123,11 @@ absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, 
   return RemoveEntry(request, {parent, name}, EntryKind::kDirectory);
 }
 
-absl::Status FileSystem::RemoveEntry(fuse_req_t request, const DirectoryTable::Link& link,
+absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
-  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(link));
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
   RETURN_IF_ERROR(client_.Remove(path, {.expected_kind = kind}).Get());
-  directories_.RemoveLink(link);
+  nodes_.RemoveLink(link);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
@@ -139,12 +137,12 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   if ((flags & ~unsigned{RENAME_NOREPLACE}) != 0) {
     return absl::InvalidArgumentError("RENAME_EXCHANGE and RENAME_WHITEOUT are not supported");
   }
-  const DirectoryTable::Link source(parent, name);
-  const DirectoryTable::Link destination(new_parent, new_name);
-  ASSIGN_OR_RETURN(const std::string source_path, directories_.GetPath(source));
-  ASSIGN_OR_RETURN(const std::string destination_path, directories_.GetPath(destination));
+  const NodeTable::Link source(parent, name);
+  const NodeTable::Link destination(new_parent, new_name);
+  ASSIGN_OR_RETURN(const std::string source_path, nodes_.GetPath(source));
+  ASSIGN_OR_RETURN(const std::string destination_path, nodes_.GetPath(destination));
   RETURN_IF_ERROR(client_.Rename(source_path, destination_path, {.overwrite = flags == 0}).Get());
-  directories_.MoveLink(source, destination);
+  nodes_.MoveLink(source, destination);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
@@ -161,17 +159,17 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
                                        off_t offset, fuse_file_info* file) {
   DirectoryCursor& cursor = *GetHandle<DirectoryCursor>(*file);
   if (offset == 0) cursor.Rewind();
-  ASSIGN_OR_RETURN(const std::string path, directories_.GetPath(inode));
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(inode));
   std::vector<char> reply(size);
   size_t reply_size = 0;
   for (;; ++offset) {
     const char* name = offset == 0 ? "." : "..";
-    struct stat attributes = {.st_ino = inode, .st_mode = S_IFDIR};
+    struct stat attributes = {.st_ino = nodes_.GetFileId(inode), .st_mode = S_IFDIR};
     if (offset >= kDotEntryCount) {
       ASSIGN_OR_RETURN(const FileInfo* entry, cursor.GetEntry(path, offset - kDotEntryCount));
       if (entry == nullptr) break;
       name = entry->name.c_str();
-      attributes = ConvertToStat(*entry, GetInode(entry->file_id));
+      attributes = ConvertToStat(*entry);
     }
     const size_t entry_size = fuse_add_direntry(request, reply.data() + reply_size,
                                                 size - reply_size, name, &attributes, offset + 1);

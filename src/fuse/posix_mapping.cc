@@ -69,9 +69,9 @@ int ConvertToErrno(const absl::Status& status) {
   }
 }
 
-struct stat ConvertToStat(const FileInfo& file, uint64_t inode) {
+struct stat ConvertToStat(const FileInfo& file) {
   struct stat result = {};
-  result.st_ino = inode;
+  result.st_ino = file.file_id;
   // One link tells `find` that the link count says nothing about subdirectories.
   result.st_nlink = 1;
   result.st_uid = ParseAttribute(file, kUserAttribute, 10, getuid());

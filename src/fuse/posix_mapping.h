@@ -15,16 +15,11 @@ namespace rackfs {
 
 inline constexpr const char* kSymlinkAttribute = "posix.symlink";
 
-// The inode number of the mount's root. Every other inode number is the file id plus one.
-inline constexpr uint64_t kRootInode = 1;
-
-inline uint64_t GetInode(uint64_t file_id) { return file_id + 1; }
-
 // Returns zero for OK.
 int ConvertToErrno(const absl::Status& status);
 
 // The mounting user owns a file that has no owner attribute.
-struct stat ConvertToStat(const FileInfo& file, uint64_t inode);
+struct stat ConvertToStat(const FileInfo& file);
 
 void SetModeAttribute(mode_t mode, Attributes& attributes);
 void SetUserAttribute(uid_t user_id, Attributes& attributes);

@@ -1,5 +1,6 @@
 """The FUSE mount, driven by system calls and by unmodified programs."""
 
+import concurrent.futures
 import contextlib
 import errno
 import filecmp
@@ -7,6 +8,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 
 import pytest
 
@@ -79,6 +81,24 @@ def test_directory_operations_have_posix_results(mount):
     with open(mount / "c/b/file", "rb") as file:
         os.unlink(mount / "c/b/file")
         assert file.read() == b"content"
+
+
+def test_only_one_of_two_racing_renames_succeeds(shared_cluster, directory, mount, tmp_path):
+    def rename_file(mount_point, index, delay_seconds):
+        time.sleep(delay_seconds)
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(mount_point / f"{index}.new", mount_point / f"{index}.claimed")
+            return 1
+        return 0
+
+    with (run_mount(shared_cluster, tmp_path / "other", "--path", directory) as other_mount,
+          concurrent.futures.ThreadPoolExecutor(2) as executor):
+        for index in range(400):
+            (mount / f"{index}.new").touch()
+            # The delays move the second rename's two lookups across the first one's commit.
+            delays_seconds = (0, index % 40 * 1e-4)
+            assert sum(executor.map(rename_file, (mount, other_mount), (index, index),
+                                    delays_seconds)) == 1
 
 
 def test_listing_spans_several_pages(mount):
