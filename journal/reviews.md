@@ -44,3 +44,17 @@ Judged and left:
   restores or replacement of masters.
 
 With the fixes and the tightened checks, seeds 1 to 300 and 20,001 to 21,200 passed.
+
+## The overload test's changed measurement (model-labelled)
+
+The author of `test_overload.py` changed its method after failures (`client-backlog-limit.md`). An
+independent reading of each change:
+
+| Change | Verdict |
+|---|---|
+| Generator in its own control group; smaller CPU quotas | As strict: they remove noise from the generator |
+| Hang limit from 8 s to 11 s | Weaker, but still within the promise, which is a refusal or a result before the timeout |
+| Think time in the capacity measurement | Acceptable: it gives capacity and flood the same batching. Without it the result was 89% |
+| Comparison with the lower of two capacities | **Weaker.** Against the higher one the masters reach 79 to 102% |
+
+So the chunkservers meet the goodput target of 90%, and for the masters it is not established.
