@@ -24,6 +24,9 @@ as a percentage of the sequential rate.
 The chosen design gives 68% for reads and 34 to 35% for writes with seeds 1, 2 and 3. Short reads keep 1 MiB pieces, which
 hedge and fail over sooner; the first 8 MiB or so of each file explain the gap to 77%.
 
+At first every long stream used 4 MiB pieces. One real stream from tmpfs then fell from 4,543, 4,161 and 3,744 MB/s to 2,791,
+2,828 and 2,729 in alternating runs on a shared machine, so only streams below 200 MB/s use them.
+
 **Writes miss the goal by half.** A write and its sync are two seeks, so 70% needs 5.3 MiB from each stream at a time, or
 265 MiB for 50. The default limit admits 96 MiB, and only more memory helped. Larger frames and windows made 50 streams
 worse, probably because a server further down the chain refuses frames that its predecessors have accepted.

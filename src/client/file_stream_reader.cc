@@ -14,8 +14,9 @@ namespace {
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 
-// From this window on, pieces have kMaxFrameBytes, which amortizes the seek of a spinning disk. See
-// journal/spinning-disks.md.
+// From this window on, the pieces of a stream below this rate have kMaxFrameBytes, which amortizes
+// the seek of a spinning disk but would slow a faster stream. See journal/spinning-disks.md.
+constexpr double kMaxLargePieceBytesPerSecond = 200e6;
 constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
@@ -24,6 +25,8 @@ class FileStreamReader : public StreamReader {
   FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range)
       : context_(context),
         extents_(std::move(extents)),
+        start_time_(context.runtime.GetTime()),
+        start_offset_(range.offset),
         end_offset_(GetRangeEnd(range, extents_->GetFileInfo().size)),
         replicas_(std::make_shared<ExtentReader>(context, extents_, end_offset_)),
         call_order_(context.runtime, 1),
@@ -83,8 +86,11 @@ class FileStreamReader : public StreamReader {
 
   // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
   uint64_t GetPieceLength(const proto::LocatedExtent& extent) const {
+    const bool is_slow =
+        static_cast<double>(read_offset_ - start_offset_) <
+        kMaxLargePieceBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
     const uint64_t max_length =
-        GetWindowBytes() >= kMinLargePieceWindowBytes ? kMaxFrameBytes : kFrameBytes;
+        is_slow && GetWindowBytes() >= kMinLargePieceWindowBytes ? kMaxFrameBytes : kFrameBytes;
     const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
     if (remaining_bytes <= max_length) return remaining_bytes;
     const uint64_t chunk_offset =
@@ -164,6 +170,8 @@ class FileStreamReader : public StreamReader {
 
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
+  const TimePoint start_time_;
+  const uint64_t start_offset_;
   const uint64_t end_offset_;
   const std::shared_ptr<ExtentReader> replicas_;
   Semaphore call_order_;
