@@ -8,8 +8,8 @@ All verdicts are model-labelled. The reviewer wrote none of the reviewed code or
 |---|---|---|
 | The simulation accepts a refusal for lack of space | Too lenient. That the refusal had no effect was checked, but it was accepted under any fault | Accepted only after a chunkserver's disk has been filled |
 | The simulation accepts a streaming append that stopped part-way | Too lenient. It counted as an unknown outcome, so any prefix passed, even one committed later. A lack of space did not say that a prefix was committed | The error states the committed bytes in both cases, and the file must have exactly that size |
-| Start-up counts as silence | As strict as P4 needs: a server sends no heartbeat before its start-up ends. The same change removed the excuse of a disk fault and cut the allowance from 5 s to 2 s | None |
-| The probe after the faults retries for a minute | The minute is unchanged, but every error was retried, a data loss included. The probe does not check the 15 s of P3; the failover tests do | Only expected refusals and unknown outcomes are retried |
+| Start-up counts as silence | As strict as the promise of no false deaths needs: a server sends no heartbeat before its start-up ends. The same change removed the excuse of a disk fault and cut the allowance from 5 s to 2 s | None |
+| The probe after the faults retries for a minute | The minute is unchanged, but every error was retried, a data loss included. The probe does not check the 15 s bound on a failover; the failover tests do | Only expected refusals and unknown outcomes are retried |
 | Client memory is measured by time(1) | As strict: the same limit, on the peak resident size of the client alone, and its exit status is still checked | None |
 
 ## Client, chunkserver, chunk table, master and mount
@@ -35,7 +35,8 @@ Judged and left:
 
 - **A whole-extent CRC mismatch tries no other replica.** It needs a replica whose wrong bytes match its block
   checksums. Sealing, repair and scrubbing each compare with the committed CRC and mark such a replica, which readers
-  then try last. The result is an error, as P2 allows; it now has a test. A read of part of an extent would not detect it.
+  then try last. The result is an error, which the promise on reads allows; it now has a test. A read of part of an
+  extent would not detect it.
 - **`lost` counts chunks whose servers are all dead**, also during mass silence. It is an alarm, triggers no deletion,
   and clears when a server returns.
 - **Compaction shortens the life of a backup of the masters.** It deletes chunks that the backup refers to, for files that
