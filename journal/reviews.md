@@ -59,3 +59,29 @@ independent reading of each change:
 | Comparison with the lower of two capacities | **Weaker.** Against the higher one the masters reach 79 to 102% |
 
 So the chunkservers meet the goodput target of 90%, and for the masters it is not established.
+
+## Structure and manual (model-labelled)
+
+The code was searched, not read in full: the include graph, repeated lines, names that are declared twice and names
+that are never used. The manual was compared with `--help`, `rackfs settings`, the metric names and the alert rules.
+The includes between modules follow the table in `docs/architecture.md`.
+
+| Finding | Change |
+|---|---|
+| The chunkserver and the chunk table each defined `rackfs::Replica`, in one binary. No resulting failure is known | The chunkserver's is `ReplicaFile` |
+| The gateway copied three buffer sizes of the client. It reserved 32 MiB for a download after the read-ahead had grown to 48 MiB | `common/client_buffer_limits.h` declares them once |
+| Two `MakeLocalError()` overloads returned different codes, selected only by the string type of the path | The client's is `MakeErrnoError()` |
+| An unused accessor, and a test fixture that was written twice | Removed |
+| The command reference lacked three benchmarks, `s3`, `mount` and two options. Client keys and consensus alerts were listed twice | Added; listed once |
+
+Judged and left:
+
+- **Local file I/O** exists in the client and in the command line. The first can be stopped and keeps the code of
+  `errno`; the second blocks and returns `Internal`. Merging them would change the codes that commands see.
+- **Three exponential backoffs** (client, control work queue, redundancy tracker) take a few lines each, and differ in
+  jitter, cap and reset. **Two percentile formulas** remain, because `paxos` must not depend on `cli`.
+- **The audit has its own cluster driver and linearizability checker,** so that it is independent of the tests.
+- **The masters report a team's trash usage** (`trash_bytes`, `trash_files`), but `rackfs team list` does not show it.
+- **No linter detects two types with one name.** `Replica` was found by a search.
+- **Some figures in `docs/s3.md`, `docs/design/metadata.md` and `docs/design/rpc.md`** come from a busy machine, as those
+  pages state. They were not measured again.
