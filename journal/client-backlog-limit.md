@@ -41,7 +41,7 @@ of metadata. The final figures are in `docs/testing.md`.
 
 ## Mistakes in the measurement
 
-- `nice` does nothing between sessions with scheduler autogroups, so the load generator fell up to 400 ms behind, which counted
+- `nice` has no effect across scheduler autogroups, so the load generator fell up to 400 ms behind, which counted
   as refusal latency. It now runs in a control group with a high weight, with one thread per client.
 - The capacity of a CPU quota drifted by a factor of two within 20 s, so it is measured before and after, and the flooding
   team's normal load went from 0.3 to 0.1.
