@@ -89,6 +89,8 @@ def record_run(arguments):
             binary, driver if driver.exists() else None, arguments.config, output_directory,
             Path(private_directory), f"audit-{secrets.token_hex(3)}", arguments.seed)
         if arguments.config:
+            if arguments.expect_outage:
+                HistoryWriter(output_directory, "faults").write_event("expected_outage")
             with recorder.record_workloads(environment, arguments.duration):
                 pass
             recorder.record_final_state(environment)
@@ -99,8 +101,7 @@ def record_run(arguments):
 
 def main():
     arguments = parse_arguments()
-    skipped_checks = ["failover_time"] if arguments.expect_outage else []
-    return 0 if report_results(arguments.check or record_run(arguments), skipped_checks) else 1
+    return 0 if report_results(arguments.check or record_run(arguments)) else 1
 
 
 if __name__ == "__main__":

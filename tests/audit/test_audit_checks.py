@@ -136,6 +136,11 @@ def test_check_rejects_doctored_record(check_name, event_name, fields):
     assert any(CHECKS[check_name](list(record.values())))
 
 
+def test_failover_time_is_not_checked_across_an_outage_of_unknown_length():
+    events = [*create_record().values(), {"type": "expected_outage"}]
+    assert not list(CHECKS["failover_time"](events))
+
+
 def test_every_check_has_an_alteration():
     assert {check_name for check_name, _, _ in ALTERATIONS} == set(CHECKS)
 

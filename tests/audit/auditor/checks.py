@@ -137,6 +137,8 @@ def check_refusal_has_no_effect(events):
 
 def check_failover_time(events):
     """Bounds each interval without a namespace change. A new fault restarts the interval."""
+    if select_events(events, "expected_outage"):
+        return
     faults = select_events(events, "fault")
     outages = [fault for fault in faults if fault.get("is_outage")]
     for run in select_events(events, "run"):

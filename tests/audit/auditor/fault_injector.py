@@ -11,6 +11,7 @@ import random
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .disk_audit import read_replicas
 from .local_cluster import DEAD_TIMEOUT_SECONDS, RACKS, run_program
@@ -135,6 +136,7 @@ class FaultInjector:
         master = self._random.choice(self._cluster.select_nodes(role="master"))
         servers = self._cluster.select_nodes(role="chunkserver")
         with contextlib.ExitStack() as stack:
+            stack.enter_context(self._drain_server(self._random.choice(servers)))
             stack.enter_context(self._shift_clock(self._get_leader()))
             stack.enter_context(self._shift_clock(self._random.choice(servers)))
             for node in (*self._random.sample(servers, 2), master):
@@ -209,6 +211,18 @@ class FaultInjector:
             self._cluster.set_clock_offset(node, seconds)
             yield
             self._cluster.set_clock_offset(node, 0)
+
+    @contextlib.contextmanager
+    def _drain_server(self, node):
+        def run_drain(*options):
+            return self._environment.run_as_administrator(
+                "drain", node.name, *options, hang_timeout_seconds=HEALTH_TIMEOUT_SECONDS)
+
+        with self._record_fault("drain", [], node=node.name), ThreadPoolExecutor(1) as pool:
+            pool.submit(run_drain)
+            yield
+            if not wait_until(lambda: run_drain("--cancel").returncode == 0, 60):
+                raise RuntimeError(f"cannot cancel the drain of node={node.name}")
 
     def _copy_disk(self, node):
         with self._pause_node(node):

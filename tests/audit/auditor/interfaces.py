@@ -122,9 +122,11 @@ class Library:
 
 class S3:
     name = "s3"
-    kinds = ("replace", "read", "list", "delete")
+    kinds = ("create", "replace", "read", "list", "delete")
     PART_SIZE = 5 * MIB
-    OUTCOME_BY_STATUS = {403: "denied", 404: "not_found", 500: "unknown", 503: "refused"}
+    OUTCOME_BY_STATUS = {
+        403: "denied", 404: "not_found", 412: "exists", 500: "unknown", 503: "refused",
+    }
 
     def __init__(self, endpoint, config):
         keys = tomllib.loads(config.read_text())
@@ -134,8 +136,17 @@ class S3:
             config=botocore.config.Config(
                 retries={"total_max_attempts": 1}, read_timeout=HANG_TIMEOUT_SECONDS, proxies={},
                 s3={"addressing_style": "path"}))
+        self._is_exclusive = False
+        for operation in ("PutObject", "CompleteMultipartUpload"):
+            self._client.meta.events.register(f"before-sign.s3.{operation}", self._add_condition)
+
+    def _add_condition(self, request, **_):
+        """Debian's boto3 predates the parameter IfNoneMatch."""
+        if self._is_exclusive:
+            request.headers["If-None-Match"] = "*"
 
     def execute(self, request, data):
+        self._is_exclusive = request["kind"] == "create"
         _, bucket, key = request["path"].split("/", 2)
         try:
             return {"outcome": "ok", **self._send_request(request["kind"], bucket, key, data)}

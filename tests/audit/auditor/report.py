@@ -35,7 +35,7 @@ def describe_run(events):
                f"{max(load['delay_seconds'] for load in loads):.2f} s")
 
 
-def report_results(output_directory, skipped_checks=()):
+def report_results(output_directory):
     """Prints the report, saves it as report.txt, and returns whether every check passed."""
     events = load_events(output_directory)
     lines = list(describe_run(events))
@@ -43,7 +43,7 @@ def report_results(output_directory, skipped_checks=()):
     if not has_passed:
         lines.append("FAIL    the record has no final reads")
     for name, check in CHECKS.items():
-        cases = [] if name in skipped_checks else list(check(events))
+        cases = list(check(events))
         violations = [case for case in cases if case]
         verdict = "FAIL" if violations else "pass" if cases else "not run"
         lines.append(f"{verdict:8}{name}: {len(violations)} violations in {len(cases)} cases")
