@@ -40,7 +40,7 @@ Judged and left:
 - **`lost` counts chunks whose servers are all dead**, also during mass silence. It is an alarm, triggers no deletion,
   and clears when a server returns.
 - **Compaction shortens the life of a backup of the masters.** It deletes chunks that the backup refers to, for files that
-  no user has changed. The docs name `gc.deletion_delay` as the remedy.
+  no user has changed. Fixed by the second review, below.
 - **Random simulation exercises compaction:** 11 of seeds 1 to 12 compacted 1 to 14 ranges. It has no quotas,
   restores or replacement of masters.
 
@@ -85,3 +85,43 @@ Judged and left:
 - **No linter detects two types with one name.** `Replica` was found by a search.
 - **Some figures in `docs/s3.md`, `docs/design/metadata.md` and `docs/design/rpc.md`** come from a busy machine, as those
   pages state. They were not measured again.
+
+## Second review: consensus, metadata, RPC, runtime, S3, HTTP, monitoring and mount
+
+Model-labelled. Each bug in the table failed its test before the fix, except the backup hold, whose tests need
+the new commands.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A master that led right after its start stamped commands with its own clock, and a wrong one expired the trash | Proposals are refused as retryable until a majority of clocks has been read | `WrongClockOfAMasterThatLeadsRightAfterItsStartExpiresNoTrash` |
+| Compaction freed chunks that the latest backup referenced | Backup holds, below | `BackupCompactionTest`, `test_restored_backup_serves_a_file_that_was_compacted_after_it` |
+| A batch delete of a key with a CDATA boundary, a comment or `&#0;` deleted the object named by its prefix | The whole text is read, and invalid references are refused | `test_batch_delete_never_deletes_a_prefix_of_the_key` |
+| A listing without URL encoding turned a carriage return in a key into a line feed | It is escaped | `test_listing_without_url_encoding_preserves_a_carriage_return` |
+| A put with `If-Match` replaced a file that was appended to during the upload | The publication also checks the version | `test_conditional_write_fails_after_an_append_during_its_upload` |
+| `seekdir` after a removal skipped an entry, which the libfuse documentation forbids | An open directory keeps the entries that it has listed | `test_seekdir_after_a_removal_skips_no_entry` |
+| `sendfile` returned old bytes even after a `stat`: it uses the page cache despite direct I/O | `FUSE_CAP_AUTO_INVAL_DATA` stays enabled | `test_sendfile_sees_the_write_of_another_client` |
+
+**Backup holds.** Holding every deletion after a backup would keep a purge from freeing a full cluster. Marking only
+a chunk whose last reference compaction removed is unsound, because a later purge of a neighboring file can remove
+the last one. So compaction holds each chunk that it copies from. A backup is recorded before and after its export,
+so a failed one releases nothing.
+
+| Read against | Verdict |
+|---|---|
+| fsync(2), rename(2), open(2), fcntl(2) | No mismatch in `linux_disk.cc`, the checksummed files or the log store. Alignment is fixed at 4 KiB instead of being queried |
+| OpenSSL's PSK callback pages | No mismatch. A client that requires encryption refuses a plaintext server |
+| libfuse's headers | The two mount bugs above |
+| The S3 example of a signed trailer | Passes unchanged; it is now a test |
+
+No bug was found by reading the election, restart rule, read index, snapshots, joint consensus, log recovery,
+sessions, access by file id, tree snapshots, trash, framing, admission, signatures or the dashboard's authentication.
+
+Judged and left:
+
+- **Two clocks have no safe median.** With two of three masters running, the lower clock counts. One that is far
+  behind backdates deletions, whose trash then expires early. Five masters are not affected.
+- **Chunk tokens and heartbeat replies** use the local clock until a majority of clocks has been read. That can
+  lengthen or shorten the life of a token.
+- **`sendfile` and `mmap`** through an open descriptor can return old bytes until the next `open` or `stat`.
+- **A grant reveals whether the grantee's team exists,** and access by file id whether that id exists.
+- **Quotas count logical bytes,** so open chunks and overwritten ranges occupy space that no quota limits.

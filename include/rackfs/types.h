@@ -79,6 +79,8 @@ struct PublishOptions {
   bool create_parents = false;
   // If set, `path` must name this file at the time of publication.
   std::optional<uint64_t> expected_file_id;
+  // If set, the file at `path` must have this FileInfo::version at the time of publication.
+  std::optional<uint64_t> expected_version;
   Attributes attributes;
   // Defaults to the time of publication.
   std::optional<int64_t> modification_time_unix_ns;

@@ -24,6 +24,7 @@ proto::PublishOptions EncodePublishOptions(const PublishOptions& options) {
   encoded.set_overwrite(options.overwrite);
   encoded.set_create_parents(options.create_parents);
   if (options.expected_file_id) encoded.set_expected_file_id(*options.expected_file_id);
+  if (options.expected_version) encoded.set_expected_version(*options.expected_version);
   EncodeAttributes(options.attributes, *encoded.mutable_attributes());
   if (options.modification_time_unix_ns) {
     encoded.set_modification_time_unix_ns(*options.modification_time_unix_ns);

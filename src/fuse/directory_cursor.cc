@@ -1,27 +1,28 @@
 #include "fuse/directory_cursor.h"
 
 #include "common/status.h"
+#include "fuse/posix_mapping.h"
 
 namespace rackfs {
 
-absl::StatusOr<const FileInfo*> DirectoryCursor::GetEntry(const std::string& directory_path,
-                                                          uint64_t index) {
-  if (!page_ || index + previous_entries_.size() < first_index_) {
-    ASSIGN_OR_RETURN(page_, client_.ListDirectory(directory_path).Get());
-    first_index_ = 0;
-    previous_entries_.clear();
-  }
-  if (index < first_index_)
-    return &previous_entries_[index + previous_entries_.size() - first_index_];
-  while (index - first_index_ >= page_->entries.size()) {
-    if (!page_->next_start_after) return nullptr;
+void DirectoryCursor::Rewind() {
+  entries_.clear();
+  next_start_after_ = "";
+}
+
+absl::StatusOr<const DirectoryCursor::Entry*> DirectoryCursor::GetEntry(
+    const std::string& directory_path, uint64_t index) {
+  while (index >= entries_.size()) {
+    if (!next_start_after_) return nullptr;
     ASSIGN_OR_RETURN(
-        ListPage next_page,
-        client_.ListDirectory(directory_path, {.start_after = *page_->next_start_after}).Get());
-    first_index_ += page_->entries.size();
-    previous_entries_ = std::exchange(*page_, std::move(next_page)).entries;
+        const ListPage page,
+        client_.ListDirectory(directory_path, {.start_after = *next_start_after_}).Get());
+    for (const FileInfo& file : page.entries) {
+      entries_.push_back({file.name, file.file_id, ConvertToStat(file).st_mode});
+    }
+    next_start_after_ = page.next_start_after;
   }
-  return &page_->entries[index - first_index_];
+  return &entries_[index];
 }
 
 }  // namespace rackfs

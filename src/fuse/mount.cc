@@ -33,9 +33,10 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
 
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_write = kMiB;
-  // ReadCursor recognizes a sequential reader by the order of its requests. Without kernel
-  // caching there is nothing to invalidate, and the kernel clears set-user-ID bits itself.
-  connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV);
+  // ReadCursor recognizes a sequential reader by the order of its requests. The kernel clears
+  // set-user-ID bits itself. FUSE_CAP_AUTO_INVAL_DATA stays, because splice() and mmap() use the
+  // page cache despite direct I/O.
+  connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_HANDLE_KILLPRIV);
 }
 
 constexpr fuse_lowlevel_ops kOperations = {

@@ -166,10 +166,11 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     const char* name = offset == 0 ? "." : "..";
     struct stat attributes = {.st_ino = nodes_.GetFileId(inode), .st_mode = S_IFDIR};
     if (offset >= kDotEntryCount) {
-      ASSIGN_OR_RETURN(const FileInfo* entry, cursor.GetEntry(path, offset - kDotEntryCount));
+      ASSIGN_OR_RETURN(const DirectoryCursor::Entry* entry,
+                       cursor.GetEntry(path, offset - kDotEntryCount));
       if (entry == nullptr) break;
       name = entry->name.c_str();
-      attributes = ConvertToStat(*entry);
+      attributes = {.st_ino = entry->file_id, .st_mode = entry->mode};
     }
     const size_t entry_size = fuse_add_direntry(request, reply.data() + reply_size,
                                                 size - reply_size, name, &attributes, offset + 1);

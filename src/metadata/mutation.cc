@@ -176,6 +176,15 @@ absl::StatusOr<Mutation::Publication> Mutation::PlanPublication(
         absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", options.path(),
                         options.expected_file_id(), file_id));
   }
+  if (options.has_expected_version()) {
+    const Inode& inode = tables_.inodes[path.slot];
+    const uint64_t version = inode.IsDirectory() ? 0 : inode.GetFile().version;
+    if (options.expected_version() != version) {
+      return MakeFileChangedError(
+          absl::StrFormat("%s has changed: expected_version=%d actual_version=%d", options.path(),
+                          options.expected_version(), version));
+    }
+  }
   Publication publication;
   ASSIGN_OR_RETURN(publication.destination,
                    PlanDestination(std::move(path), std::nullopt, options.overwrite(),

@@ -62,5 +62,33 @@ TEST(ChunkDecoderTest, VerifiesChunkSignatures) {
   EXPECT_EQ(decode_signed_body(), "SignatureDoesNotMatch");
 }
 
+// The example with trailing headers in the Amazon S3 API reference.
+TEST(ChunkDecoderTest, VerifiesTheTrailerSignature) {
+  const std::string chunks =
+      "10000;chunk-signature=b474d8862b1487a5145d686f57f013e54db672cee1c953b3010fb58501ef5aa2\r\n" +
+      std::string(65536, 'a') +
+      "\r\n400;chunk-signature="
+      "1c1344b170168f8e65b41376b44b20fe354e373826ccbbe2c1d40a8cae51e5c7\r\n" +
+      std::string(1024, 'a') +
+      "\r\n0;chunk-signature="
+      "2ca2aba2005185cf7159c6277faf83795951dd77a3a99e6e65d5c9f85863f992\r\n";
+  const std::string signature =
+      "x-amz-trailer-signature:"
+      "d81f82fc3505edab99d459891051a732e8730629a2e4a59689829ca17fe2e435\r\n\r\n";
+  const auto decode_with_trailer = [&](const std::string& trailer) {
+    SignatureVerifier verifier(
+        {.scope = "20130524/us-east-1/s3/aws4_request",
+         .timestamp = "20130524T000000Z",
+         .signature = "106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e"},
+        "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY");
+    return DecodeBody(chunks + trailer, &verifier);
+  };
+  EXPECT_EQ(decode_with_trailer("x-amz-checksum-crc32c:sOO8/Q==\r\n" + signature),
+            std::string(66560, 'a') + " x-amz-checksum-crc32c=sOO8/Q==");
+  EXPECT_EQ(decode_with_trailer("x-amz-checksum-crc32c:AAAAAA==\r\n" + signature),
+            "SignatureDoesNotMatch");
+  EXPECT_EQ(decode_with_trailer("x-amz-checksum-crc32c:sOO8/Q==\r\n\r\n"), "SignatureDoesNotMatch");
+}
+
 }  // namespace
 }  // namespace rackfs::s3

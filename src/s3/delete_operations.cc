@@ -76,10 +76,10 @@ absl::StatusOr<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
   std::vector<std::string> keys;
   for (const pugi::xml_node object : root.children("Object")) {
     for (const pugi::xml_node field : object.children()) {
-      if (std::string_view(field.name()) == "Key") continue;
+      if (field.type() != pugi::node_element || std::string_view(field.name()) == "Key") continue;
       return MakeNotImplementedError(absl::StrFormat("deleting by %s", field.name()));
     }
-    keys.emplace_back(object.child_value("Key"));
+    ASSIGN_OR_RETURN(keys.emplace_back(), GetElementText(object.child("Key")));
   }
   if (!keys.empty() && keys.size() <= kMaxDeletedKeys) return keys;
   return MakeError("MalformedXML", absl::StrFormat("expected 1 to %d objects, got %d",

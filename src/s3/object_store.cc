@@ -87,6 +87,7 @@ absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attr
       return MakePreconditionError();
     }
     target.expected_file_id = file.file_id;
+    target.expected_version = file.version;
   }
   return target;
 }

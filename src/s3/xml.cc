@@ -1,8 +1,10 @@
 #include "s3/xml.h"
 
+#include <charconv>
 #include <sstream>
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include "s3/errors.h"
@@ -15,6 +17,19 @@ namespace {
 constexpr uint64_t kMaxDocumentBytes = 4 * kMiB;
 // The parsed form of the smallest element, "<a/>", has 64 bytes.
 constexpr uint64_t kMemoryPerDocumentByte = 20;
+
+// pugixml decodes a reference to zero, or one that overflows to it, as the end of the text.
+bool HasInvalidCharacterReference(std::string_view text) {
+  for (size_t index = text.find("&#"); index != std::string_view::npos; index = text.find("&#")) {
+    text.remove_prefix(index + 2);
+    const bool is_hexadecimal = text.starts_with('x');
+    uint32_t code_point = 1;
+    const std::from_chars_result result = std::from_chars(
+        text.begin() + (is_hexadecimal ? 1 : 0), text.end(), code_point, is_hexadecimal ? 16 : 10);
+    if (code_point == 0 || result.ec == std::errc::result_out_of_range) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -62,7 +77,9 @@ absl::Status XmlResponse::SendTo(http::Exchange& exchange, int status_code,
   std::ostringstream stream;
   document_.save(stream, "", pugi::format_raw);
   headers["Content-Type"] = "application/xml";
-  return exchange.SendResponse(status_code, headers, stream.view());
+  // A parser turns a literal carriage return into a line feed, and pugixml does not escape it.
+  return exchange.SendResponse(status_code, headers,
+                               absl::StrReplaceAll(std::move(stream).str(), {{"\r", "&#13;"}}));
 }
 
 absl::StatusOr<pugi::xml_document> ReadXmlPayload(Context& context, const char* root_name) {
@@ -70,14 +87,29 @@ absl::StatusOr<pugi::xml_document> ReadXmlPayload(Context& context, const char* 
   RETURN_IF_ERROR(context.ReserveMemory(
       {std::min(size.value_or(UINT64_MAX), kMaxDocumentBytes) * kMemoryPerDocumentByte}));
   ASSIGN_OR_RETURN(const std::string text, ReadSmallPayload(context, kMaxDocumentBytes));
+  if (HasInvalidCharacterReference(text)) {
+    return MakeError("MalformedXML", "a character reference is zero or out of range");
+  }
   pugi::xml_document document;
   const pugi::xml_parse_result result = document.load_buffer(
-      text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single);
+      text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata, pugi::encoding_utf8);
   if (!result) return MakeError("MalformedXML", result.description());
   if (std::string_view(document.document_element().name()) != root_name) {
     return MakeError("MalformedXML", absl::StrFormat("expected the root element %s", root_name));
   }
   return document;
+}
+
+absl::StatusOr<std::string> GetElementText(pugi::xml_node element) {
+  std::string text;
+  for (const pugi::xml_node child : element.children()) {
+    if (child.type() == pugi::node_element) {
+      return MakeError("MalformedXML",
+                       absl::StrFormat("%s must contain only text", element.name()));
+    }
+    text += child.value();
+  }
+  return text;
 }
 
 }  // namespace rackfs::s3

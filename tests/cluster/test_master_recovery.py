@@ -49,6 +49,37 @@ def test_restored_backup_serves_old_files_and_keeps_newer_replicas(cluster, tmp_
             == 3 * len(newer_chunk_ids))
 
 
+def test_restored_backup_serves_a_file_that_was_compacted_after_it(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"gc.deletion_delay": "100ms", "compaction.interval": "200ms"})
+    masters = cluster.get_nodes(role="master")
+    master_config = ("--config", masters[0].config_file)
+
+    def get_chunk_id(path):
+        return cluster.get_report("locate", path)[0]["chunk_id"]
+
+    cluster.run_command("background", "--set", "rebalance=0%")
+    records = [b"%02d" % index for index in range(40)]
+    for record in records:
+        cluster.run_command("append", "--record", "-", "/log", stdin=record)
+    original_chunk_id = get_chunk_id("/log")
+    cluster.run_command("master-state", "backup", tmp_path / "backup", *master_config)
+    cluster.run_command("background", "--set", "rebalance=100%")
+    wait_until(lambda: get_chunk_id("/log") != original_chunk_id)
+    # The deletion of these replicas shows that garbage collection has run since the compaction.
+    cluster.write_file("/temporary", CONTENT)
+    chunk_id = get_chunk_id("/temporary")
+    cluster.run_command("rm", "--purge", "/temporary")
+    wait_until(lambda: all(replica["chunk_id"] != chunk_id for _, replica in cluster.audit_disks()))
+    cluster.stop_nodes()
+    empty_data_directories(masters)
+
+    cluster.run_command("master-state", "restore", tmp_path / "backup", *master_config)
+    start_restored_cluster(cluster)
+
+    assert cluster.read_file("/log") == b"".join(records)
+
+
 def test_one_surviving_master_recovers_cluster(cluster):
     cluster.start_nodes("--chunkservers-per-rack=1")
     cluster.write_file("/file", CONTENT)

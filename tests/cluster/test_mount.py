@@ -2,13 +2,16 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import filecmp
+import itertools
 import os
 import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -208,3 +211,46 @@ def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
         run_workload(tmp_path, mount)
         assert not killer.is_alive()
     assert len(cluster.get_nodes(pid=None)) == len(lost_nodes)
+
+
+def test_seekdir_after_a_removal_skips_no_entry(mount):
+    names = [f"{index:04}" for index in range(3500)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda name: (mount / name).mkdir(), names))
+    libc = ctypes.CDLL(None)
+    libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+    libc.telldir.restype = ctypes.c_long
+    stream = ctypes.c_void_p(libc.opendir(bytes(mount)))
+    d_name_offset = 19
+
+    def read_names(count):
+        entries = itertools.islice(iter(lambda: libc.readdir(stream), None), count)
+        return [ctypes.string_at(entry + d_name_offset).decode() for entry in entries]
+
+    try:
+        assert read_names(12) == [".", "..", *names[:10]]
+        offset = ctypes.c_long(libc.telldir(stream))
+        assert read_names(None) == names[10:]
+        (mount / names[0]).rmdir()
+        libc.seekdir(stream, offset)
+        assert read_names(None) == names[10:]
+    finally:
+        libc.closedir(stream)
+
+
+def test_sendfile_sees_the_write_of_another_client(shared_cluster, directory, mount, tmp_path):
+    def send_content(source):
+        with open(tmp_path / "output", "w+b", buffering=0) as output:
+            os.sendfile(output.fileno(), source.fileno(), 0, 100)
+            return os.pread(output.fileno(), 100, 0)
+
+    (mount / "file").write_bytes(b"old")
+    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as other_mount:
+        with open(mount / "file", "rb", buffering=0) as file:
+            assert send_content(file) == b"old"
+            (other_mount / "file").write_bytes(b"newer")
+            os.fstat(file.fileno())
+            assert send_content(file) == b"newer"
+            (other_mount / "file").write_bytes(b"final")
+            os.fstat(file.fileno())
+            assert send_content(file) == b"final"

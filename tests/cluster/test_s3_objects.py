@@ -7,11 +7,12 @@ import ssl
 import subprocess
 import urllib.request
 import uuid
+from xml.etree import ElementTree
 
 import pytest
 
 from local_cluster import MIB, generate_bytes
-from s3_gateway import Gateway
+from s3_gateway import Gateway, read_response
 
 
 def compute_etag(content):
@@ -199,3 +200,37 @@ def test_https_with_checksum_trailer_and_presigned_url(shared_cluster, bucket, t
             assert response.read() == content
             assert response.headers["Content-Type"] == "a/b"
             assert "Content-Encoding" not in response.headers
+
+
+def test_conditional_write_fails_after_an_append_during_its_upload(shared_cluster, gateway, bucket):
+    path = f"/{bucket}/key"
+    gateway.send_request("PUT", path, b"old")
+    headers = {"If-Match": compute_etag(b"old"), "Content-Length": "3", "Expect": "100-continue"}
+    connection = gateway.start_request("PUT", path, None, headers)
+    # The gateway evaluates the condition before it asks for the body.
+    assert b"100 Continue" in connection.sock.recv(100)
+
+    shared_cluster.run_command("append", "-", path, stdin=b" appended")
+    connection.send(b"new")
+
+    assert read_response(connection) == (412, b"PreconditionFailed")
+    assert shared_cluster.read_file(path) == b"old appended"
+
+
+def test_listing_without_url_encoding_preserves_a_carriage_return(gateway, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="Icon\r")
+    _, body = gateway.send_request("GET", f"/{bucket}?list-type=2")
+    assert ElementTree.fromstring(body).findtext("{*}Contents/{*}Key") == "Icon\r"
+
+
+@pytest.mark.parametrize(("key_markup", "expected_keys"), [
+    ("a<![CDATA[b]]>", ["a", "a b"]), ("a<!-- comment -->b", ["a", "a b"]),
+    ("<![CDATA[a]]> <![CDATA[b]]>", ["a", "ab"]), ("a&#0;b", ["a", "a b", "ab"]),
+    ("a&#x00;b", ["a", "a b", "ab"]), ("a\0b", ["a", "a b", "ab"]), ("a<b/>", ["a", "a b", "ab"])])
+def test_batch_delete_never_deletes_a_prefix_of_the_key(gateway, s3, bucket, key_markup,
+                                                        expected_keys):
+    for key in ["a", "a b", "ab"]:
+        s3.put_object(Bucket=bucket, Key=key)
+    body = f"<Delete> <Object>\n <Key>{key_markup}</Key> </Object> </Delete>".encode()
+    gateway.send_request("POST", f"/{bucket}?delete", body)
+    assert list_keys(s3, bucket) == expected_keys
