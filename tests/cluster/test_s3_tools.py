@@ -107,6 +107,8 @@ def source_tree(tmp_path):
         path = tmp_path / "source" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(generate_bytes(size, name))
+        # S3 times are whole seconds, so a file from the second of its upload would look newer.
+        os.utime(path, (path.stat().st_mtime - 2,) * 2)
     return read_tree(tmp_path / "source")
 
 
