@@ -87,7 +87,8 @@ Task<absl::Status> Master::Start() {
       std::make_unique<Components>(runtime_, heartbeat_runtime_, keys_, options_, std::move(disk));
   CO_RETURN_IF_ERROR(co_await components_->paxos.Start());
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
-  CO_RETURN_IF_ERROR(co_await components_->liveness.Start(options_.listen_address));
+  CO_RETURN_IF_ERROR(co_await components_->liveness.Start(
+      options_.listen_address, std::bind_front(&PaxosNode::SetUnreachable, &components_->paxos)));
   components_->controller.Start();
   components_->expiry_manager.Start();
   components_->team_load.Start();

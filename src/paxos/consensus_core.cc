@@ -178,7 +178,7 @@ bool ConsensusCore::CanLead() const {
       (!self_.address.empty() && log.GetLastMembershipIndex() > acceptor_.GetCommitIndex());
   const Ballot initial_ballot = GetInitialBallot(GetRestoreEpoch(acceptor_.GetPromisedBallot()));
   return is_member && log.GetLastPosition().ballot >= initial_ballot && !is_diverged_ &&
-         !IsDiskFailing();
+         !is_unreachable_ && !IsDiskFailing();
 }
 
 bool ConsensusCore::IsPreparing() const {
@@ -195,7 +195,7 @@ bool ConsensusCore::ShouldGrantPreVote(const wire::ConsensusRequest& request) co
 
 void ConsensusCore::TickLeader(Leader& leader) {
   leader.Tick();
-  if (leader.ShouldStepDown() || IsDiskFailing()) {
+  if (leader.ShouldStepDown() || IsDiskFailing() || is_unreachable_) {
     StepDown();
     return;
   }

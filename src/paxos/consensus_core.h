@@ -55,6 +55,9 @@ class ConsensusCore {
   bool IsDiverged() const { return is_diverged_; }
   bool IsDiskFailing() const;
 
+  // A master that others cannot call still votes, but stops leading at its next tick.
+  void SetUnreachable(bool is_unreachable) { is_unreachable_ = is_unreachable; }
+
   // Null unless this master leads. Any call of a non-const method can invalidate the pointer.
   Leader* GetLeader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* GetLeader() const { return leader_ ? &*leader_ : nullptr; }
@@ -100,6 +103,7 @@ class ConsensusCore {
   std::optional<uint64_t> write_start_tick_;
   bool has_write_failed_ = false;
   bool is_diverged_ = false;
+  bool is_unreachable_ = false;
   wire::StateDigest digest_;
 };
 

@@ -130,6 +130,10 @@ Task<absl::Status> PaxosNode::ReplaceMember(std::string old_name, Member new_mem
                                           std::move(new_member), deadline);
 }
 
+void PaxosNode::SetUnreachable(bool is_unreachable) {
+  if (components_) components_->driver.GetCore().SetUnreachable(is_unreachable);
+}
+
 absl::Status PaxosNode::CheckStarted() const {
   if (components_) return absl::OkStatus();
   return WithReason(absl::UnavailableError(

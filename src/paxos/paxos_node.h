@@ -39,6 +39,10 @@ class PaxosNode : public ReplicatedLog {
   Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
                                    TimePoint deadline) override;
 
+  // An unreachable master does not lead. Paxos itself cannot detect that state: a leader needs only
+  // the connections that it opens.
+  void SetUnreachable(bool is_unreachable);
+
  private:
   struct Components;
 

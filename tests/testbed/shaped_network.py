@@ -141,5 +141,11 @@ class ShapedNetwork:
             f"ip daddr {{ {','.join(self.list_addresses(destination))} }} drop"
             for source, destination in directions))
 
+    def block_port(self, address: str) -> None:
+        """Silently drops the packets to HOST:PORT. Connections that the host opens still work."""
+        host, port = address.split(":")
+        self.run_script(FABRIC, "nft",
+                        [f"add rule ip faults forward ip daddr {host} th dport {port} drop"])
+
     def heal_partitions(self) -> None:
         self.run_script(FABRIC, "nft", ["flush chain ip faults forward"])

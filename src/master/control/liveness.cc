@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include <spdlog/spdlog.h>
+
 namespace rackfs {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Method<proto::GetLivenessViewRequest, proto::LivenessView> kGetLivenes
 constexpr Duration kRefreshInterval = 100ms;
 constexpr int kRefreshesPerExchange = 2;
 constexpr int kRefreshesPerHostCount = 100;
+constexpr int kMaxOneWayRefreshCount = 30;
 constexpr Duration kMinReportedSilence = 500ms;
 constexpr Duration kMaxViewAge = 1s;
 constexpr Duration kMaxUnregisteredAge = 5s;
@@ -39,12 +42,15 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       kGetLivenessViewMethod,
       [this](auto /*context*/,
              auto /*request*/) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
+        one_way_refresh_count_ = 0;
         co_await CollectArrivals();
         co_return Message<proto::LivenessView>{BuildLocalView()};
       });
 }
 
-Task<absl::Status> LivenessMonitor::Start(Address address) {
+Task<absl::Status> LivenessMonitor::Start(Address address,
+                                          std::function<void(bool)> set_unreachable) {
+  set_unreachable_ = std::move(set_unreachable);
   const Promise<absl::Status> result(runtime_);
   // The promise is touched only on this runtime.
   heartbeat_runtime_.Post([this, address = std::move(address), &result] {
@@ -188,6 +194,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   }
   const size_t majority = members.size() / 2 + 1;
   UpdateMajoritySilences(fresh_views, majority);
+  UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
   if (clock_offsets_ms.size() >= majority) {
     // The lower median errs toward keeping trash and retention locks longer.
@@ -214,6 +221,19 @@ void LivenessMonitor::UpdateMajoritySilences(const std::vector<const PeerView*>&
     std::ranges::sort(votes, std::greater());
     majority_silences_[index] = votes[majority - 1];
   }
+}
+
+void LivenessMonitor::UpdateReachability(bool has_answering_peers) {
+  if (has_answering_peers && one_way_refresh_count_ < kMaxOneWayRefreshCount)
+    ++one_way_refresh_count_;
+  const bool is_unreachable = one_way_refresh_count_ == kMaxOneWayRefreshCount;
+  if (std::exchange(is_unreachable_, is_unreachable) == is_unreachable) return;
+  if (is_unreachable) {
+    spdlog::warn(
+        "the other masters answer but do not call this one, so it does not lead; check its address "
+        "and firewall");
+  }
+  set_unreachable_(is_unreachable);
 }
 
 proto::LivenessView LivenessMonitor::BuildLocalView() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,7 +29,9 @@ class LivenessMonitor {
                   std::string master_name);
 
   // Binds the heartbeat socket to `address` and starts exchanging views with the other masters.
-  Task<absl::Status> Start(Address address);
+  // Calls `set_unreachable` when it changes whether the masters that answer this one fail to call
+  // it.
+  Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
 
   // The latest heartbeat under the name of a registered server, or null if this master has received
   // none. It may be old: see GetLocalSilence().
@@ -69,6 +72,7 @@ class LivenessMonitor {
   Task<> FetchPeerView(Member member);
   void CombineViews(const std::vector<MemberStatus>& members);
   void UpdateMajoritySilences(const std::vector<const PeerView*>& views, size_t majority);
+  void UpdateReachability(bool has_answering_peers);
   proto::LivenessView BuildLocalView() const;
   int64_t GetMonotonicMs() const;
 
@@ -89,6 +93,11 @@ class LivenessMonitor {
   int64_t clock_offset_ms_ = 0;
   bool has_cluster_time_ = false;
   size_t published_server_count_ = 0;
+
+  std::function<void(bool)> set_unreachable_;
+  // The refreshes since the last request of a peer at which a majority was answering this master.
+  int one_way_refresh_count_ = 0;
+  bool is_unreachable_ = false;
 };
 
 }  // namespace rackfs
