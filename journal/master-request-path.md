@@ -55,3 +55,16 @@ then every 200 ms. The load on the masters grew with the backlog, and the leader
 
 On the shared machine, 30,000 operations/s from 3,000 clients still overloaded the load generator in most runs, with or
 without these rules, so the end-to-end gain was not measured there.
+
+## On an idle machine
+
+The wrong guess of this entry was that the shared machine explained the overload, and that an idle one would be several
+times faster. It was not: 52,000 commits/s, 166,000 operations/s of the mix, and a p99 of 129 to 238 ms at 60,000/s. A
+failover at that rate still overloaded the masters for 14 s, so the two client rules do not remove the retry storm. The runs
+with a snapshot and with a full listing at that rate did not end within 135 and 175 s, and used about 18 and 20 cores
+throughout, which suggests the same overload; they were not profiled.
+
+Profiles on the shared machine are flat after the changes above: allocation 16%, the kernel 16%, the state machine 11%, the
+refresh of 12,000 servers every 100 ms and their heartbeats 10%, and the rest spread over coroutine frames and Protobuf
+copies. No local change gives the factor of four that the targets need. Not built: connection threads in front of the loop,
+several commits per request, and a server refresh that visits only changed servers.

@@ -25,3 +25,6 @@ log, which may reach an eighth of the snapshot's size.
 of each one, only to walk them again when it became healthy. That took 17% of the leader's loop long after the
 reconciliation had ended, 10% in cache misses on chunk records. Such walks now pause 5 ms between slices instead of 0.5 ms,
 and walks and listings prefetch the records of a slice. The two changes were not measured separately.
+
+**On an idle machine** five masters served after 58.1, 29.2 and 25.6 s. The slow run was the first on a new virtual machine,
+where first-touch page faults are likely to cost more; that was not confirmed.
