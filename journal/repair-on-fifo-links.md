@@ -1,0 +1,64 @@
+# Repair on FIFO links without help from the network
+
+## Problem
+
+[With an AF11 queue](repair-on-congested-links.md), repair keeps its cap and its time bound under any client load. The
+aim was to keep both on plain FIFO links: first under a load that does not saturate them, then under any load.
+
+All runs are on the testbed (50 Mbit/s hosts, 100 Mbit/s uplinks, 1 MiB chunks), on a 32-core machine that other work kept
+at a load average of 30 to 57. Load is a fraction of the roofline. Uplink use includes the 3 s before repair starts.
+
+## Links that are not saturated
+
+I expected both to hold at half the roofline. They do not, and not reliably at a quarter either.
+
+| Load | Uplink use | Time / bound | Peak (%) |
+|---|---|---|---|
+| 0.25 | 38 to 39% | 0.95, 0.91, 0.95, **1.01**, 1.00, 0.92, 0.97, 0.93 | 24.5, 24.8, 24.4, **25.1**, 24.5, 24.5, 24.5, 24.6 |
+| 0.5 | 66 to 68% | 0.96, 0.99, 0.98 | **25.4**, 24.9, **26.6** |
+| 2 | 96% | **1.21** | **26.0** |
+
+A test that asserted cap and bound failed in two of three runs at 0.5, and one of the eight runs at 0.25 missed both, so
+there is no such test. I did not find out whether the load on the machine caused that one miss.
+
+The peaks above the cap at 0.5 and 2 are on the outgoing link of a host. The probable cause is retransmission: the rate
+limiters count each fetch once, in a window of 24.5%, but a segment that an uplink drops crosses the host link twice.
+One 64 KiB fetch is 1% of a host link's second. I did not count the retransmissions of single connections.
+
+## Prototypes
+
+| Name | Change |
+|---|---|
+| BBR | `TCP_CONGESTION` on the AF11 connections, instead of the testbed's CUBIC |
+| Fixed pacing | One `SO_MAX_PACING_RATE` for all AF11 connections |
+| Task pacing x | A fetch carries its task's rate, and the source sets `SO_MAX_PACING_RATE` to x times that. The kernel then paces retransmissions too |
+| Short RTO | `TCP_RTO_MIN_US` of 20 ms. The result of the call was not checked |
+| Early release t | The leader releases a task's budget t after its nominal end, if the reply has not come by then |
+| Client pacing | Each chunkserver paces read replies and forwarded frames to 1.3 MB/s, **always**. This is the best case for a limit that starts only when repair falls behind |
+
+| Prototype | Load | Uplink use | Time / bound | Peak (%) |
+|---|---|---|---|---|
+| BBR | 2 | 97% | 1.08 | 26.2 |
+| Fixed pacing at 2 MB/s | 2 | 97% | 1.29 | 25.3 |
+| BBR, fixed pacing at 4 MB/s, short RTO | 2 | 97% | 1.06 | 27.0 |
+| Task pacing 1.02 | 0.5 | 65% | 1.06 | 24.2 |
+| BBR, task pacing 1.02 | 2 | 97 to 98% | 1.16, 1.10 | 24.2, 23.8 |
+| BBR, task pacing 1.02, early release 0 ms | 2 | 96% | 1.07 | 28.3 |
+| BBR, task pacing 1.05, early release 100 ms, short RTO | 2 | 97% | 1.06 | 25.1 |
+| Client pacing | 2 | 73% | 1.03 | 25.02 |
+| Client pacing, BBR, task pacing 1.05 | 2 | 72 to 74% | 0.97, 0.96, 0.96 | 24.6, 24.4, 24.7 |
+
+Most rows are one run, and the unchanged product varies from 1.06 to 1.42, so small differences in time mean nothing.
+
+- **Task pacing kept the cap** in all six runs without early release. It also keeps a task from catching up after a
+  delay: at half the roofline it missed the bound, which the unchanged product met.
+- **Early release** lets tasks overlap, and exceeded the cap in both runs without reaching the bound.
+- **Only the last row keeps both.** Its uplinks are 77 to 84% busy at the height of the repair instead of about 97%,
+  probably because a fixed share for each server wastes what the less busy ones leave.
+
+## Decision
+
+No prototype is in the product, and their code was discarded. The last row throttles clients when no repair runs, which
+is not acceptable. A usable version needs the leader to detect tasks that are behind their rate and to send every server
+of the congested racks a client rate that follows its demand. The time to react would come out of a margin of 0.2 to
+0.4 s, and that version has not been built or measured.
