@@ -9,7 +9,7 @@ BUILD_DIRECTORY := build/$(PRESET)
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTEST := RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest
 
-.PHONY: all configure test test-large package test-package lint demo clean
+.PHONY: all configure test test-large test-marginal package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -25,12 +25,12 @@ test: configure
 	$(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS) -m "not large and not timed"
 # Tests that assert a time or memory bound run alone, and not under a sanitizer.
 ifeq ($(PRESET),release)
-	$(PYTEST) tests --ignore tests/package -m "timed and not large"
+	$(PYTEST) tests --ignore tests/package -m "timed and not large and not marginal"
 endif
 
-test-large: all
+test-large test-marginal: all
 	@scripts/install_dependencies.sh test
-	$(PYTEST) tests --ignore tests/package -m large
+	$(PYTEST) tests --ignore tests/package -m $(@:test-%=%)
 
 package: configure
 	@scripts/install_dependencies.sh package

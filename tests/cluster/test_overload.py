@@ -86,6 +86,7 @@ def check_overload(cluster, control_groups, operation):
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 
 
+@pytest.mark.marginal
 @pytest.mark.parametrize("operation", MASTER_CORE_FRACTIONS)
 def test_masters_refuse_quickly_and_keep_goodput(cluster, control_groups, operation):
     for node in cluster.get_nodes(role="master"):

@@ -87,6 +87,7 @@ def lose_rack_under_saturation(cluster, during_repair=lambda: None):
     return loss
 
 
+@pytest.mark.marginal
 def test_repair_on_saturated_links_keeps_cap_and_bound():
     with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
         loss = lose_rack_under_saturation(cluster)
@@ -95,6 +96,7 @@ def test_repair_on_saturated_links_keeps_cap_and_bound():
     assert loss.repair_seconds <= loss.bound_seconds
 
 
+@pytest.mark.marginal
 def test_repair_keeps_cap_and_bound_across_leader_change():
     with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
         leader = cluster.get_leader()
@@ -161,6 +163,7 @@ def test_returning_rack_is_adopted_without_copying():
         assert cluster.find_underreplicated_chunks(list_file_paths(cluster)) == []
 
 
+@pytest.mark.marginal
 def test_rack_that_returns_during_repair_keeps_cap_and_ends_with_three_replicas():
     with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
         with start_load(cluster, roofline_fraction=0.5, file_size="6MiB"):
