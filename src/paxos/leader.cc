@@ -51,6 +51,7 @@ void Leader::HandleReply(const std::string& name, const RequestTag& tag,
   const auto position = peers_.find(name);
   if (tag.ballot != ballot_ || position == peers_.end()) return;
   Peer& peer = position->second;
+  peer.is_status_stale = reply == nullptr || !reply->is_granted();
   if (reply != nullptr) {
     is_election_requested_ |= !reply->is_granted() || reply->requests_election();
     if (reply->is_granted()) UpdateProgress(peer, tag, *reply);
@@ -132,7 +133,8 @@ MemberStatus Leader::GetMemberStatus(const Member& member) const {
   const auto position = peers_.find(member.name);
   if (position == peers_.end()) return {member};
   const Peer& peer = position->second;
-  return {member, IsReachable(peer), peer.is_recovered, peer.matched_index};
+  return {member, IsReachable(peer), peer.is_recovered && !peer.is_status_stale,
+          peer.matched_index};
 }
 
 bool Leader::HasPeerBehind(LogIndex index) const {

@@ -71,6 +71,8 @@ class Leader {
     Member member;
     uint64_t boot_id = 0;
     bool is_recovered = false;
+    // The latest call failed or was refused, so the peer may have restarted since its last reply.
+    bool is_status_stale = false;
     LogIndex matched_index = 0;
     uint64_t confirmed_read_round = 0;
     std::optional<uint64_t> reply_tick;
