@@ -28,5 +28,7 @@ interleaved rounds, 1 GiB on the disk. The CPU time is that of the whole machine
 Writes gain 21 to 30%, except in one run at 174 MB/s; this disk has such slow periods under every system. **One reading
 stream loses 19 to 29%**, which I did not expect. Its window is the same, so the likely cause is that the host serves the
 two halves of a split request in parallel; I did not confirm that. Writes are the scarcer resource, so huge pages stay.
+A later comparison of the whole product with `baseline`, which has 4 KiB pages, did not show that loss: 2,232, 2,129 and
+2,193 MB/s against 1,885, 1,969 and 2,169.
 
 With 1,000 writing and then 1,000 reading clients on six chunkservers, the largest server peaked at 110 and 79 MiB in two runs.
