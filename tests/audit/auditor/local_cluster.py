@@ -12,7 +12,8 @@ from pathlib import Path
 from .recorder import wait_until
 
 RACKS = tuple(f"rack{number}" for number in range(1, 6))
-IMAGE_SIZE = 3 << 30
+# The images are sparse. A run of 30 minutes fills about 2 GiB of each.
+IMAGE_SIZE = 8 << 30
 DEAD_TIMEOUT_SECONDS = 10
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
