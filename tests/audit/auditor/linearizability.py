@@ -1,11 +1,12 @@
 """Searches for a sequential order of the operations on a group of files (Wing and Gong)."""
 
-import math
+import collections
 import posixpath
 
 from .history import INDEFINITE_OUTCOMES
 
 READ_KINDS = ("read", "reread", "list")
+COPY_KINDS = ("rename", "rename_over", "snapshot")
 
 
 def get_permitted_outcomes(files, operation):
@@ -37,44 +38,67 @@ def apply_operation(files, operation):
     result = dict(files)
     if kind in ("create", "replace", "write"):
         result[path] = operation["token"]
-    if kind in ("rename", "rename_over", "snapshot"):
+    if kind in COPY_KINDS:
         result[operation["destination"]] = files[path]
     if kind in ("rename", "rename_over", "remove", "delete", "purge"):
         result.pop(path, None)
     return result
 
 
+def select_relevant_operations(history):
+    """Drops operations that constrain nothing, and merges the tokens that no read has returned."""
+    read_tokens = {token for item in history for token in item.get("tokens", ())}
+    return sorted(
+        ({**item, "token": item.get("token") if item.get("token") in read_tokens else None}
+         for item in history
+         if item["outcome"] not in ("refused", "denied")
+         and not (item["kind"] in READ_KINDS and item["outcome"] in INDEFINITE_OUTCOMES)),
+        key=lambda item: item["start"])
+
+
 def find_unexplained_operation(history):
     """Returns None if `history` is linearizable, else the operation that no order gets past.
 
     An operation with an indefinite outcome takes effect at any time after its start, or never.
+    Orders that use fewer of those are tried first, and make their supersets redundant.
     """
-    operations = sorted(
-        (item for item in history
-         if item["outcome"] not in ("refused", "denied")
-         and not (item["kind"] in READ_KINDS and item["outcome"] in INDEFINITE_OUTCOMES)),
-        key=lambda item: item["start"])
-    ends = [math.inf if item["outcome"] in INDEFINITE_OUTCOMES else item["end"]
-            for item in operations]
-    stack = [(tuple(range(len(operations))), {})]
-    visited = set()
-    furthest_index = None
-    while stack:
-        pending, files = stack.pop()
-        first_index = min(pending, key=ends.__getitem__, default=None)
-        if first_index is None or ends[first_index] == math.inf:
+    operations = select_relevant_operations(history)
+    indefinite = [index for index, item in enumerate(operations)
+                  if item["outcome"] in INDEFINITE_OUTCOMES]
+    definite = sorted(set(range(len(operations))).difference(indefinite),
+                      key=lambda index: operations[index]["end"])
+    queue = collections.deque([(tuple(definite), frozenset(), {})])
+    visited = collections.defaultdict(list)
+    furthest_index = definite[0] if definite else None
+    while queue:
+        pending, used, files = queue.popleft()
+        if not pending:
             return None
-        if furthest_index is None or ends[first_index] > ends[furthest_index]:
-            furthest_index = first_index
-        candidates = [index for index in pending if operations[index]["start"] <= ends[first_index]]
-        # The last one pushed, which is the first to end, is tried first.
-        for index in sorted(candidates, key=ends.__getitem__, reverse=True):
-            next_files = apply_operation(files, operations[index])
-            if next_files is None:
-                continue
-            next_pending = tuple(other for other in pending if other != index)
-            key = (next_pending, frozenset(next_files.items()))
-            if key not in visited:
-                visited.add(key)
-                stack.append((next_pending, next_files))
+        used_sets = visited[pending, frozenset(files.items())]
+        if any(other <= used for other in used_sets):
+            continue
+        used_sets.append(used)
+        end = operations[pending[0]]["end"]
+        if end > operations[furthest_index]["end"]:
+            furthest_index = pending[0]
+        for index in reversed(pending):
+            if operations[index]["start"] <= end:
+                if (result := apply_operation(files, operations[index])) is not None:
+                    remaining = tuple(other for other in pending if other != index)
+                    queue.appendleft((remaining, used, result))
+        for index in select_distinct_operations(operations, indefinite, used, end):
+            if (result := apply_operation(files, operations[index])) not in (None, files):
+                queue.append((pending, used | {index}, result))
     return operations[furthest_index]
+
+
+def select_distinct_operations(operations, indexes, used, latest_start):
+    """Of unused operations with the same effect, returns only the first."""
+    index_by_effect = {}
+    for index in indexes:
+        item = operations[index]
+        if index not in used and item["start"] <= latest_start:
+            destination = item["destination"] if item["kind"] in COPY_KINDS else None
+            effect = (item["kind"], item["path"], destination, item["token"])
+            index_by_effect.setdefault(effect, index)
+    return index_by_effect.values()
