@@ -54,13 +54,11 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
 Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::HandleDrain(
     RequestContext context, Message<proto::DrainRequest> request) {
   CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
-  const std::string encoded_request = request.header.SerializeAsString();
-  if (std::exchange(last_audited_drain_, encoded_request) != encoded_request) {
+  if (!request.header.is_poll()) {
     WriteAuditRecord(log_.GetState(), context.principal, request.header);
   }
   absl::StatusOr<proto::DrainResponse> response = co_await controller_.Drain(request.header);
   if (response.ok()) co_return Message<proto::DrainResponse>{*std::move(response)};
-  last_audited_drain_.clear();
   WriteAuditRecord(log_.GetState(), context.principal, request.header, response.status());
   co_return response.status();
 }

@@ -35,8 +35,6 @@ class AdministrationService {
   CommandLog& log_;
   ClusterController& controller_;
   TeamLoadTracker& team_load_;
-  // `rackfs drain` polls with the request that started the drain, which is audited only once.
-  std::string last_audited_drain_;
 };
 
 }  // namespace rackfs

@@ -36,6 +36,24 @@ def test_drain_of_one_of_three_racks_fails(cluster):
     assert cluster.find_underreplicated_chunks(["/file", "/after"]) == []
 
 
+def test_waiting_drain_does_not_undo_cancellation(cluster):
+    def is_draining():
+        return any(disk["is_draining"]
+                   for server in cluster.get_report("status", "--servers")["servers"]
+                   for disk in server["disks"])
+
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1")
+    cluster.write_file("/file", CONTENT)
+    cluster.run_command("background", "--set=rebalance=0%", "--set=repair=0%")
+    server = cluster.get_report("locate", "/file")[0]["replicas"][0]["server"]
+    with cluster.start_command("drain", server, "--timeout=20s") as drain:
+        wait_until(is_draining)
+        cluster.run_command("drain", "--cancel", server)
+
+    assert drain.returncode == 1
+    assert not is_draining()
+
+
 def test_maintenance_postpones_death(cluster):
     cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1",
                         settings={"liveness.dead_timeout": "1s"})

@@ -35,13 +35,14 @@ absl::Status PrintDrainProgress(const std::string& target, const proto::DrainRes
   return FlushOutput();
 }
 
-absl::Status WaitForDrain(Client& client, const proto::DrainRequest& request, Duration timeout) {
+absl::Status WaitForDrain(Client& client, proto::DrainRequest request, Duration timeout) {
   uint64_t previous_count = 0;
   TimePoint progress_time;
   TimePoint next_report_time;
   while (true) {
     ASSIGN_OR_RETURN(const proto::DrainResponse progress, DrainTarget(client, request).Get());
     if (progress.remaining_replicas() == 0) return PrintDrainProgress(request.target(), progress);
+    request.set_is_poll(true);
     const TimePoint now = std::chrono::steady_clock::now();
     if (progress.remaining_replicas() != previous_count) progress_time = now;
     previous_count = progress.remaining_replicas();

@@ -79,6 +79,10 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
     // A deposed leader must not report that removal is safe.
     CO_RETURN_IF_ERROR(co_await context.master.WaitForReadIndex(context.GetTime() +
                                                                 LeaderContext::kDefaultTimeout));
+  } else if (request.is_poll()) {
+    co_return absl::AbortedError(absl::StrFormat(
+        "the drain of %s was cancelled, or a disk was added; it is not safe to remove",
+        request.target()));
   } else {
     if (is_draining) {
       CO_RETURN_IF_ERROR(CheckRemainingRacks(context.GetServers(), disks, request.target()));
