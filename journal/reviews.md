@@ -125,3 +125,11 @@ Judged and left:
 - **`sendfile` and `mmap`** through an open descriptor can return old bytes until the next `open` or `stat`.
 - **A grant reveals whether the grantee's team exists,** and access by file id whether that id exists.
 - **Quotas count logical bytes,** so open chunks and overwritten ranges occupy space that no quota limits.
+
+## A false failure of the log fuzzer
+
+`log_format_fuzzer` overwrites part of a valid segment and requires each parsed record to be an original one. It failed
+on an input that set a sector's payload length to 0 **and its checksum to the matching value**: libFuzzer traces
+comparisons, and had copied the expected CRC into the input. That sector is a valid encoding of an empty record, so the
+parser was right. The fuzzer now accepts a different record only if a changed sector has a correct checksum, which it
+computes without the parser. With the parser's checksum comparison removed, it still fails within a second.
