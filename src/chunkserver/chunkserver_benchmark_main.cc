@@ -10,6 +10,7 @@
 #include <CLI/CLI.hpp>
 
 #include "chunkserver/chunkserver.h"
+#include "common/percentile.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 #include "protocol/signed_message.h"
@@ -105,8 +106,8 @@ class Benchmark {
     std::ranges::sort(latencies_);
     absl::PrintF("%-12s %6.0f MB/s %6.2f CPU s/GiB  p50 %7.2f ms  p99 %7.2f ms\n", name,
                  bytes / ToSeconds(runtime_.GetTime() - start) / 1e6, cpu_seconds / bytes * kGiB,
-                 1e3 * ToSeconds(latencies_[latencies_.size() / 2]),
-                 1e3 * ToSeconds(latencies_[latencies_.size() * 99 / 100]));
+                 1e3 * ToSeconds(GetPercentile(latencies_, 50)),
+                 1e3 * ToSeconds(GetPercentile(latencies_, 99)));
   }
 
   Task<> RunStream(Operation operation, uint64_t stream, uint64_t frame_step) {

@@ -12,6 +12,7 @@
 
 #include "common/clock.h"
 #include "common/constants.h"
+#include "common/percentile.h"
 #include "common/status.h"
 #include "common/units.h"
 #include "rackfs/client.h"
@@ -73,8 +74,7 @@ absl::Status MeasureAppends(Client& client, const Buffer& pattern) {
   }
   std::ranges::sort(latencies_ms);
   std::cout << absl::StrFormat("64 KiB append: p50 %.2f ms, p99 %.2f ms\n",
-                               latencies_ms[kAppendCount / 2],
-                               latencies_ms[kAppendCount * 99 / 100]);
+                               GetPercentile(latencies_ms, 50), GetPercentile(latencies_ms, 99));
   return absl::OkStatus();
 }
 

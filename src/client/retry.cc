@@ -9,6 +9,8 @@
 namespace rackfs {
 namespace {
 
+constexpr Duration kMinDelay = 10ms;
+
 // The first bounds the time that it takes to notice a new leader or a recovered server.
 constexpr Duration kMaxFailureDelay = 200ms;
 constexpr Duration kMaxOverloadDelay = 1s;
@@ -44,8 +46,9 @@ double DecayingSum::GetValue(TimePoint now) const {
 }
 
 Duration Backoff::GetNextDelay(Runtime& runtime, const absl::Status& error) {
-  delay_ = std::min(2 * delay_, IsOverloaded(error) ? kMaxOverloadDelay : kMaxFailureDelay);
-  return GetRetryDelay(error).value_or(0s) + runtime.AddJitter(delay_);
+  const Duration delay =
+      backoff_.AdvanceDelay(kMinDelay, IsOverloaded(error) ? kMaxOverloadDelay : kMaxFailureDelay);
+  return GetRetryDelay(error).value_or(0s) + runtime.AddJitter(delay);
 }
 
 Task<bool> Backoff::WaitForRetry(Runtime& runtime, absl::Status error, TimePoint deadline) {

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include "common/exponential_backoff.h"
 #include "runtime/runtime.h"
 
 namespace rackfs {
@@ -55,7 +56,7 @@ class Backoff {
   Task<bool> WaitForRetry(Runtime& runtime, absl::Status error, TimePoint deadline);
 
  private:
-  Duration delay_ = 5ms;
+  ExponentialBackoff backoff_;
 };
 
 // The smoothed mean and deviation of a latency, as in RFC 6298.

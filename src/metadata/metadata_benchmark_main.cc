@@ -9,6 +9,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "common/percentile.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/state_driver.h"
 
@@ -189,7 +190,7 @@ class Benchmark : public StateDriver {
     const double mean =
         std::accumulate(samples.begin(), samples.end(), 0.0) / static_cast<double>(samples.size());
     absl::PrintF("%-52s count=%-8d mean=%.2fus p99=%.1fus max=%.0fus\n", name, samples.size(), mean,
-                 samples[samples.size() * 99 / 100], samples.back());
+                 GetPercentile(samples, 99), samples.back());
   }
 
   std::mt19937_64 random_{std::random_device()()};

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <spdlog/spdlog.h>
 
+#include "common/percentile.h"
 #include "paxos/paxos_node.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/testing.h"
@@ -124,7 +125,7 @@ class BenchmarkMaster {
         static_cast<double>(latencies.size()) / ToSeconds(runtime_.GetTime() - start_time);
     co_await runtime_.Offload([&] { std::ranges::sort(latencies); });
     const auto get_percentile_ms = [&](size_t percentile) {
-      return 1000 * ToSeconds(latencies[(latencies.size() - 1) * percentile / 100]);
+      return 1000 * ToSeconds(GetPercentile(latencies, percentile));
     };
     absl::PrintF("%-6s concurrency=%d rate=%.0f/s p50=%.3fms p99=%.3fms max=%.1fms\n", name,
                  concurrency, rate, get_percentile_ms(50), get_percentile_ms(99),

@@ -5,6 +5,8 @@
 #include <absl/strings/str_cat.h>
 #include <nlohmann/json.hpp>
 
+#include "common/percentile.h"
+
 namespace rackfs {
 namespace {
 
@@ -25,8 +27,7 @@ Json SummarizeLatencies(std::vector<Duration> latencies) {
   std::ranges::sort(latencies);
   const auto get_percentile_ms = [&](size_t percent) -> Json {
     if (latencies.empty()) return nullptr;
-    const Duration latency = latencies[(latencies.size() * percent + 99) / 100 - 1];
-    return static_cast<double>(latency / 1us) / 1000;
+    return static_cast<double>(GetPercentile(latencies, percent) / 1us) / 1000;
   };
   return {{"count", latencies.size()},
           {"p50_ms", get_percentile_ms(50)},

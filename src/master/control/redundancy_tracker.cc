@@ -96,8 +96,9 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   const bool is_unreadable = outcome == proto::REPLICA_OUTCOME_DAMAGED;
   history.failed_destination = is_unreadable ? std::nullopt : destination;
   history.has_unreadable_block |= is_unreadable;
-  const Duration delay = std::min(kMinBackoff * (1 << std::min(history.failure_count++, 16U)),
-                                  is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
+  ++history.failure_count;
+  const Duration delay =
+      backoff.delays.AdvanceDelay(kMinBackoff, is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
   backoff_timers_.erase({backoff.end_time, chunk_id});
   backoff.end_time = context_.GetTime() + delay;
   backoff.reachable_disks = ListReachableDisks(chunk_id);

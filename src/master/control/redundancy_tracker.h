@@ -9,6 +9,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "common/exponential_backoff.h"
 #include "master/control/leader_context.h"
 #include "master/control/repair_queue.h"
 #include "proto/administration.pb.h"
@@ -58,6 +59,7 @@ class RedundancyTracker {
   static constexpr size_t kSlotsPerPage = 1 << 16;
 
   struct Backoff {
+    ExponentialBackoff delays;
     RepairHistory history;
     TimePoint end_time;
     // The reachable replicas at the time of the failure. A change ends the backoff.

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "common/exponential_backoff.h"
 #include "master/control/leader_context.h"
 
 namespace rackfs {
@@ -48,7 +49,7 @@ class WorkQueue {
   struct Entry {
     TimePoint due_time = kNoDeadline;
     TimePoint backoff_end_time;
-    Duration backoff{};
+    ExponentialBackoff backoff;
     bool is_running = false;
   };
 
@@ -77,8 +78,9 @@ class WorkQueue {
     const Entry finished_entry = entries_.extract(key).mapped();
     if (!status.ok()) {
       Entry& entry = entries_[key];
-      entry.backoff = std::clamp(2 * finished_entry.backoff, kMinBackoff, kMaxBackoff);
-      entry.backoff_end_time = context_.GetTime() + context_.runtime.AddJitter(entry.backoff);
+      entry.backoff = finished_entry.backoff;
+      const Duration delay = entry.backoff.AdvanceDelay(kMinBackoff, kMaxBackoff);
+      entry.backoff_end_time = context_.GetTime() + context_.runtime.AddJitter(delay);
       Schedule(key);
     } else if (finished_entry.due_time != kNoDeadline) {
       Schedule(key, finished_entry.due_time - context_.GetTime());
