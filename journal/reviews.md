@@ -122,7 +122,7 @@ Judged and left:
   behind backdates deletions, whose trash then expires early. Five masters are not affected.
 - **Chunk tokens and heartbeat replies** use the local clock until a majority of clocks has been read. That can
   lengthen or shorten the life of a token.
-- **`sendfile` and `mmap`** through an open descriptor can return old bytes until the next `open` or `stat`.
+- **`sendfile` and `splice`** through an open descriptor could return old bytes; see [mount-page-cache.md](mount-page-cache.md).
 - **A grant reveals whether the grantee's team exists,** and access by file id whether that id exists.
 - **Quotas count logical bytes,** so open chunks and overwritten ranges occupy space that no quota limits.
 

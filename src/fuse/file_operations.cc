@@ -1,11 +1,13 @@
 // The operations of FileSystem on open files.
 #include <fcntl.h>
 
+#include <atomic>
 #include <climits>
 
 #include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
+#include "fuse/process_mappings.h"
 #include "fuse/read_cursor.h"
 
 namespace rackfs {
@@ -24,6 +26,8 @@ struct FileSystem::Descriptor {
   uint64_t initial_failure_count;
   bool is_writable;
   ReadCursor reads;
+  // Set by the first read for a memory mapping, which keeps the descriptor open.
+  std::atomic<bool> is_mapped = false;
 };
 
 absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name,
@@ -56,11 +60,17 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
   return absl::OkStatus();
 }
 
-// NOLINTBEGIN(readability-convert-member-functions-to-static): operations are member pointers.
-
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size_t size,
                                   off_t offset, fuse_file_info* file) {
   Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
+  // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
+  if (file->lock_owner == 0 && !descriptor.is_mapped) {
+    if (!HasMappedFile(fuse_req_ctx(request)->pid, device_, descriptor.file_id)) {
+      return absl::InvalidArgumentError("only memory mappings may use the page cache");
+    }
+    descriptor.is_mapped = true;
+  }
   descriptor.writes->Drain();
   ASSIGN_OR_RETURN(std::vector<Buffer> parts, descriptor.reads.Read(offset, size));
   // The reply header takes one more vector.
@@ -106,10 +116,10 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int 
   return absl::OkStatus();
 }
 
-// NOLINTEND(readability-convert-member-functions-to-static)
-
-absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t /*inode*/,
-                                     fuse_file_info* file) {
+absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if (GetHandle<Descriptor>(*file)->is_mapped) {
+    fuse_lowlevel_notify_inval_inode(session_, inode, /*off=*/0, /*len=*/0);
+  }
   DetachDescriptor(*file);
   fuse_reply_err(request, 0);
   return absl::OkStatus();

@@ -28,6 +28,12 @@ class FileSystem {
   FileSystem(Client& client, std::string root_path, const FileInfo& root)
       : client_(client), nodes_(std::move(root_path), root.file_id) {}
 
+  // Must precede the first operation. `device` is the st_dev of the mount.
+  void AttachSession(fuse_session* session, dev_t device) {
+    session_ = session;
+    device_ = device;
+  }
+
   // Names, in namespace_operations.cc.
   absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);
   absl::Status ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count);
@@ -85,6 +91,8 @@ class FileSystem {
 
   Client& client_;
   NodeTable nodes_;
+  fuse_session* session_ = nullptr;
+  dev_t device_ = 0;
 
   struct OpenInode {
     std::shared_ptr<WriteQueue> writes;

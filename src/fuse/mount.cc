@@ -1,5 +1,9 @@
 #include "fuse/mount.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
 #include <cerrno>
 #include <filesystem>
 
@@ -34,8 +38,8 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_write = kMiB;
   // ReadCursor recognizes a sequential reader by the order of its requests. The kernel clears
-  // set-user-ID bits itself. FUSE_CAP_AUTO_INVAL_DATA stays, because splice() and mmap() use the
-  // page cache despite direct I/O.
+  // set-user-ID bits itself. FUSE_CAP_AUTO_INVAL_DATA stays, because mmap() uses the page cache
+  // despite direct I/O.
   connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_HANDLE_KILLPRIV);
 }
 
@@ -64,15 +68,24 @@ constexpr fuse_lowlevel_ops kOperations = {
     .create = DispatchOperation<&FileSystem::CreateFile>,
 };
 
-absl::Status RunSession(fuse_session* session, const MountOptions& options) {
+absl::Status RunSession(fuse_session* session, FileSystem& file_system,
+                        const MountOptions& options) {
   if (fuse_set_signal_handlers(session) != 0)
     return absl::InternalError("cannot set signal handlers");
   const absl::Cleanup remove_handlers = [&] { fuse_remove_signal_handlers(session); };
+  std::error_code ignored_error;
+  const std::string mount_path = std::filesystem::canonical(options.mount_point, ignored_error);
   if (fuse_session_mount(session, options.mount_point.c_str()) != 0) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "cannot mount at %s; check /dev/fuse and the fuse3 package", options.mount_point));
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
+  // Nothing serves requests yet, and AT_STATX_DONT_SYNC sends none.
+  struct statx root = {};
+  if (statx(AT_FDCWD, mount_path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &root) != 0) {
+    return absl::ErrnoToStatus(errno, "statx " + options.mount_point);
+  }
+  file_system.AttachSession(session, makedev(root.stx_dev_major, root.stx_dev_minor));
   if (options.on_mounted) options.on_mounted();
 
   const std::unique_ptr<fuse_loop_config, decltype(&fuse_loop_cfg_destroy)> config(
@@ -107,7 +120,7 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
       fuse_session_destroy);
   if (session == nullptr) return absl::InternalError("cannot create the FUSE session");
 
-  absl::Status status = RunSession(session.get(), options);
+  absl::Status status = RunSession(session.get(), file_system, options);
   status.Update(file_system.FlushAllFiles());
   return status;
 }

@@ -6,7 +6,9 @@ import ctypes
 import errno
 import filecmp
 import itertools
+import mmap
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -238,19 +240,51 @@ def test_seekdir_after_a_removal_skips_no_entry(mount):
         libc.closedir(stream)
 
 
-def test_sendfile_sees_the_write_of_another_client(shared_cluster, directory, mount, tmp_path):
-    def send_content(source):
-        with open(tmp_path / "output", "w+b", buffering=0) as output:
-            os.sendfile(output.fileno(), source.fileno(), 0, 100)
-            return os.pread(output.fileno(), 100, 0)
+def read_with_sendfile(descriptor, write_end):
+    return os.sendfile(write_end, descriptor, 0, 100)
 
-    (mount / "file").write_bytes(b"old")
-    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as other_mount:
-        with open(mount / "file", "rb", buffering=0) as file:
-            assert send_content(file) == b"old"
-            (other_mount / "file").write_bytes(b"newer")
-            os.fstat(file.fileno())
-            assert send_content(file) == b"newer"
-            (other_mount / "file").write_bytes(b"final")
-            os.fstat(file.fileno())
-            assert send_content(file) == b"final"
+
+def read_with_splice(descriptor, write_end):
+    return os.splice(descriptor, write_end, 100, offset_src=0)
+
+
+@pytest.mark.parametrize("send_content", [read_with_sendfile, read_with_splice])
+def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, send_content):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    read_end, write_end = os.pipe()
+    with open(mount / "file", "rb", buffering=0) as file:
+        for content in (b"old", b"new", b"longer"):
+            shared_cluster.run_command("write", "-", f"{directory}/file", "--offset=0",
+                                       stdin=content)
+            try:
+                assert os.read(read_end, send_content(file.fileno(), write_end)) == content
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+                assert os.pread(file.fileno(), 100, 0) == content
+    os.close(read_end)
+    os.close(write_end)
+
+
+def test_programs_copy_without_sendfile(mount, tmp_path):
+    content = generate_bytes(3 * MIB + 5)
+    (mount / "file").write_bytes(content)
+    run_program("cp", mount / "file", mount / "copy")
+    shutil.copyfile(mount / "copy", tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == content
+
+
+def test_new_private_mapping_is_current(shared_cluster, directory, mount):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    with open(mount / "file", "rb", buffering=0) as file:
+        assert get_errno(mmap.mmap, file.fileno(), 0, mmap.MAP_SHARED,
+                         mmap.PROT_READ) == errno.ENODEV
+        for content in (b"old", b"new", b"longer"):
+            shared_cluster.run_command("write", "-", f"{directory}/file", "--offset=0",
+                                       stdin=content)
+            with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                assert mapping[:] == content
+
+
+def test_executable_runs_from_the_mount(mount):
+    shutil.copy("/bin/echo", mount)
+    assert run_program(mount / "echo", "text") == b"text\n"
