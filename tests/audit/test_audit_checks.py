@@ -141,6 +141,14 @@ def test_failover_time_is_not_checked_across_an_outage_of_unknown_length():
     assert not list(CHECKS["failover_time"](events))
 
 
+def test_saved_record_remembers_an_expected_outage(tmp_path):
+    HistoryWriter(tmp_path, "faults").write_event("expected_outage")
+    for event in create_record().values():
+        HistoryWriter(tmp_path, "record").write_event(event.pop("type"), **event)
+    assert report_results(tmp_path)
+    assert "not run failover_time" in (tmp_path / "report.txt").read_text()
+
+
 def test_every_check_has_an_alteration():
     assert {check_name for check_name, _, _ in ALTERATIONS} == set(CHECKS)
 
