@@ -24,9 +24,12 @@ constexpr int kReplyTimeDivisor = 8;
 
 constexpr uint64_t kCheckBufferBytes = kMaxFrameBytes;
 
-int64_t GetMasterTimeMs(ServerContext& server) {
+// Only a server without masters, as in chunkserver_benchmark, uses its own clock.
+absl::StatusOr<int64_t> GetMasterTimeMs(ServerContext& server) {
+  if (server.options.master_addresses.empty()) return server.runtime.GetUnixTimeMs();
   const std::optional<int64_t> offset_ms = server.exchange.GetMasterView().clock_offset_ms;
-  if (!offset_ms) return server.runtime.GetUnixTimeMs();
+  if (!offset_ms)
+    return absl::UnavailableError("no master has sent the time by which tokens expire");
   return ToMilliseconds(server.runtime.GetTime().time_since_epoch()) + *offset_ms;
 }
 
@@ -50,7 +53,8 @@ absl::StatusOr<proto::ChunkGrant> CheckToken(ServerContext& server, const std::s
         grant->chunk_id(), operation, offset, length, grant->operation(), grant->offset(),
         grant->length()));
   }
-  if (const int64_t time_ms = GetMasterTimeMs(server); time_ms > grant->expiry_unix_ms()) {
+  ASSIGN_OR_RETURN(const int64_t time_ms, GetMasterTimeMs(server));
+  if (time_ms > grant->expiry_unix_ms()) {
     return WithReason(
         absl::PermissionDeniedError(absl::StrFormat(
             "chunk token has expired: chunk_id=%016x expiry_unix_ms=%d time_unix_ms=%d",

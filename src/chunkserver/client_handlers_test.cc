@@ -218,6 +218,19 @@ TEST_F(TokenTest, CoversOnlyItsOperationAndRange) {
       Await(Call(kWriteChunkMethod, first_, request, Buffer::CopyFrom("data"))).status()));
 }
 
+TEST_F(TokenTest, IsNotCheckedAgainstTheLocalClockAfterARestart) {
+  const std::string expired_token = SignGrant(grant_);
+  world_.RunFor(2min);
+  first_.host->ShiftWallClock(-1h);
+  sends_time_ = false;
+  RestartNode(first_);
+  world_.RunFor(2s);
+  EXPECT_TRUE(absl::IsUnavailable(ReadWithToken(expired_token)));
+  sends_time_ = true;
+  world_.RunFor(2s);
+  EXPECT_EQ(GetReason(ReadWithToken(expired_token)), ErrorReason::kTokenExpired);
+}
+
 TEST_F(TokenTest, ExpiresByTheClockOfTheMasters) {
   first_.host->ShiftWallClock(24h);
   world_.RunFor(59s);

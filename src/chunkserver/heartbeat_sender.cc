@@ -1,7 +1,6 @@
 #include "chunkserver/heartbeat_sender.h"
 
 #include <algorithm>
-#include <limits>
 
 #include <spdlog/spdlog.h>
 
@@ -76,19 +75,24 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
   MasterReply& entry = replies_[reply.master_name()];
   if (reply.sequence() <= entry.sequence) return;
   entry = {.sequence = reply.sequence(),
-           .clock_offset_ms =
-               reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch()),
            .host_server_count = reply.host_server_count(),
            .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()}};
+  if (reply.has_time_unix_ms()) {
+    entry.clock_offset_ms =
+        reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());
+  }
   std::erase_if(replies_, [this](const auto& item) { return !IsRecent(item.second.sequence); });
 
   // Any master may have issued a token, so it expires by the earliest of their clocks.
-  int64_t clock_offset_ms = std::numeric_limits<int64_t>::max();
+  std::optional<int64_t> clock_offset_ms;
   uint32_t host_server_count = 1;
   for (const auto& [name, master] : replies_) {
-    clock_offset_ms = std::min(clock_offset_ms, master.clock_offset_ms);
+    if (master.clock_offset_ms && (!clock_offset_ms || master.clock_offset_ms < clock_offset_ms)) {
+      clock_offset_ms = master.clock_offset_ms;
+    }
     host_server_count = std::max(host_server_count, master.host_server_count);
   }
+  if (!clock_offset_ms) clock_offset_ms = exchange_.GetMasterView().clock_offset_ms;
   exchange_.PublishMasterView({clock_offset_ms, host_server_count});
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -29,7 +30,7 @@ class HeartbeatSender {
  private:
   struct MasterReply {
     uint64_t sequence = 0;
-    int64_t clock_offset_ms = 0;
+    std::optional<int64_t> clock_offset_ms;
     uint32_t host_server_count = 0;
     std::vector<Address> master_addresses;
   };

@@ -296,6 +296,7 @@ class ChunkserverFixture {
   proto::LeaderStamp stamp_;
   // The template of heartbeat replies.
   proto::HeartbeatReply heartbeat_reply_;
+  bool sends_time_ = true;
   std::map<std::string, proto::Heartbeat> heartbeats_;
 
  private:
@@ -323,7 +324,7 @@ class ChunkserverFixture {
       reply.set_format_version(kHeartbeatFormatVersion);
       reply.set_boot_id(heartbeat.boot_id());
       reply.set_sequence(heartbeat.sequence());
-      reply.set_time_unix_ms(runtime_.GetUnixTimeMs());
+      if (sends_time_) reply.set_time_unix_ms(runtime_.GetUnixTimeMs());
       socket->Send(datagram.peer,
                    keys_.Sign(SignaturePurpose::kHeartbeatReply, reply.SerializeAsString()));
     }

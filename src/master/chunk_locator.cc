@@ -33,6 +33,11 @@ void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
   chunk.set_write_token(SignGrant(std::move(grant)));
 }
 
+absl::Status ChunkLocator::CheckCanSignTokens() const {
+  if (liveness_.HasClusterTime()) return absl::OkStatus();
+  return absl::UnavailableError("the clocks of a majority of the masters are not known yet");
+}
+
 void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details) const {
   const ChunkId chunk_id = extent.extent().chunk_id();
   if (chunk_id == 0) return;

@@ -24,6 +24,9 @@ class ChunkLocator {
   // Adds addresses, the capacity and a write token.
   void CompleteAllocation(proto::AllocatedChunk& chunk) const;
 
+  // Returns Unavailable until the cluster time, which dates the tokens, is known.
+  absl::Status CheckCanSignTokens() const;
+
   // Adds the replicas and a read token for the range of the extent, unless it is a hole.
   void LocateExtent(proto::LocatedExtent& extent, bool include_details) const;
 

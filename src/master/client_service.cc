@@ -162,6 +162,7 @@ absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
 
 absl::Status ClientService::CompleteQueryResponse(const proto::QueryRequest& request,
                                                   proto::QueryResponse& response) {
+  if (!response.extents().empty()) RETURN_IF_ERROR(locator_.CheckCanSignTokens());
   for (proto::LocatedExtent& extent : *response.mutable_extents()) {
     locator_.LocateExtent(extent, request.lookup_extents().include_replica_details());
   }

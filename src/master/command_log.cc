@@ -43,7 +43,9 @@ template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
   if (!liveness_.HasClusterTime()) return RefuseWithoutClusterTime<Result>();
   command.set_format_version(kCommandFormatVersion);
-  command.set_time_unix_ms(GetClusterTimeMs());
+  const ClusterTime time = liveness_.GetClusterTime();
+  command.set_time_unix_ms(time.earliest_ms);
+  command.set_time_uncertainty_ms(time.latest_ms - time.earliest_ms);
   return ParseResult<Result>(log_.Propose(command.SerializeAsString(), deadline));
 }
 

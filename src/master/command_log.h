@@ -24,7 +24,9 @@ class CommandLog : public MasterContext {
   ReplicatedLog& GetLog() { return log_; }
   const MetadataState& GetState() const { return state_; }
   const ClusterState& GetClusterState() const override { return state_.GetClusterState(); }
-  int64_t GetClusterTimeMs() const { return liveness_.GetClusterTimeMs(); }
+
+  // The time that a command proposed now would carry.
+  int64_t GetCommandTimeMs() const { return liveness_.GetClusterTime().earliest_ms; }
 
   void SetClusterObserver(ClusterObserver* observer) override {
     state_.SetClusterObserver(observer);

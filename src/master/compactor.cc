@@ -36,7 +36,7 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   };
   CompactionPlanner planner(log_.GetState(), {.chunk_bytes = settings_.chunk_bytes,
                                               .max_version = idle_version_,
-                                              .time_unix_ms = log_.GetClusterTimeMs(),
+                                              .time_unix_ms = log_.GetCommandTimeMs(),
                                               .is_chunk_readable = is_chunk_readable});
   Batch batch;
   int64_t slice_count = 0;

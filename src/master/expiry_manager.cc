@@ -114,7 +114,7 @@ Task<> ExpiryManager::MaintainNamespace() {
   maintenance.set_staging_lifetime_ms(ToMilliseconds(settings_.staging_lifetime));
   while (true) {
     const bool is_needed = log_.GetLog().GetLeadership() &&
-                           log_.GetState().NeedsMaintenance(log_.GetClusterTimeMs(), maintenance);
+                           log_.GetState().NeedsMaintenance(log_.GetCommandTimeMs(), maintenance);
     if (is_needed && (co_await log_.ProposeInternalCommand(command)).ok()) continue;
     co_await runtime_.Sleep(kMaintenancePollInterval);
   }

@@ -33,7 +33,7 @@ void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment)
   DetachInode(slot);
   Inode& inode = tables_.inodes.GetMutable(slot);
   inode.name = std::move(key);
-  detachment.time_unix_ms = time_unix_ms_;
+  detachment.time_unix_ms = tables_.cluster.GetLatestTimeUnixMs();
   inode.detachment = std::make_shared<Detachment>(std::move(detachment));
   AttachInode(slot, InodeState::kStaged);
 }
@@ -42,7 +42,8 @@ void FileTree::TrashInode(InodeSlot slot, std::string path) {
   const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
   Inode& inode = tables_.inodes.GetMutable(slot);
-  inode.detachment = std::make_shared<Detachment>(team_id, time_unix_ms_, std::move(path));
+  inode.detachment =
+      std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(), std::move(path));
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kTrashed);
 }

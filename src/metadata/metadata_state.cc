@@ -24,10 +24,10 @@ namespace {
 
 using metadata::Tables;
 
-// Keeps conversions to nanoseconds and differences of times from overflowing.
-int64_t ClampTime(int64_t time_unix_ms) {
-  return std::clamp<int64_t>(time_unix_ms, 0, std::numeric_limits<int64_t>::max() / 1'000'000);
-}
+// Keeps conversions to nanoseconds and sums and differences of times from overflowing.
+constexpr int64_t kMaxTimeMs = std::numeric_limits<int64_t>::max() / 1'000'000;
+
+int64_t ClampTime(int64_t time_unix_ms) { return std::clamp<int64_t>(time_unix_ms, 0, kMaxTimeMs); }
 
 absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
                                 int64_t time_unix_ms) {
@@ -83,7 +83,8 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   Tables& tables = *tables_;
   const int64_t time_unix_ms = ClampTime(parsed.time_unix_ms());
   const size_t garbage_count = metadata::GetGarbageCount(tables);
-  tables.cluster.BeginCommand(log_index, time_unix_ms);
+  tables.cluster.BeginCommand(log_index, time_unix_ms,
+                              std::min<uint64_t>(parsed.time_uncertainty_ms(), kMaxTimeMs));
   std::string result =
       parsed.has_client()
           ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)

@@ -32,7 +32,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, Fa
       SimulatedCluster::GetRackName(random_.GetBelow(cluster_.GetOptions().rack_count)));
   std::erase_if(damageable_nodes_, [](const ServerNode* node) { return node->is_master; });
   damageable_nodes_.push_back(
-      &cluster_.GetNodes()[random_.GetBelow(SimulatedCluster::kMasterCount)]);
+      &cluster_.GetNodes()[random_.GetBelow(cluster_.GetOptions().master_count)]);
 }
 
 void FaultInjector::StartFaults() {

@@ -153,7 +153,7 @@ void InvariantChecker::RecordSilences() {
                                                  other.host->GetInterface());
         });
     const bool is_silent = !node.IsRunning() || node.process->IsPaused() ||
-                           unreachable_count > SimulatedCluster::kMasterCount / 2;
+                           unreachable_count > cluster_.GetOptions().master_count / 2;
     // A server sends no heartbeats until its startup has completed.
     TimePoint& time = last_silence_times_[node.GetName()];
     time = is_silent ? world.GetTime() : std::max(time, std::min(node.ready_time, world.GetTime()));

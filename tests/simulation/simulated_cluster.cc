@@ -21,7 +21,7 @@ Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
 SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions options)
     : options_(options), keys_(*ClusterKeys::Create({std::string(32, 'k')})), world_(seed) {
   world_.GetNetwork().GetConditions() = options_.network;
-  for (size_t index = 0; index < kMasterCount; ++index) {
+  for (size_t index = 0; index < options_.master_count; ++index) {
     AddNode(absl::StrFormat("master%d", index), index, /*is_master=*/true);
   }
   for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
@@ -116,7 +116,7 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
                         .use_encryption = options_.use_encryption,
                         .bandwidth = options_.bandwidth,
                         .settings = options_.master};
-  for (size_t index = 0; index < kMasterCount; ++index) {
+  for (size_t index = 0; index < options_.master_count; ++index) {
     const ServerNode& member = nodes_[index];
     options.initial_members.push_back(
         {member.GetName(), GetAddress(member), member.host->GetRack()});
@@ -164,8 +164,8 @@ Task<> SimulatedCluster::SuperviseStartup(ServerNode& node) {
 
 std::vector<Address> SimulatedCluster::GetMasterAddresses() const {
   std::vector<Address> addresses;
-  addresses.reserve(kMasterCount);
-  for (size_t index = 0; index < kMasterCount; ++index)
+  addresses.reserve(options_.master_count);
+  for (size_t index = 0; index < options_.master_count; ++index)
     addresses.push_back(GetAddress(nodes_[index]));
   return addresses;
 }

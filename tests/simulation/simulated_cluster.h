@@ -14,6 +14,7 @@ namespace rackfs {
 
 // The defaults scale chunks and timeouts down, so that a minute covers repair and deletion.
 struct SimulatedClusterOptions {
+  size_t master_count = 5;
   size_t rack_count = 5;
   size_t chunkservers_per_rack = 2;
   size_t disks_per_chunkserver = 1;
@@ -60,14 +61,12 @@ struct ClientNode {
   ClientCore* core = nullptr;
 };
 
-// The production masters, chunkservers and clients in a SimulatedWorld. Master N is in "rackN" for
-// N below five, and the chunkservers are in the first `rack_count` racks.
+// The production masters, chunkservers and clients in a SimulatedWorld. Master N is in "rackN",
+// and the chunkservers are in the first `rack_count` racks.
 //
 // Thread ownership: one thread.
 class SimulatedCluster {
  public:
-  static constexpr size_t kMasterCount = 5;
-
   // Starts all servers. They run when the world does.
   SimulatedCluster(uint64_t seed, SimulatedClusterOptions options);
 

@@ -113,8 +113,10 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
   reply.set_master_name(master_name_);
   {
     const MutexLock lock(mutex_);
-    reply.set_time_unix_ms(ToMilliseconds(runtime_.GetTime().time_since_epoch()) +
-                           reply_content_.clock_offset_ms);
+    if (reply_content_.clock_offset_ms) {
+      reply.set_time_unix_ms(ToMilliseconds(runtime_.GetTime().time_since_epoch()) +
+                             *reply_content_.clock_offset_ms);
+    }
     reply.mutable_master_addresses()->Add(reply_content_.master_addresses.begin(),
                                           reply_content_.master_addresses.end());
     const auto count = host_server_counts_.find(heartbeat.name());

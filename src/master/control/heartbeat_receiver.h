@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,8 +37,8 @@ class HeartbeatReceiver {
   };
 
   struct ReplyContent {
-    // Added to the monotonic time to get the cluster time.
-    int64_t clock_offset_ms = 0;
+    // Added to the monotonic time to get the cluster time, if that is known.
+    std::optional<int64_t> clock_offset_ms;
     std::vector<Address> master_addresses;
   };
 

@@ -36,8 +36,7 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       master_name_(std::move(master_name)),
       receiver_(heartbeat_runtime, std::move(keys), master_name_),
       collection_mutex_(runtime, 1),
-      clock_offset_ms_(runtime.GetUnixTimeMs() - GetMonotonicMs()) {
-  receiver_.SetReplyContent({.clock_offset_ms = clock_offset_ms_});
+      clock_offsets_(ClusterTime() + (runtime.GetUnixTimeMs() - GetMonotonicMs())) {
   rpc_server.RegisterHandler(
       kGetLivenessViewMethod,
       [this](auto /*context*/,
@@ -86,8 +85,6 @@ Duration LivenessMonitor::GetLocalSilence(ServerIndex server_index) const {
 Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
   return GetSilence(majority_silences_, server_index);
 }
-
-int64_t LivenessMonitor::GetClusterTimeMs() const { return GetMonotonicMs() + clock_offset_ms_; }
 
 int64_t LivenessMonitor::GetMonotonicMs() const {
   return ToMilliseconds(runtime_.GetTime().time_since_epoch());
@@ -181,10 +178,13 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
 
 void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   std::vector<const PeerView*> fresh_views;
-  std::vector<int64_t> clock_offsets_ms = {runtime_.GetUnixTimeMs() - GetMonotonicMs()};
+  std::vector<int64_t> clock_offsets_ms;
   HeartbeatReceiver::ReplyContent reply_content;
   for (const MemberStatus& status : members) {
     reply_content.master_addresses.push_back(status.member.address);
+    if (status.member.name == master_name_) {
+      clock_offsets_ms.push_back(runtime_.GetUnixTimeMs() - GetMonotonicMs());
+    }
     const auto view = peer_views_.find(status.member.name);
     if (view == peer_views_.end() || view->second.request_time == TimePoint::min()) continue;
     // The clock of an unreachable master is extrapolated.
@@ -196,13 +196,11 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   UpdateMajoritySilences(fresh_views, majority);
   UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
-  if (clock_offsets_ms.size() >= majority) {
-    // The lower median errs toward keeping trash and retention locks longer.
-    std::ranges::sort(clock_offsets_ms);
-    clock_offset_ms_ = clock_offsets_ms[(clock_offsets_ms.size() - 1) / 2];
+  if (const auto offsets = CombineClocks(std::move(clock_offsets_ms), members.size())) {
+    clock_offsets_ = *offsets;
     has_cluster_time_ = true;
   }
-  reply_content.clock_offset_ms = clock_offset_ms_;
+  if (has_cluster_time_) reply_content.clock_offset_ms = clock_offsets_.median_ms;
   receiver_.SetReplyContent(std::move(reply_content));
 }
 

@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "master/control/cluster_clock.h"
 #include "master/control/heartbeat_receiver.h"
 #include "master/control/master_context.h"
 #include "proto/liveness.pb.h"
@@ -48,9 +49,9 @@ class LivenessMonitor {
   // zero.
   Duration GetMajoritySilence(ServerIndex server_index) const;
 
-  // The median of the masters' wall clocks, which one wrong clock cannot move.
-  // Until HasClusterTime() is true, this is the local wall clock.
-  int64_t GetClusterTimeMs() const;
+  // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
+  ClusterTime GetClusterTime() const { return clock_offsets_ + GetMonotonicMs(); }
+  int64_t GetClusterTimeMs() const { return GetClusterTime().median_ms; }
 
   // True once the clocks of a majority of the masters have been read.
   bool HasClusterTime() const { return has_cluster_time_; }
@@ -90,7 +91,8 @@ class LivenessMonitor {
   std::vector<Duration> majority_silences_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
   absl::btree_map<std::string, PeerView> peer_views_;
-  int64_t clock_offset_ms_ = 0;
+  // The cluster time at monotonic time zero.
+  ClusterTime clock_offsets_;
   bool has_cluster_time_ = false;
   size_t published_server_count_ = 0;
 

@@ -12,9 +12,11 @@ constexpr size_t kMaxOpenChunksPerSession = 4096;
 
 }  // namespace
 
-void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms) {
+void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms,
+                                uint64_t time_uncertainty_ms) {
   log_index_ = log_index;
   time_unix_ms_ = time_unix_ms;
+  latest_time_unix_ms_ = time_unix_ms + static_cast<int64_t>(time_uncertainty_ms);
 }
 
 void ClusterState::EndCommand() {
@@ -85,7 +87,7 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       background_policy_.MergeFrom(command.update_background_policy());
       return absl::OkStatus();
     case proto::ClusterCommand::kStartBackup:
-      backup_holds_.StartBackup(log_index_, time_unix_ms_);
+      backup_holds_.StartBackup(log_index_, latest_time_unix_ms_);
       return absl::OkStatus();
     case proto::ClusterCommand::kFinishBackup:
       backup_holds_.FinishBackup(command.finish_backup().log_index());

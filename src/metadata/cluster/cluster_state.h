@@ -53,8 +53,12 @@ class ClusterObserver {
 class ClusterState {
  public:
   // Bracket every command of the log, including those of clients.
-  void BeginCommand(LogIndex log_index, int64_t time_unix_ms);
+  void BeginCommand(LogIndex log_index, int64_t time_unix_ms, uint64_t time_uncertainty_ms = 0);
   void EndCommand();
+
+  // The latest time at which the current command may have been proposed. A lifetime that starts at
+  // this time is not shortened by a wrong clock.
+  int64_t GetLatestTimeUnixMs() const { return latest_time_unix_ms_; }
 
   // proto/cluster.proto describes each operation.
   absl::Status ApplyCommand(const proto::ClusterCommand& command);
@@ -179,6 +183,7 @@ class ClusterState {
   // Valid during one command.
   LogIndex log_index_ = 0;
   int64_t time_unix_ms_ = 0;
+  int64_t latest_time_unix_ms_ = 0;
   std::vector<ChunkId> collection_candidates_;
 
   ClusterObserver* observer_ = nullptr;

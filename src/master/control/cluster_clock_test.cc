@@ -1,0 +1,26 @@
+#include "master/control/cluster_clock.h"
+
+#include "common/testing.h"
+
+namespace rackfs {
+namespace {
+
+TEST(ClusterClockTest, RequiresAMajority) {
+  EXPECT_EQ(CombineClocks({}, 0), std::nullopt);
+  EXPECT_EQ(CombineClocks({100}, 3), std::nullopt);
+  EXPECT_EQ(CombineClocks({100, 100}, 5), std::nullopt);
+}
+
+TEST(ClusterClockTest, AllClocksYieldTheMedian) {
+  EXPECT_EQ(CombineClocks({100}, 1), (ClusterTime{100, 100, 100}));
+  EXPECT_EQ(CombineClocks({900, 100, 1, 100, 100}, 5), (ClusterTime{100, 100, 100}));
+}
+
+TEST(ClusterClockTest, BoundsIncludeTheTrueTimeDespiteAWrongMinority) {
+  EXPECT_EQ(CombineClocks({100, 1}, 3), (ClusterTime{1, 1, 100}));
+  EXPECT_EQ(CombineClocks({900, 100, 900}, 5), (ClusterTime{100, 900, 900}));
+  EXPECT_EQ(CombineClocks({1, 100, 1, 100}, 5), (ClusterTime{1, 1, 100}));
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,100 @@
+// Wrong clocks on a minority of the masters, while the others are not all running.
+#include "simulation/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class WrongClockTest : public ControlTest {
+ protected:
+  // Restarts all masters but the last, whose clock the others then do not know.
+  void RestartWithWrongClocks(size_t wrong_clock_count, Duration offset) {
+    Nodes masters = SelectNodes("master");
+    CutPower(masters);
+    for (size_t index = 0; index < wrong_clock_count; ++index) {
+      masters[index]->host->ShiftWallClock(offset);
+    }
+    masters.pop_back();
+    StartNodes(masters);
+    GetWorld().RunFor(5s);
+  }
+
+  absl::Status RemoveFile() { return client_.RunTask(client_.core->Remove("/data/file", {})); }
+
+  void ExpectTrashSurvivesReturnOfLastMaster() {
+    StartNodes(SelectNodes("master"));
+    GetWorld().RunFor(10s);
+    EXPECT_EQ(FetchStatus().chunks().total(), 1);
+  }
+
+  const Duration offset_ = 2 * options_.master.trash_lifetime;
+};
+
+TEST_F(WrongClockTest, OneSlowClockOfTwoDoesNotShortenTrashLifetime) {
+  options_.master_count = 3;
+  StartCluster(1);
+  RestartWithWrongClocks(1, -offset_);
+  ASSERT_OK(RemoveFile());
+  ExpectTrashSurvivesReturnOfLastMaster();
+}
+
+TEST_F(WrongClockTest, TwoSlowClocksOfFourDoNotShortenTrashLifetime) {
+  StartCluster(1);
+  RestartWithWrongClocks(2, -offset_);
+  ASSERT_OK(RemoveFile());
+  ExpectTrashSurvivesReturnOfLastMaster();
+}
+
+TEST_F(WrongClockTest, TwoFastClocksOfThreeDoNotEndRetentionLock) {
+  StartCluster(1);
+  const Nodes masters = SelectNodes("master");
+  const int64_t end_unix_ms = masters[0]->host->GetUnixTimeMs() + ToMilliseconds(1h);
+  ASSERT_OK(client_.RunTask(
+      client_.core->UpdateFile("/data/file", {.retain_until_unix_ms = end_unix_ms})));
+  ServerNode* first_leader = cluster_->FindLeader();
+  Nodes followers = masters;
+  std::erase(followers, first_leader);
+  // followers[0] recovers without reading the clocks of the two masters that then fail.
+  CutPower({followers[0]});
+  for (const ServerNode* other : {followers[2], followers[3]}) {
+    GetWorld().GetNetwork().PartitionOneWay(followers[0]->GetName(), other->GetName());
+  }
+  StartNodes({followers[0]});
+  GetWorld().RunFor(5s);
+  CutPower({followers[2], followers[3]});
+  for (int attempt_count = 0; cluster_->FindLeader() != followers[0]; ++attempt_count) {
+    ASSERT_LT(attempt_count, 100);
+    GetWorld().GetNetwork().IsolateHost(first_leader->GetName());
+    GetWorld().RunFor(3s);
+    first_leader->host->GetInterface().is_isolated = false;
+    GetWorld().RunFor(3s);
+  }
+  for (ServerNode* master : {followers[0], followers[1]}) master->host->ShiftWallClock(offset_);
+  GetWorld().RunFor(2s);
+
+  EXPECT_EQ(GetReason(RemoveFile()), ErrorReason::kRetentionLocked);
+}
+
+TEST_F(WrongClockTest, MasterThatKnowsOnlyItsOwnClockSignsNoToken) {
+  StartCluster(1);
+  const ServerNode* leader = cluster_->FindLeader();
+  Nodes followers = SelectNodes("master");
+  std::erase(followers, leader);
+  ServerNode* master = followers.back();
+  CutPower({master});
+  master->host->ShiftWallClock(offset_);
+  for (const ServerNode* other : followers) {
+    GetWorld().GetNetwork().PartitionOneWay(master->GetName(), other->GetName());
+  }
+  StartNodes({master});
+  GetWorld().RunFor(10s);
+  const ClientNode reader = cluster_->StartClient("reader", 5s);
+  for (const ServerNode* other : SelectNodes("master")) {
+    if (other != master) GetWorld().GetNetwork().PartitionOneWay("reader", other->GetName());
+  }
+
+  EXPECT_OK(reader.RunTask(reader.core->GetFileInfo("/data/file")));
+  EXPECT_TRUE(IsRetryable(reader.RunTask(reader.core->ReadFile("/data/file")).status()));
+}
+
+}  // namespace
+}  // namespace rackfs
