@@ -76,15 +76,9 @@ void BufferPool::ToggleUnits(Segment& segment, size_t first_unit, size_t unit_co
 }
 
 void BufferPool::ReleaseUnits(SegmentList::iterator segment, size_t first_unit, size_t unit_count) {
-  SegmentList released_segments;
   const MutexLock lock(mutex_);
   ToggleUnits(*segment, first_unit, unit_count);
   segment->free_unit_count += unit_count;
-  if (segment->free_unit_count == kUnitCount &&
-      std::cmp_greater(std::ranges::count(segments_, kUnitCount, &Segment::free_unit_count),
-                       kMaxIdleSegmentCount)) {
-    released_segments.splice(released_segments.end(), segments_, segment);
-  }
 }
 
 }  // namespace rackfs

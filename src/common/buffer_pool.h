@@ -18,8 +18,6 @@ namespace rackfs {
 class BufferPool {
  public:
   static constexpr size_t kSegmentBytes = 8 * kMiB;
-  // Unused segments beyond this many are unmapped at once.
-  static constexpr size_t kMaxIdleSegmentCount = 4;
 
   // The pool of Buffer::Allocate().
   static BufferPool& GetInstance();

@@ -42,14 +42,13 @@ TEST(BufferPoolTest, ReusesAdjacentFreeRangesForLargerAllocation) {
   EXPECT_EQ(pool.GetMappedBytes(), BufferPool::kSegmentBytes);
 }
 
-TEST(BufferPoolTest, BoundsIdleMemoryAndReleasesItAfterOneIdlePeriod) {
+TEST(BufferPoolTest, KeepsUnusedSegmentsForOneIdlePeriod) {
   BufferPool pool;
   std::vector<std::shared_ptr<char>> buffers(10);
   for (auto& buffer : buffers) buffer = pool.AllocateBytes(BufferPool::kSegmentBytes);
   buffers.resize(1);
   pool.ReleaseIdleSegments();
-  EXPECT_EQ(pool.GetMappedBytes(),
-            (1 + BufferPool::kMaxIdleSegmentCount) * BufferPool::kSegmentBytes);
+  EXPECT_EQ(pool.GetMappedBytes(), 10 * BufferPool::kSegmentBytes);
 
   pool.ReleaseIdleSegments();
   EXPECT_EQ(pool.GetMappedBytes(), BufferPool::kSegmentBytes);
