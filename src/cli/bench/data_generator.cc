@@ -1,8 +1,6 @@
 #include "cli/bench/data_generator.h"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <random>
 
 #include "common/constants.h"
@@ -14,6 +12,41 @@ namespace {
 constexpr size_t kSegmentBytes = 64 * kKiB;
 constexpr size_t kWindowRangeBytes = 128 * kKiB;
 
+// Each segment is the sum of two windows of the random pool, at offsets drawn for that segment.
+struct Segment {
+  char GetByte(size_t index) const {
+    return static_cast<char>(first[index] + (second[index] ^ mask));
+  }
+
+  const char* first;
+  const char* second;
+  char mask;
+  size_t length;
+};
+
+// Returns the rest of the segment that contains `offset`, cut at `max_length`.
+Segment LocateSegment(const std::vector<char>& pool, uint64_t stream_key, uint64_t offset,
+                      size_t max_length) {
+  const uint64_t hash = HashReplica(stream_key, offset / kSegmentBytes);
+  const size_t start = offset % kSegmentBytes;
+  return {.first = pool.data() + hash % kWindowRangeBytes + start,
+          .second = pool.data() + (hash >> 24) % kWindowRangeBytes + start,
+          .mask = static_cast<char>(hash >> 56),
+          .length = std::min(max_length, kSegmentBytes - start)};
+}
+
+void FillSegment(Segment segment, char* output) {
+  for (size_t index = 0; index < segment.length; ++index) output[index] = segment.GetByte(index);
+}
+
+bool MatchesSegment(Segment segment, const char* bytes) {
+  char difference = 0;
+  for (size_t index = 0; index < segment.length; ++index) {
+    difference = static_cast<char>(difference | (bytes[index] ^ segment.GetByte(index)));
+  }
+  return difference == 0;
+}
+
 }  // namespace
 
 DataGenerator::DataGenerator(uint64_t seed) : pool_(kWindowRangeBytes + kSegmentBytes) {
@@ -22,36 +55,22 @@ DataGenerator::DataGenerator(uint64_t seed) : pool_(kWindowRangeBytes + kSegment
 
 Buffer DataGenerator::GenerateBytes(uint64_t stream_key, uint64_t offset, size_t length) const {
   Buffer buffer = Buffer::Allocate(length);
-  FillBytes(stream_key, offset, {buffer.data(), length});
+  for (size_t index = 0; index < length;) {
+    const Segment segment = LocateSegment(pool_, stream_key, offset + index, length - index);
+    FillSegment(segment, buffer.data() + index);
+    index += segment.length;
+  }
   return buffer;
 }
 
 bool DataGenerator::VerifyBytes(uint64_t stream_key, uint64_t offset,
                                 std::string_view bytes) const {
-  std::array<char, 16 * kKiB> expected;
-  for (size_t index = 0; index < bytes.size(); index += expected.size()) {
-    const size_t length = std::min(expected.size(), bytes.size() - index);
-    FillBytes(stream_key, offset + index, {expected.data(), length});
-    if (std::memcmp(expected.data(), bytes.data() + index, length) != 0) return false;
+  for (size_t index = 0; index < bytes.size();) {
+    const Segment segment = LocateSegment(pool_, stream_key, offset + index, bytes.size() - index);
+    if (!MatchesSegment(segment, bytes.data() + index)) return false;
+    index += segment.length;
   }
   return true;
-}
-
-// Each segment is the sum of two windows of the random pool, at offsets drawn for that segment.
-void DataGenerator::FillBytes(uint64_t stream_key, uint64_t offset, std::span<char> output) const {
-  while (!output.empty()) {
-    const uint64_t hash = HashReplica(stream_key, offset / kSegmentBytes);
-    const size_t start = offset % kSegmentBytes;
-    const size_t length = std::min(output.size(), kSegmentBytes - start);
-    const char* first = pool_.data() + hash % kWindowRangeBytes + start;
-    const char* second = pool_.data() + (hash >> 24) % kWindowRangeBytes + start;
-    const auto mask = static_cast<char>(hash >> 56);
-    std::transform(first, first + length, second, output.data(), [mask](char left, char right) {
-      return static_cast<char>(left + (right ^ mask));
-    });
-    offset += length;
-    output = output.subspan(length);
-  }
 }
 
 }  // namespace rackfs

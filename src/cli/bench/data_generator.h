@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string_view>
 #include <vector>
 
@@ -21,8 +20,6 @@ class DataGenerator {
   bool VerifyBytes(uint64_t stream_key, uint64_t offset, std::string_view bytes) const;
 
  private:
-  void FillBytes(uint64_t stream_key, uint64_t offset, std::span<char> output) const;
-
   std::vector<char> pool_;
 };
 
