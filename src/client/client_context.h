@@ -25,21 +25,29 @@ inline constexpr uint32_t kLargeReadLane = 2;
 inline constexpr uint32_t kFirstWriteLane = 3;
 inline constexpr uint32_t kWriteLaneCount = 2;
 
+class FetchWorkers;
+
+inline RpcClientOptions MakeRpcOptions(const ClientConfig& config) {
+  return {.key = {.identity = config.access_key, .secret = config.secret_key},
+          .require_encryption = config.encryption};
+}
+
 // The state that all operations of one client share.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 struct ClientContext {
-  ClientContext(Runtime& client_runtime, ClientConfig client_config)
-      : runtime(client_runtime), config(std::move(client_config)) {}
+  ClientContext(Runtime& client_runtime, ClientConfig client_config,
+                FetchWorkers* workers = nullptr)
+      : runtime(client_runtime), config(std::move(client_config)), fetch_workers(workers) {}
 
   // The time at which an operation fails unless it makes progress from now on.
   TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
 
   Runtime& runtime;
   const ClientConfig config;
-  RpcClient rpc{runtime,
-                {.key = {.identity = config.access_key, .secret = config.secret_key},
-                 .require_encryption = config.encryption}};
+  // May be null.
+  FetchWorkers* const fetch_workers;
+  RpcClient rpc{runtime, MakeRpcOptions(config)};
   RequestBudget retry_budget{
       runtime, {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 20}};
   RequestBudget hedge_budget{runtime,

@@ -36,8 +36,8 @@ Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> write
 
 }  // namespace
 
-ClientCore::ClientCore(Runtime& runtime, ClientConfig config)
-    : context_(std::make_unique<ClientContext>(runtime, std::move(config))),
+ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers)
+    : context_(std::make_unique<ClientContext>(runtime, std::move(config), fetch_workers)),
       record_appender_(std::make_unique<RecordAppender>(*context_)) {}
 
 ClientCore::~ClientCore() = default;

@@ -16,6 +16,7 @@
 namespace rackfs {
 
 struct ClientContext;
+class FetchWorkers;
 class RecordAppender;
 
 // The coroutine counterparts of FileReader, ReadStream and FileWriter.
@@ -50,8 +51,9 @@ class StreamWriter {
 // Lifetime: must outlive Runtime::Shutdown().
 class ClientCore {
  public:
-  // `config` must have at least one master.
-  ClientCore(Runtime& runtime, ClientConfig config);
+  // `config` must have at least one master. Without `fetch_workers`, which must outlive the core,
+  // all work runs on `runtime`.
+  ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers = nullptr);
   ~ClientCore();
 
   // Closes the session, waiting one second at most. Later mutations fail with Cancelled.

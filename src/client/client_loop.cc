@@ -20,6 +20,7 @@ void ClientLoop::Stop() {
   // A session that is not closed expires.
   closure.Get().IgnoreError();
   thread_.Stop();
+  fetch_workers_.Stop();
 }
 
 Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_core.h"
+#include "client/fetch_workers.h"
 #include "client/future_source.h"
 #include "common/mutex.h"
 #include "common/status.h"
@@ -19,7 +20,9 @@ namespace rackfs {
 // The Client calls Stop() before it drops its reference.
 class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
  public:
-  explicit ClientLoop(ClientConfig config) : core_(thread_.GetRuntime(), std::move(config)) {}
+  explicit ClientLoop(ClientConfig config)
+      : fetch_workers_(thread_.GetRuntime(), config),
+        core_(thread_.GetRuntime(), std::move(config), &fetch_workers_) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
 
@@ -78,6 +81,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   void ReleaseObject(std::shared_ptr<void> object);
 
   RuntimeThread thread_;
+  FetchWorkers fetch_workers_;
   ClientCore core_;
   Mutex mutex_;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

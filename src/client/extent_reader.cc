@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/attempt_set.h"
+#include "client/fetch_workers.h"
 #include "common/crc32c.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -25,6 +26,11 @@ constexpr size_t kMaxPreferenceCount = 8;
 constexpr uint64_t kMinRunBytes = 16 * kMiB;
 constexpr uint32_t kMinBacklogCount = 8;
 
+// Three spinning disks cannot supply this rate, so a reader that exceeds it need not avoid seeks.
+constexpr double kMinFastBytesPerSecond = 600e6;
+// A shorter read would not repay the connections of the fetch workers.
+constexpr uint64_t kMinFastBytes = 8 * kMiB;
+
 Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit permit,
                     ExtentPointer extent, size_t replica_index, FileRange chunk_range) {
   // Scrubbing finds the damage if the report is lost.
@@ -35,7 +41,7 @@ Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit p
 // Returns a nonempty verified prefix of the range.
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPointer extent,
                                                 size_t replica_index, uint64_t chunk_offset,
-                                                uint64_t length) {
+                                                uint64_t length, bool is_fast) {
   const proto::ReplicaLocation& replica = extent->replicas(replica_index);
   const ChunkId chunk_id = extent->extent().chunk_id();
   proto::ReadChunkRequest request;
@@ -46,21 +52,25 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
   const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
-  const auto reply =
-      co_await context.rpc.Call(kReadChunkMethod, replica.address(), std::move(request),
-                                {.deadline = start_time + timeout,
-                                 .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane});
+  ChunkFetch fetch{.address = replica.address(),
+                   .chunk_id = chunk_id,
+                   .request = std::move(request),
+                   .options = {.deadline = start_time + timeout,
+                               .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane}};
+  auto call = is_fast && context.fetch_workers != nullptr
+                  ? context.fetch_workers->FetchRange(replica_index, std::move(fetch))
+                  : FetchChunkRange(context.rpc, std::move(fetch));
+  const absl::StatusOr<FetchedRange> reply = co_await call;
   if (!reply.ok()) {
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();
   }
   health.RecordSuccess(replica.disk_id(), length, context.runtime.GetTime() - start_time,
-                       reply->header.disk_queue_length());
+                       reply->disk_queue_length);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();
 
-  VerifiedRange range =
-      VerifyReadReply(reply->header, reply->payload, chunk_id, chunk_offset, length);
+  const VerifiedRange& range = reply->range;
   if (range.is_corrupt) {
     const uint64_t intact_bytes = range.data.size();
     spdlog::debug("checksum mismatch: chunk_id={:016x} offset={} address={}", chunk_id,
@@ -143,6 +153,7 @@ Task<ExtentReader::Result> ExtentReader::FetchParts(PartFetcher fetch_part, uint
       break;
     }
     has_made_progress_ = true;
+    fetched_bytes_ += part->data.size();
     result.crc32c = CombineCrc32c(result.crc32c, part->crc32c, part->length);
     buffers.push_back(std::move(part->data));
     offset += part->length;
@@ -211,7 +222,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
     if (std::exchange(is_attempt_due, false) && started_count < order.size()) {
       const size_t index = order[started_count++];
       context_.read_health.RecordStart(extent->replicas(index).disk_id());
-      attempts.StartAttempt(index, ReadReplica(context_, extent, index, chunk_offset, length));
+      attempts.StartAttempt(index,
+                            ReadReplica(context_, extent, index, chunk_offset, length, IsFast()));
       start_time = runtime.GetTime();
     }
     const auto get_due_time = [&] {
@@ -275,12 +287,20 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
   co_return Part{{}, part.length, part.crc32c};
 }
 
+bool ExtentReader::IsFast() const {
+  return fetched_bytes_ >= kMinFastBytes &&
+         static_cast<double>(fetched_bytes_) >=
+             kMinFastBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
+}
+
 bool ExtentReader::MayRetry(const absl::Status& error) {
   return !IsOverloaded(error) || has_made_progress_ || context_.retry_budget.TryConsumeToken();
 }
 
 std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent,
                                                uint64_t chunk_offset) {
+  if (IsFast())
+    return context_.read_health.RankReplicas(extent.replicas(), /*preferred_disk_id=*/0);
   const ChunkId chunk_id = extent.extent().chunk_id();
   auto preference = std::ranges::find(preferences_, chunk_id, &Preference::chunk_id);
   if (preference == preferences_.end()) {

@@ -26,7 +26,10 @@ class ExtentReader {
 
   // Reads stay below `end_offset`, which is within the file.
   ExtentReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, uint64_t end_offset)
-      : context_(context), extents_(std::move(extents)), end_offset_(end_offset) {}
+      : context_(context),
+        extents_(std::move(extents)),
+        end_offset_(end_offset),
+        start_time_(context.runtime.GetTime()) {}
 
   // `length` is at most kMaxFrameBytes. Calls may be concurrent.
   Task<Result> ReadRange(uint64_t offset, uint64_t length);
@@ -67,16 +70,21 @@ class ExtentReader {
   Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset,
                                        uint64_t length);
 
+  // A fast reader spreads its requests over all replicas, and over the fetch workers.
+  bool IsFast() const;
+
   // A read that has not begun is retried after an overload refusal only within the retry budget.
   bool MayRetry(const absl::Status& error);
 
-  // Returns the replicas in the order in which to try them. The reads of a chunk keep to one disk,
-  // or to one disk for each long run if that disk cannot keep up.
+  // Returns the replicas in the order in which to try them. Unless the reader is fast, the reads of
+  // a chunk keep to one disk, or to one disk for each long run if that disk cannot keep up.
   std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
 
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
   const uint64_t end_offset_;
+  const TimePoint start_time_;
+  uint64_t fetched_bytes_ = 0;
   // The disks of the chunks that were read last.
   std::deque<Preference> preferences_;
   bool has_made_progress_ = false;
