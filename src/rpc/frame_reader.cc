@@ -39,6 +39,7 @@ Task<absl::StatusOr<Buffer>> FrameReader::ReadPayload(size_t length) {
   if (const size_t missing_bytes = length - head.size(); missing_bytes > 0) {
     // After a large payload, a large buffer would only copy more of the next one.
     if (length >= kMaxBufferBytes) last_read_bytes_ = 0;
+    may_have_input_ = true;
     CO_RETURN_IF_ERROR(
         (co_await stream_->Read(payload.Slice(head.size()), missing_bytes)).status());
   }
@@ -52,6 +53,7 @@ Task<absl::Status> FrameReader::SkipBytes(size_t length) {
     const size_t step_bytes = std::min(length, scratch.size());
     CO_RETURN_IF_ERROR((co_await stream_->Read(scratch.Slice(0, step_bytes), step_bytes)).status());
     length -= step_bytes;
+    may_have_input_ = true;
   }
   co_return absl::OkStatus();
 }
@@ -59,12 +61,13 @@ Task<absl::Status> FrameReader::SkipBytes(size_t length) {
 Task<absl::Status> FrameReader::FillBuffer(size_t length) {
   // A stream that always has data never suspends its reader, so the frames that were read last
   // would not be handled, and other connections would not be served.
-  if (!buffer_.empty()) co_await runtime_.Yield();
+  if (may_have_input_) co_await runtime_.Yield();
   PrepareBuffer(length);
   const size_t offset = buffered_bytes_.size();
   CO_ASSIGN_OR_RETURN(last_read_bytes_,
                       co_await stream_->Read(buffer_.Slice(offset), length - offset));
   buffered_bytes_ = {buffer_.data(), offset + last_read_bytes_};
+  may_have_input_ = buffered_bytes_.size() == buffer_.size();
   co_return absl::OkStatus();
 }
 

@@ -44,6 +44,8 @@ class FrameReader {
   std::string_view buffered_bytes_;
   // The size of the last buffered read, from which the size of the next buffer follows.
   size_t last_read_bytes_ = 0;
+  // The last read filled its destination, so the next may complete without suspending.
+  bool may_have_input_ = false;
 };
 
 }  // namespace rackfs

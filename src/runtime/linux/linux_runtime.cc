@@ -1,11 +1,8 @@
 #include "runtime/linux/linux_runtime.h"
 
+#include <algorithm>
 #include <random>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <openssl/rand.h>
 
 #include "common/buffer_pool.h"
@@ -16,20 +13,8 @@
 namespace rackfs {
 namespace {
 
-namespace asio = boost::asio;
-
 constexpr size_t kMaxOffloadThreadCount = 8;
 constexpr Duration kBufferReleasePeriod = 5s;
-
-// Returns idle buffer memory to the kernel periodically, until `timer` is destroyed.
-void ScheduleBufferRelease(asio::steady_timer& timer) {
-  timer.expires_after(kBufferReleasePeriod);
-  timer.async_wait([&timer](boost::system::error_code error) {
-    if (error) return;
-    BufferPool::GetInstance().ReleaseIdleSegments();
-    ScheduleBufferRelease(timer);
-  });
-}
 
 Task<> RunAndSetFlag(Task<> task, bool& is_complete) {
   co_await task;
@@ -39,14 +24,12 @@ Task<> RunAndSetFlag(Task<> task, bool& is_complete) {
 }  // namespace
 
 struct LinuxRuntime::State {
-  explicit State(Runtime& runtime)
-      : loop{runtime, io_context, std::make_shared<CallbackQueue>(io_context)} {}
+  explicit State(Runtime& runtime) : loop{runtime, reactor, callback_queue} {}
 
-  asio::io_context io_context{/*concurrency_hint=*/1};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
-  asio::steady_timer timer{io_context};
-  asio::steady_timer buffer_release_timer{io_context};
-  TimePoint timer_expiry = kNoDeadline;
+  std::shared_ptr<CallbackQueue> callback_queue = std::make_shared<CallbackQueue>();
+  Reactor reactor{*callback_queue};
+  TimePoint wakeup_time = kNoDeadline;
+  TimePoint buffer_release_time = std::chrono::steady_clock::now() + kBufferReleasePeriod;
   bool is_stop_requested = false;
   std::mt19937_64 random_generator;
   EventLoop loop;
@@ -58,7 +41,6 @@ LinuxRuntime::LinuxRuntime() : state_(std::make_unique<State>(*this)) {
   uint64_t seed = 0;
   LinuxRuntime::FillSecureRandom({reinterpret_cast<char*>(&seed), sizeof(seed)});
   state_->random_generator.seed(seed);
-  ScheduleBufferRelease(state_->buffer_release_timer);
 }
 
 LinuxRuntime::~LinuxRuntime() {
@@ -67,8 +49,26 @@ LinuxRuntime::~LinuxRuntime() {
 }
 
 void LinuxRuntime::Run() {
-  while (!state_->is_stop_requested) state_->io_context.run_one();
+  while (!state_->is_stop_requested) RunOnce(kNoDeadline);
   state_->is_stop_requested = false;
+}
+
+void LinuxRuntime::RunOnce(TimePoint deadline) {
+  state_->reactor.WaitForEvents(
+      std::min({deadline, state_->wakeup_time, state_->buffer_release_time}));
+  state_->callback_queue->RunCallbacks();
+  state_->wakeup_time = kNoDeadline;
+  RunPending();
+  if (const TimePoint now = GetTime(); now >= state_->buffer_release_time) {
+    BufferPool::GetInstance().ReleaseIdleSegments();
+    state_->buffer_release_time = now + kBufferReleasePeriod;
+  }
+}
+
+void LinuxRuntime::RunReady() {
+  do {
+    RunOnce(TimePoint::min());
+  } while (state_->wakeup_time == TimePoint::min());
 }
 
 void LinuxRuntime::Stop() {
@@ -80,7 +80,7 @@ void LinuxRuntime::RunTask(Task<> task) {
   bool is_complete = false;
   Spawn(RunAndSetFlag(std::move(task), is_complete));
   // NOLINTNEXTLINE(bugprone-infinite-loop): the spawned task sets the flag.
-  while (!is_complete) state_->io_context.run_one();
+  while (!is_complete) RunOnce(kNoDeadline);
 }
 
 TimePoint LinuxRuntime::GetTime() const { return std::chrono::steady_clock::now(); }
@@ -120,21 +120,7 @@ void LinuxRuntime::Post(absl::AnyInvocable<void()> callback) {
   });
 }
 
-void LinuxRuntime::RequestWakeup(TimePoint time) {
-  if (time == TimePoint::min()) {
-    asio::post(state_->io_context, [this] { RunPending(); });
-    return;
-  }
-  // An earlier expiry is harmless, and keeping it saves a system call.
-  if (time >= state_->timer_expiry) return;
-  state_->timer_expiry = time;
-  state_->timer.expires_at(time);
-  state_->timer.async_wait([this](boost::system::error_code error) {
-    if (error) return;
-    state_->timer_expiry = kNoDeadline;
-    RunPending();
-  });
-}
+void LinuxRuntime::RequestWakeup(TimePoint time) { state_->wakeup_time = time; }
 
 RuntimeThread::RuntimeThread()
     : thread_([this] {

@@ -25,6 +25,13 @@ class LinuxRuntime : public Runtime {
   // Runs the loop on the calling thread until Stop(). May be called again afterwards.
   void Run();
 
+  // Runs one iteration of the loop, after waiting until it has work or `deadline` has passed.
+  // Post() ends the wait. Can return early.
+  void RunOnce(TimePoint deadline);
+
+  // Runs iterations until no coroutine is runnable, without waiting.
+  void RunReady();
+
   // Makes the current Run() return, or the next one if the loop is not running. Thread-safe.
   void Stop();
 

@@ -59,6 +59,29 @@ TEST(LinuxRuntimeTest, RunsPostedCallbacksInOrderAndNoneAfterShutdown) {
   EXPECT_THAT(values, ElementsAre(0, 1, 2));
 }
 
+TEST(LinuxRuntimeTest, PostWakesALoopThatPollsOrSleeps) {
+  RuntimeThread thread;
+  for (int round = 0; round < 500; ++round) {
+    std::this_thread::sleep_for(round * 1us);
+    std::promise<void> completion;
+    const std::future<void> future = completion.get_future();
+    thread.GetRuntime().Post([promise = std::move(completion)]() mutable { promise.set_value(); });
+    // The periodic timer of the loop would hide a lost wakeup after 5 s.
+    ASSERT_EQ(future.wait_for(3s), std::future_status::ready);
+  }
+}
+
+TEST(LinuxRuntimeTest, RunReadyRunsPostedWorkWithoutWaitingForTimers) {
+  LinuxRuntime runtime;
+  std::vector<int> values;
+  runtime.Spawn(SleepAndRecord(runtime, runtime.GetTime() + 1h, 0, values));
+  runtime.Post([&] { runtime.Spawn(SleepAndRecord(runtime, TimePoint::min(), 1, values)); });
+  runtime.RunReady();
+  EXPECT_THAT(values, ElementsAre(1));
+  runtime.RunOnce(runtime.GetTime() + 1ms);
+  runtime.Shutdown();
+}
+
 TEST(LinuxRuntimeTest, OffloadsWorkToAnotherThread) {
   LinuxRuntime runtime;
   std::thread::id worker_id = std::this_thread::get_id();

@@ -2,32 +2,12 @@
 
 #include <netinet/in.h>
 #include <netinet/ip.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-
 #include "common/status.h"
-#include "runtime/synchronization.h"
 
 namespace rackfs {
-
-// Pending Asio handlers share this state, because they can outlive the socket and its coroutines.
-struct Socket::Watcher {
-  using Registration =
-      boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>;
-
-  explicit Watcher(const EventLoop& loop)
-      : registration(loop.io_context), readable(loop.runtime), writable(loop.runtime) {}
-
-  ConditionVariable& GetCondition(IoDirection direction) {
-    return direction == IoDirection::kRead ? readable : writable;
-  }
-
-  Registration registration;
-  ConditionVariable readable;
-  ConditionVariable writable;
-};
 
 absl::StatusOr<std::shared_ptr<Socket>> Socket::Open(const EventLoop& loop, int family, int type) {
   FileDescriptor descriptor(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -37,17 +17,20 @@ absl::StatusOr<std::shared_ptr<Socket>> Socket::Open(const EventLoop& loop, int 
 
 absl::StatusOr<std::shared_ptr<Socket>> Socket::Adopt(const EventLoop& loop,
                                                       FileDescriptor descriptor) {
-  auto watcher = std::make_shared<Watcher>(loop);
-  boost::system::error_code error;
-  if (watcher->registration.assign(descriptor.GetValue(), error)) {
-    return MakeSystemError(absl::StatusCode::kUnavailable, error.value(), "register", "socket");
+  auto socket = std::make_shared<Socket>(loop, std::move(descriptor));
+  if (absl::Status status = loop.reactor.AddDescriptor(socket->GetHandle(), *socket);
+      !status.ok()) {
+    socket->descriptor_.reset();
+    return status;
   }
-  return std::make_shared<Socket>(std::make_shared<FileDescriptor>(std::move(descriptor)),
-                                  std::move(watcher));
+  return socket;
 }
 
-Socket::Socket(SharedDescriptor descriptor, std::shared_ptr<Watcher> watcher)
-    : descriptor_(std::move(descriptor)), watcher_(std::move(watcher)) {}
+Socket::Socket(const EventLoop& loop, FileDescriptor descriptor)
+    : reactor_(loop.reactor),
+      descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
+      input_(loop.runtime),
+      output_(loop.runtime) {}
 
 void Socket::SetOption(int level, int name, int value) const {
   setsockopt(GetHandle(), level, name, &value, sizeof(value));
@@ -63,15 +46,14 @@ void Socket::SetTrafficClass(TrafficClass traffic_class) const {
 
 Task<absl::Status> Socket::WaitUntilReady(IoDirection direction, TimePoint deadline) {
   CO_RETURN_IF_ERROR(CheckOpen());
-  watcher_->registration.async_wait(
-      direction == IoDirection::kRead ? Watcher::Registration::wait_read
-                                      : Watcher::Registration::wait_write,
-      [watcher = watcher_, direction](boost::system::error_code /*error*/) {
-        watcher->GetCondition(direction).NotifyOne();
-      });
-  if (!co_await watcher_->GetCondition(direction).Wait(deadline)) {
+  if (direction == IoDirection::kWrite && !std::exchange(has_write_events_, true)) {
+    reactor_.EnableWriteEvents(GetHandle(), *this);
+  }
+  Readiness& readiness = direction == IoDirection::kRead ? input_ : output_;
+  if (!readiness.is_ready && !co_await readiness.change.Wait(deadline)) {
     co_return absl::DeadlineExceededError("connection attempt timed out");
   }
+  readiness.is_ready = direction == IoDirection::kRead && has_input_ended_;
   co_return CheckOpen();
 }
 
@@ -81,9 +63,24 @@ absl::Status Socket::CheckOpen() const {
 
 void Socket::Close() {
   if (!descriptor_) return;
-  // Cancels the waits without closing the descriptor.
-  watcher_->registration.release();
+  // Closing would not end the registration while a worker thread shares the descriptor.
+  reactor_.RemoveDescriptor(GetHandle());
   descriptor_.reset();
+  input_.change.NotifyOne();
+  output_.change.NotifyOne();
+}
+
+void Socket::HandleEvents(uint32_t events) {
+  const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  has_input_ended_ |= (events & (EPOLLRDHUP | EPOLLHUP)) != 0;
+  if (has_failed || (events & (EPOLLIN | EPOLLRDHUP)) != 0) {
+    input_.is_ready = true;
+    input_.change.NotifyOne();
+  }
+  if (has_failed || (events & EPOLLOUT) != 0) {
+    output_.is_ready = true;
+    output_.change.NotifyOne();
+  }
 }
 
 }  // namespace rackfs

@@ -6,6 +6,7 @@
 
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/system_call.h"
+#include "runtime/synchronization.h"
 
 namespace rackfs {
 
@@ -20,15 +21,15 @@ enum class IoDirection { kRead, kWrite };
 // A non-blocking socket whose readiness coroutines can await.
 //
 // Thread ownership: belongs to its loop.
-class Socket {
+class Socket final : private Reactor::Observer {
  public:
   // `family` and `type` are the arguments of socket(2).
   static absl::StatusOr<std::shared_ptr<Socket>> Open(const EventLoop& loop, int family, int type);
   static absl::StatusOr<std::shared_ptr<Socket>> Adopt(const EventLoop& loop,
                                                        FileDescriptor descriptor);
 
-  struct Watcher;
-  Socket(SharedDescriptor descriptor, std::shared_ptr<Watcher> watcher);
+  // For Adopt(), which registers the socket.
+  Socket(const EventLoop& loop, FileDescriptor descriptor);
   ~Socket() { Close(); }
 
   // The socket must be open.
@@ -39,8 +40,10 @@ class Socket {
   void SetOption(int level, int name, int value) const;
   void SetTrafficClass(TrafficClass traffic_class) const;
 
-  // Returns Unavailable if the socket is closed, and DeadlineExceeded at `deadline`. Readiness can
-  // be spurious. At most one wait per direction may be pending.
+  // Waits until the socket has become ready since the previous wait, so the caller must have read
+  // all input, or filled the send buffer. Readiness can be spurious. At most one wait per direction
+  // may be pending. Returns Unavailable if the socket is closed, and DeadlineExceeded at
+  // `deadline`.
   Task<absl::Status> WaitUntilReady(IoDirection direction, TimePoint deadline = kNoDeadline);
 
   // Returns Unavailable if the socket is closed.
@@ -50,8 +53,22 @@ class Socket {
   void Close();
 
  private:
+  struct Readiness {
+    explicit Readiness(Runtime& runtime) : change(runtime) {}
+
+    bool is_ready = false;
+    ConditionVariable change;
+  };
+
+  void HandleEvents(uint32_t events) override;
+
+  Reactor& reactor_;
   SharedDescriptor descriptor_;
-  std::shared_ptr<Watcher> watcher_;
+  Readiness input_;
+  Readiness output_;
+  bool has_write_events_ = false;
+  // The end of the input is reported once, possibly together with the last bytes.
+  bool has_input_ended_ = false;
 };
 
 }  // namespace rackfs

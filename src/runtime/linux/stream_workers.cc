@@ -16,6 +16,7 @@ constexpr double kOffloadUtilization = 0.6;
 
 StreamWorkers::StreamWorkers(const EventLoop& loop)
     : runtime_(loop.runtime),
+      reactor_(loop.reactor),
       transfer_thread_count_(
           std::min<size_t>(std::thread::hardware_concurrency() / 2, kMaxTransferThreadCount)),
       handshake_pool_(loop, "rackfs-tls", kMaxHandshakeThreadCount),
@@ -29,6 +30,8 @@ StreamWorkers::~StreamWorkers() {
 
 bool StreamWorkers::ShouldOffloadTransfer(uint64_t stream_id) {
   const TimePoint now = runtime_.GetTime();
+  // Bulk transfers are pipelined, so polling would cost CPU time and gain no throughput.
+  reactor_.SuspendPolling(now + kMeasurementWindow);
   if (now - window_start_ >= kMeasurementWindow) {
     const double utilization =
         ToSeconds(Duration(window_busy_ns_.exchange(0))) / ToSeconds(now - window_start_);

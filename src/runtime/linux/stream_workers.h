@@ -43,6 +43,7 @@ class StreamWorkers {
   bool ShouldOffloadTransfer(uint64_t stream_id);
 
   Runtime& runtime_;
+  Reactor& reactor_;
   uint64_t last_stream_id_ = 0;
   bool is_offloading_ = false;
 

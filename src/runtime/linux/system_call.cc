@@ -1,5 +1,6 @@
 #include "runtime/linux/system_call.h"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -22,6 +23,12 @@ absl::Status MakeSystemError(absl::StatusCode code, int error_number, std::strin
 
 absl::Status MakeSocketError(std::string_view operation, std::string_view subject) {
   return MakeSystemError(absl::StatusCode::kUnavailable, errno, operation, subject);
+}
+
+size_t GetAvailableCoreCount() {
+  cpu_set_t cores;
+  // The call fails on a machine with more cores than the mask can hold.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace rackfs

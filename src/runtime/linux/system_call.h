@@ -30,4 +30,7 @@ absl::Status MakeSystemError(absl::StatusCode code, int error_number, std::strin
 // Returns errno as an Unavailable error.
 absl::Status MakeSocketError(std::string_view operation, std::string_view subject = "socket");
 
+// Returns the number of cores in the affinity mask of the calling thread.
+size_t GetAvailableCoreCount();
+
 }  // namespace rackfs

@@ -29,7 +29,11 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) override {
     const std::shared_ptr<TcpStream> self = shared_from_this();
     size_t total_bytes = 0;
-    while (true) {
+    while (total_bytes < minimum_bytes) {
+      if (is_input_drained_) {
+        SetWakeupThreshold(minimum_bytes - total_bytes);
+        CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kRead));
+      }
       CO_RETURN_IF_ERROR(socket_->CheckOpen());
       auto receive = [transport = transport_, rest = destination.Slice(total_bytes)] {
         return transport->ReceiveBytes({rest.data(), rest.size()});
@@ -38,10 +42,9 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
                           co_await workers_.RunTransfer(stream_id_, minimum_bytes - total_bytes,
                                                         std::move(receive)));
       total_bytes += received_bytes;
-      if (total_bytes >= minimum_bytes) co_return total_bytes;
-      SetWakeupThreshold(minimum_bytes - total_bytes);
-      CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kRead));
+      is_input_drained_ = total_bytes < destination.size();
     }
+    co_return total_bytes;
   }
 
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
@@ -90,6 +93,8 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   std::shared_ptr<Transport> transport_;
   std::string identity_;
   size_t wakeup_threshold_bytes_ = 1;
+  // The last transfer emptied the socket, so another would only return EAGAIN.
+  bool is_input_drained_ = false;
   bool is_assured_ = false;
 };
 

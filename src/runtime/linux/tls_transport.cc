@@ -115,15 +115,18 @@ absl::StatusOr<size_t> TlsTransport::ReceiveBytes(std::span<char> destination) {
   // SSL_get_error() requires an empty error queue.
   ERR_clear_error();
   size_t total_bytes = 0;
+  bool is_socket_drained = false;
   while (total_bytes < destination.size()) {
     ASSIGN_OR_RETURN(const size_t record_bytes, DecryptRecord(destination.subspan(total_bytes)));
     total_bytes += record_bytes;
     if (record_bytes > 0) continue;
-    const absl::StatusOr<bool> has_input = ReceiveCiphertext(
-        std::min<size_t>(destination.size() - total_bytes + SSL3_RT_MAX_PLAIN_LENGTH, kBatchBytes));
+    if (is_socket_drained) break;
+    const size_t max_bytes =
+        std::min<size_t>(destination.size() - total_bytes + SSL3_RT_MAX_PLAIN_LENGTH, kBatchBytes);
+    const absl::StatusOr<bool> has_input = ReceiveCiphertext(max_bytes);
     // Bytes that precede the end of the stream are returned first. The next call fails again.
     if (!has_input.ok() && total_bytes == 0) return has_input.status();
-    if (!has_input.value_or(false)) break;
+    is_socket_drained = received_ciphertext_.size() < max_bytes;
   }
   return total_bytes;
 }
@@ -145,6 +148,7 @@ absl::StatusOr<bool> TlsTransport::ReceiveCiphertext(size_t max_bytes) {
 
 absl::StatusOr<size_t> TlsTransport::DecryptRecord(std::span<char> destination) {
   const MutexLock lock(mutex_);
+  if (received_ciphertext_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   size_t read_bytes = 0;
   if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &read_bytes) == 1) {
     return read_bytes;
