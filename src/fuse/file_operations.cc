@@ -18,6 +18,17 @@ prometheus::Counter& GetByteCounter(const std::string& kind) {
                     {{"kind", kind}});
 }
 
+void ReplyWithData(fuse_req_t request, std::vector<Buffer> parts) {
+  // The reply header takes one more vector.
+  if (parts.size() >= IOV_MAX) parts = {Buffer::Concatenate(parts)};
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Buffer& part : parts) vectors.push_back({part.data(), part.size()});
+  static prometheus::Counter& read_bytes = GetByteCounter("read");
+  for (const iovec& vector : vectors) read_bytes.Increment(static_cast<double>(vector.iov_len));
+  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+}
+
 }  // namespace
 
 struct FileSystem::Descriptor {
@@ -35,19 +46,33 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
   const NodeTable::Link link(parent, name);
   PublishOptions target;
   ASSIGN_OR_RETURN(target.path, nodes_.GetPath(link));
-  SetModeAttribute(mode, target.attributes);
-  absl::StatusOr<FileInfo> created = client_.WriteFile(target, {}).Get();
-  if (absl::IsAlreadyExists(created.status()) && (file->flags & O_EXCL) == 0) {
-    // Another client created the file after the kernel's lookup.
-    created = (file->flags & O_TRUNC) != 0 ? client_.Truncate(target.path, 0).Get()
-                                           : client_.OpenOrCreateFile(target.path).Get();
-  }
-  RETURN_IF_ERROR(created.status());
-  const fuse_entry_param entry = AddEntry(link, *created);
-  AttachDescriptor(entry.ino, *file);
-  // The kernel sends no release for an open that it has abandoned.
-  if (fuse_reply_create(request, &entry, file) != 0) DetachDescriptor(*file);
+  if ((mode & ALLPERMS) != kDefaultFileMode) SetModeAttribute(mode, target.attributes);
+  const auto send_reply = [=, this, file = *file](const FileInfo& created) {
+    ReplyToCreate(request, link, created, file);
+  };
+  const auto handle_result = [=, this, flags = file->flags](absl::StatusOr<FileInfo> created) {
+    if (created.ok()) {
+      send_reply(*created);
+    } else if (!absl::IsAlreadyExists(created.status()) || (flags & O_EXCL) != 0) {
+      ReplyWithError(request, created.status());
+    } else {
+      // Another client created the file after the kernel's lookup.
+      replies_.AddReply(request,
+                        (flags & O_TRUNC) != 0 ? client_.Truncate(target.path, 0)
+                                               : client_.OpenOrCreateFile(target.path),
+                        send_reply);
+    }
+  };
+  replies_.AddCallback(client_.WriteFile(target, {}), handle_result);
   return absl::OkStatus();
+}
+
+void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
+                               const FileInfo& created, fuse_file_info file) {
+  const fuse_entry_param entry = AddEntry(link, created);
+  AttachDescriptor(entry.ino, file);
+  // The kernel sends no release for an open that it has abandoned.
+  if (fuse_reply_create(request, &entry, &file) != 0) DetachDescriptor(file);
 }
 
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
@@ -72,15 +97,12 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
     descriptor.is_mapped = true;
   }
   descriptor.writes->Drain();
-  ASSIGN_OR_RETURN(std::vector<Buffer> parts, descriptor.reads.Read(offset, size));
-  // The reply header takes one more vector.
-  if (parts.size() >= IOV_MAX) parts = {Buffer::Concatenate(parts)};
-  std::vector<iovec> vectors;
-  vectors.reserve(parts.size());
-  for (const Buffer& part : parts) vectors.push_back({part.data(), part.size()});
-  static prometheus::Counter& read_bytes = GetByteCounter("read");
-  for (const iovec& vector : vectors) read_bytes.Increment(static_cast<double>(vector.iov_len));
-  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+  if (auto parts = descriptor.reads.ReadSequentially(offset, size)) {
+    ReplyWithData(request, *std::move(parts));
+  } else {
+    replies_.AddReply(request, descriptor.reads.ReadRange(offset, size),
+                      [request](Buffer data) { ReplyWithData(request, {std::move(data)}); });
+  }
   return absl::OkStatus();
 }
 
@@ -117,7 +139,10 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int 
 }
 
 absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  if (GetHandle<Descriptor>(*file)->is_mapped) {
+  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  // An asynchronous write can complete after the flush of close().
+  if (descriptor.is_writable) descriptor.writes->Drain();
+  if (descriptor.is_mapped) {
     fuse_lowlevel_notify_inval_inode(session_, inode, /*off=*/0, /*len=*/0);
   }
   DetachDescriptor(*file);
@@ -125,7 +150,8 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::FlushAllFiles() {
+absl::Status FileSystem::CompleteOperations() {
+  replies_.WaitUntilEmpty();
   const MutexLock lock(mutex_);
   absl::Status status;
   for (const auto& [file_id, open_inode] : open_inodes_) {
@@ -155,18 +181,18 @@ void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
     }
     writes = open_inode.writes;
   }
+  const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
   file.direct_io = 1;
+  file.noflush = !is_writable;
   file.fh = reinterpret_cast<uintptr_t>(new Descriptor{nodes_.GetFileId(inode),
                                                        writes,
                                                        writes->GetFailureCount(),
-                                                       (file.flags & O_ACCMODE) != O_RDONLY,
+is_writable,
                                                        {client_, GetReference(inode)}});
 }
 
 void FileSystem::DetachDescriptor(const fuse_file_info& file) {
   const std::unique_ptr<Descriptor> descriptor(GetHandle<Descriptor>(file));
-  // An asynchronous write can complete after the flush of close().
-  if (descriptor->is_writable) descriptor->writes->Drain();
   const MutexLock lock(mutex_);
   if (--open_inodes_[descriptor->file_id].descriptor_count == 0)
     open_inodes_.erase(descriptor->file_id);

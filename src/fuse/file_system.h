@@ -10,18 +10,20 @@
 #include "common/mutex.h"
 #include "fuse/node_table.h"
 #include "fuse/posix_mapping.h"
+#include "fuse/replies.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
 
-// The FUSE operations. Each has the parameters of its fuse_lowlevel_ops member, and either replies
-// to `request` and returns OK, or returns the error for the caller to reply with.
+// The FUSE operations. Each has the parameters of its fuse_lowlevel_ops member, and either returns
+// the error for the caller to reply with, or returns OK and replies to `request` itself. Frequent
+// operations reply later, from a thread of the client, which saves a thread wakeup.
 //
 // The kernel caches neither names, attributes nor data, so every call sees what other clients have
 // had acknowledged.
 //
-// Thread ownership: thread-safe; calls block. Lifetime: `client` must outlive it.
+// Thread ownership: thread-safe; calls may block. Lifetime: `client` must outlive it.
 class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
@@ -68,8 +70,9 @@ class FileSystem {
                         fuse_file_info* file);
   absl::Status ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
 
-  // Completes the writes of the descriptors that are still open when the mount ends.
-  absl::Status FlushAllFiles();
+  // Waits for the pending replies, and completes the writes of the descriptors that are still open
+  // when the mount ends.
+  absl::Status CompleteOperations();
 
  private:
   struct Descriptor;
@@ -81,6 +84,10 @@ class FileSystem {
   // Counts the lookup that a reply with the result gives to the kernel.
   fuse_entry_param AddEntry(const NodeTable::Link& link, const FileInfo& file);
 
+  // Replies to a create request, and opens `created`.
+  void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
+                     fuse_file_info file);
+
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.
@@ -91,6 +98,7 @@ class FileSystem {
 
   Client& client_;
   NodeTable nodes_;
+  PendingReplies replies_;
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
 

@@ -8,17 +8,15 @@
 #include <filesystem>
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
 #include "common/constants.h"
-#include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
 
 namespace rackfs {
 namespace {
 
-// Each request blocks one thread.
+// A request that waits for a write or for read-ahead blocks one thread.
 constexpr unsigned kMaxThreadCount = 64;
 
 // Adapts a FileSystem method to its fuse_lowlevel_ops member, from which `Parameters` are deduced.
@@ -26,13 +24,7 @@ template <auto kOperation, typename... Parameters>
 void DispatchOperation(fuse_req_t request, Parameters... parameters) {
   auto* file_system = static_cast<FileSystem*>(fuse_req_userdata(request));
   const absl::Status status = (file_system->*kOperation)(request, parameters...);
-  if (status.ok()) return;
-  const int error_number = ConvertToErrno(status);
-  GetCounter("rackfs_mount_errors_total", "File system requests that failed",
-             {{"errno", strerrorname_np(error_number)}})
-      .Increment();
-  if (error_number == EIO) spdlog::error("operation failed with EIO: {}", status.ToString());
-  fuse_reply_err(request, error_number);
+  if (!status.ok()) ReplyWithError(request, status);
 }
 
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
@@ -93,6 +85,7 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
   fuse_loop_cfg_set_max_threads(config.get(), kMaxThreadCount);
   // A positive result is the number of the signal that ended the loop.
   const int result = fuse_session_loop_mt(session, config.get());
+  RETURN_IF_ERROR(file_system.CompleteOperations());
   return result >= 0 ? absl::OkStatus() : absl::ErrnoToStatus(-result, "serve FUSE requests");
 }
 
@@ -120,9 +113,7 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
       fuse_session_destroy);
   if (session == nullptr) return absl::InternalError("cannot create the FUSE session");
 
-  absl::Status status = RunSession(session.get(), file_system, options);
-  status.Update(file_system.FlushAllFiles());
-  return status;
+  return RunSession(session.get(), file_system, options);
 }
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 // The operations of FileSystem on names, attributes and directories.
 #include <cstdio>
+#include <functional>
 
 #include <absl/time/clock.h>
 
@@ -11,7 +12,6 @@
 namespace rackfs {
 namespace {
 
-constexpr mode_t kDefaultDirectoryMode = 0755;
 constexpr uint64_t kCapacityUnitBytes = 4096;
 
 // "." and ".." precede the listed entries.
@@ -32,6 +32,11 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
   return update;
 }
 
+void ReplyWithAttributes(fuse_req_t request, const FileInfo& file) {
+  const struct stat attributes = ConvertToStat(file);
+  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+}
+
 }  // namespace
 
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
@@ -41,9 +46,10 @@ fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInf
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
-  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(path).Get());
-  const fuse_entry_param entry = AddEntry(link, file);
-  fuse_reply_entry(request, &entry);
+  replies_.AddReply(request, client_.GetFileInfo(path), [=, this](const FileInfo& file) {
+    const fuse_entry_param entry = AddEntry(link, file);
+    fuse_reply_entry(request, &entry);
+  });
   return absl::OkStatus();
 }
 
@@ -56,9 +62,8 @@ absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint6
 absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode,
                                        fuse_file_info* /*file*/) {
   DrainWrites(inode);
-  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetReference(inode)).Get());
-  const struct stat attributes = ConvertToStat(file);
-  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)),
+                    std::bind_front(ReplyWithAttributes, request));
   return absl::OkStatus();
 }
 
@@ -72,10 +77,8 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   if (update.set_attributes.empty() && !update.modification_time_unix_ns) {
     return GetAttributes(request, inode, file);
   }
-  ASSIGN_OR_RETURN(const FileInfo updated,
-                   client_.UpdateFile(GetReference(inode), std::move(update)).Get());
-  const struct stat attributes = ConvertToStat(updated);
-  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+  replies_.AddReply(request, client_.UpdateFile(GetReference(inode), std::move(update)),
+                    std::bind_front(ReplyWithAttributes, request));
   return absl::OkStatus();
 }
 

@@ -70,14 +70,16 @@ int ConvertToErrno(const absl::Status& status) {
 }
 
 struct stat ConvertToStat(const FileInfo& file) {
+  static const uid_t kUserId = getuid();
+  static const gid_t kGroupId = getgid();
   struct stat result = {};
   result.st_ino = file.file_id;
   // One link tells `find` that the link count says nothing about subdirectories.
   result.st_nlink = 1;
-  result.st_uid = ParseAttribute(file, kUserAttribute, 10, getuid());
-  result.st_gid = ParseAttribute(file, kGroupAttribute, 10, getgid());
+  result.st_uid = ParseAttribute(file, kUserAttribute, 10, kUserId);
+  result.st_gid = ParseAttribute(file, kGroupAttribute, 10, kGroupId);
   result.st_mode =
-      ParseAttribute(file, kModeAttribute, 8, file.is_directory ? 0755 : 0644) & ALLPERMS;
+      ParseAttribute(file, kModeAttribute, 8, file.is_directory ? kDefaultDirectoryMode : kDefaultFileMode) & ALLPERMS;
   const auto symlink_target = file.attributes.find(kSymlinkAttribute);
   if (file.is_directory) {
     result.st_mode |= S_IFDIR;

@@ -15,6 +15,10 @@ namespace rackfs {
 
 inline constexpr const char* kSymlinkAttribute = "posix.symlink";
 
+// The modes of entries without a mode attribute.
+inline constexpr mode_t kDefaultFileMode = 0644;
+inline constexpr mode_t kDefaultDirectoryMode = 0755;
+
 // Returns zero for OK.
 int ConvertToErrno(const absl::Status& status);
 

@@ -10,27 +10,38 @@ namespace {
 
 // A program that reads an index entry and seeks again must not pay for read-ahead.
 constexpr uint64_t kReadAheadThresholdBytes = 256 * kKiB;
+// Reading a small file takes two ranges, of which the second finds its end.
+constexpr uint64_t kMaxRangeCountWithoutReader = 2;
+// Blocks that are requested early are taken without a wakeup of the client's thread.
+constexpr size_t kRequestedBlockCount = 2;
 
 }  // namespace
 
-absl::StatusOr<std::vector<Buffer>> ReadCursor::Read(uint64_t offset, uint64_t length) {
-  {
-    const MutexLock lock(mutex_);
-    if (offset != next_offset_) {
-      stream_.reset();
-      sequential_bytes_ = 0;
-    }
-    const bool is_sequential = sequential_bytes_ >= kReadAheadThresholdBytes;
-    next_offset_ = offset + length;
+std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length) {
+  const MutexLock lock(mutex_);
+  const bool is_continuation = std::exchange(next_offset_, offset + length) == offset;
+  if (is_continuation && sequential_bytes_ < kReadAheadThresholdBytes) {
     sequential_bytes_ += length;
-    if (is_sequential) {
-      if (std::optional<std::vector<Buffer>> parts = ReadFromStream(offset, length)) return *parts;
-      stream_.reset();
-      sequential_bytes_ = 0;
+    return std::nullopt;
+  }
+  if (is_continuation) {
+    if (std::optional<std::vector<Buffer>> parts = ReadFromStream(offset, length)) return parts;
+  }
+  stream_.reset();
+  remainder_ = {};
+  next_blocks_.clear();
+  sequential_bytes_ = is_continuation ? 0 : length;
+  return std::nullopt;
+}
+
+Future<absl::StatusOr<Buffer>> ReadCursor::ReadRange(uint64_t offset, uint64_t length) {
+  const MutexLock lock(mutex_);
+  if (++range_count_ == kMaxRangeCountWithoutReader + 1) {
+    if (absl::StatusOr<FileReader> reader = client_.OpenReader(file_).Get(); reader.ok()) {
+      reader_ = *std::move(reader);
     }
   }
-  ASSIGN_OR_RETURN(Buffer data, client_.ReadFile(file_, {offset, length}).Get());
-  return std::vector{std::move(data)};
+  return reader_ ? reader_->Read(offset, length) : client_.ReadFile(file_, {offset, length});
 }
 
 std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, uint64_t length) {
@@ -39,13 +50,14 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
     absl::StatusOr<ReadStream> stream = client_.OpenReadStream(file_, {.offset = offset}).Get();
     if (!stream.ok()) return std::nullopt;
     stream_ = *std::move(stream);
-    remainder_ = {};
   }
   std::vector<Buffer> parts;
   uint64_t end_offset = offset;
   while (end_offset < offset + length) {
     if (remainder_.empty()) {
-      absl::StatusOr<Buffer> data = stream_->ReadNext().Get();
+      while (next_blocks_.size() <= kRequestedBlockCount) next_blocks_.push_back(stream_->ReadNext());
+      absl::StatusOr<Buffer> data = next_blocks_.front().Get();
+      next_blocks_.pop_front();
       if (!data.ok()) return std::nullopt;
       if (data->empty()) break;
       remainder_ = *std::move(data);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -12,13 +13,16 @@ namespace rackfs {
 // The reads of one descriptor. Sequential reads are served from a stream with read-ahead, after the
 // masters have confirmed that the bytes of the file are unchanged.
 //
-// Thread ownership: thread-safe; calls block. Lifetime: `client` must outlive it.
+// Thread ownership: thread-safe. Lifetime: `client` must outlive it.
 class ReadCursor {
  public:
   ReadCursor(Client& client, FileReference file) : client_(client), file_(std::move(file)) {}
 
-  // Returns the parts of the range, which is shorter than `length` only at the end of the file.
-  absl::StatusOr<std::vector<Buffer>> Read(uint64_t offset, uint64_t length);
+  // Call this first for each read. Returns the parts of the range, which is shorter than `length`
+  // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
+  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length);
+
+  Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length);
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
@@ -33,8 +37,13 @@ class ReadCursor {
   uint64_t next_offset_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t sequential_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<ReadStream> stream_ ABSL_GUARDED_BY(mutex_);
-  // The bytes at next_offset_ that the stream has already returned.
+  // The bytes at next_offset_ that the stream has already returned, and its calls that follow them.
   Buffer remainder_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Future<absl::StatusOr<Buffer>>> next_blocks_ ABSL_GUARDED_BY(mutex_);
+
+  // From the third range on, a FileReader overlaps the validation with the transfer.
+  uint64_t range_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<FileReader> reader_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs

@@ -51,8 +51,14 @@ void WriteQueue::Drain() {
 
 void WriteQueue::DrainLocked() {
   SubmitBuffer();
+  // Close() also returns the error of `pending_write_`.
   if (writer_) RecordResult(writer_->Close().Get().status());
+  EndRun();
+}
+
+void WriteQueue::EndRun() {
   writer_.reset();
+  pending_write_.reset();
   next_offset_.reset();
 }
 
@@ -61,8 +67,11 @@ void WriteQueue::SubmitBuffer() {
   Buffer data = Buffer::Concatenate(buffered_writes_);
   buffered_writes_.clear();
   buffered_bytes_ = 0;
-  RecordResult(writer_ ? writer_->Write(std::move(data)).Get()
-                       : client_.AppendRecord(file_, std::move(data)).Get().status());
+  if (!writer_) {
+    RecordResult(client_.AppendRecord(file_, std::move(data)).Get().status());
+  } else if (auto previous_write = std::exchange(pending_write_, writer_->Write(std::move(data)))) {
+    RecordResult(previous_write->Get());
+  }
 }
 
 void WriteQueue::RecordResult(const absl::Status& status) {
@@ -70,8 +79,7 @@ void WriteQueue::RecordResult(const absl::Status& status) {
   spdlog::error("write failed: file_id={} error={}", file_.file_id, status.ToString());
   ++failure_count_;
   last_failure_ = status;
-  writer_.reset();
-  next_offset_.reset();
+  EndRun();
 }
 
 absl::Status WriteQueue::GetFailureSince(uint64_t failure_count) const {

@@ -35,6 +35,7 @@ class WriteQueue {
 
  private:
   void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EndRun() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SubmitBuffer() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status GetFailureSince(uint64_t failure_count) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -46,6 +47,8 @@ class WriteQueue {
   // Set during a sequential run, with the offset at which the run continues.
   std::optional<FileWriter> writer_ ABSL_GUARDED_BY(mutex_);
   std::optional<uint64_t> next_offset_ ABSL_GUARDED_BY(mutex_);
+  // The latest write of `writer_`. Only the next one waits for it.
+  std::optional<Future<absl::Status>> pending_write_ ABSL_GUARDED_BY(mutex_);
   // Bytes that have not been passed to the client yet.
   std::vector<Buffer> buffered_writes_ ABSL_GUARDED_BY(mutex_);
   size_t buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -1,0 +1,33 @@
+#include "fuse/replies.h"
+
+#include <cerrno>
+#include <cstring>
+
+#include <spdlog/spdlog.h>
+
+#include "common/metrics.h"
+#include "fuse/posix_mapping.h"
+
+namespace rackfs {
+
+void ReplyWithError(fuse_req_t request, const absl::Status& error) {
+  const int error_number = ConvertToErrno(error);
+  GetCounter("rackfs_mount_errors_total", "File system requests that failed",
+             {{"errno", strerrorname_np(error_number)}})
+      .Increment();
+  if (error_number == EIO) spdlog::error("operation failed with EIO: {}", error.ToString());
+  fuse_reply_err(request, error_number);
+}
+
+void PendingReplies::WaitUntilEmpty() {
+  MutexLock lock(mutex_);
+  while (pending_count_ > 0) completion_.wait(lock);
+}
+
+void PendingReplies::ChangeCount(int difference) {
+  const MutexLock lock(mutex_);
+  pending_count_ += difference;
+  if (pending_count_ == 0) completion_.notify_all();
+}
+
+}  // namespace rackfs
