@@ -187,7 +187,7 @@ void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
   file.fh = reinterpret_cast<uintptr_t>(new Descriptor{nodes_.GetFileId(inode),
                                                        writes,
                                                        writes->GetFailureCount(),
-is_writable,
+                                                       is_writable,
                                                        {client_, GetReference(inode)}});
 }
 

@@ -78,8 +78,9 @@ struct stat ConvertToStat(const FileInfo& file) {
   result.st_nlink = 1;
   result.st_uid = ParseAttribute(file, kUserAttribute, 10, kUserId);
   result.st_gid = ParseAttribute(file, kGroupAttribute, 10, kGroupId);
-  result.st_mode =
-      ParseAttribute(file, kModeAttribute, 8, file.is_directory ? kDefaultDirectoryMode : kDefaultFileMode) & ALLPERMS;
+  result.st_mode = ParseAttribute(file, kModeAttribute, 8,
+                                  file.is_directory ? kDefaultDirectoryMode : kDefaultFileMode) &
+                   ALLPERMS;
   const auto symlink_target = file.attributes.find(kSymlinkAttribute);
   if (file.is_directory) {
     result.st_mode |= S_IFDIR;

@@ -55,7 +55,8 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
   uint64_t end_offset = offset;
   while (end_offset < offset + length) {
     if (remainder_.empty()) {
-      while (next_blocks_.size() <= kRequestedBlockCount) next_blocks_.push_back(stream_->ReadNext());
+      while (next_blocks_.size() <= kRequestedBlockCount)
+        next_blocks_.push_back(stream_->ReadNext());
       absl::StatusOr<Buffer> data = next_blocks_.front().Get();
       next_blocks_.pop_front();
       if (!data.ok()) return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
@@ -26,7 +27,7 @@ constexpr size_t kInputBufferBytes = 64 * kKiB;
 
 void AppendHeader(std::string& output, std::string_view name, std::string value) {
   std::ranges::replace_if(value, absl::ascii_iscntrl, ' ');
-  absl::StrAppendFormat(&output, "%s: %s\r\n", EncodePercent(name, "!#$%&'*+^`|"), value);
+  absl::StrAppend(&output, EncodePercent(name, "!#$%&'*+^`|"), ": ", value, "\r\n");
 }
 
 class ConnectionExchange : public Exchange {
@@ -54,6 +55,7 @@ class ConnectionExchange : public Exchange {
       return absl::InvalidArgumentError("the only supported Transfer-Encoding is chunked");
     }
     if (!parser_.chunked()) request_.body_size = parser_.content_length().value_or(0);
+    unread_bytes_ = request_.body_size;
     expects_continue_ = request_.headers.contains("expect");
     is_persistent_ = is_persistent_ && parser_.keep_alive();
     return absl::OkStatus();
@@ -65,6 +67,7 @@ class ConnectionExchange : public Exchange {
     if (std::exchange(expects_continue_, false)) {
       RETURN_IF_ERROR(connection_.WriteAll("HTTP/1.1 100 Continue\r\n\r\n"));
     }
+    if (unread_bytes_) return ReadSizedBody(output.first(std::min(output.size(), *unread_bytes_)));
     auto& body = parser_.get().body();
     body.data = output.data();
     body.size = output.size();
@@ -79,7 +82,8 @@ class ConnectionExchange : public Exchange {
   absl::Status StartResponse(int status_code, const Fields& headers, uint64_t body_size,
                              std::string_view first_bytes) override {
     RACKFS_CHECK(!HasStartedResponse() && first_bytes.size() <= body_size);
-    is_persistent_ = is_persistent_ && parser_.is_done() && !expects_continue_;
+    is_persistent_ =
+        is_persistent_ && (unread_bytes_ == 0 || parser_.is_done()) && !expects_continue_;
     const std::string_view reason =
         beast::http::obsolete_reason(beast::http::int_to_status(status_code));
     std::string head = absl::StrFormat("HTTP/1.1 %d %s\r\n", status_code, reason);
@@ -102,6 +106,19 @@ class ConnectionExchange : public Exchange {
   bool IsPersistent() const { return is_persistent_; }
 
  private:
+  // Fills `output`. The parser would copy each byte, and limit the size of a read.
+  absl::StatusOr<size_t> ReadSizedBody(std::span<char> output) {
+    size_t size =
+        boost::asio::buffer_copy(boost::asio::buffer(output.data(), output.size()), input_.data());
+    input_.consume(size);
+    while (size < output.size()) {
+      ASSIGN_OR_RETURN(const size_t byte_count, connection_.ReadSome(output.subspan(size)));
+      size += byte_count;
+    }
+    *unread_bytes_ -= size;
+    return size;
+  }
+
   // Passes buffered input to the parser, and receives more if that is not enough.
   absl::Status ParseSome() {
     if (input_.size() > 0) {
@@ -136,6 +153,8 @@ class ConnectionExchange : public Exchange {
   Request request_;
   bool is_persistent_;
   bool expects_continue_ = false;
+  // Of the request body, unless that is chunked.
+  std::optional<uint64_t> unread_bytes_;
   // Of the response body. Set once the response has started.
   std::optional<uint64_t> unsent_bytes_;
 };

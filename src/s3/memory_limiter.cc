@@ -23,7 +23,8 @@ MemoryDemand GetUploadDemand(uint64_t size) {
 }
 
 MemoryDemand GetDownloadDemand(uint64_t size) {
-  return {std::min(size, kPayloadBlockBytes), std::min(size, kMaxReadWindowBytes)};
+  // One block is being sent, and the next one has left the window of the stream.
+  return {std::min(size, 2 * kPayloadBlockBytes), std::min(size, kMaxReadWindowBytes)};
 }
 
 absl::StatusOr<MemoryLimiter::Reservation> MemoryLimiter::ReserveMemory(const void* client,

@@ -1,3 +1,5 @@
+#include <future>
+
 #include <absl/strings/match.h>
 
 #include "http/encoding.h"
@@ -57,28 +59,48 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   return plan;
 }
 
-absl::StatusOr<ReadStream> OpenStream(Context& context, FileReference file, FileRange range) {
-  absl::StatusOr<ReadStream> stream = context.client.OpenReadStream(std::move(file), range).Get();
-  if (stream.ok()) return stream;
-  return TranslateLookupError(context.client, context.request.object, stream.status());
+struct OpenedStream {
+  ReadStream stream;
+  absl::StatusOr<Buffer> first_block;
+};
+
+// Wakes this thread once for both steps, which is all that a small object needs.
+absl::StatusOr<OpenedStream> OpenStream(Context& context, FileReference file, FileRange range) {
+  std::promise<absl::StatusOr<OpenedStream>> promise;
+  std::future<absl::StatusOr<OpenedStream>> future = promise.get_future();
+  auto read_first_block = [promise =
+                               std::move(promise)](absl::StatusOr<ReadStream> stream) mutable {
+    if (!stream.ok()) return promise.set_value(stream.status());
+    stream->ReadNext().OnReady(
+        [promise = std::move(promise), stream = *stream](absl::StatusOr<Buffer> block) mutable {
+          promise.set_value(OpenedStream{std::move(stream), std::move(block)});
+        });
+  };
+  context.client.OpenReadStream(std::move(file), range).OnReady(std::move(read_first_block));
+  absl::StatusOr<OpenedStream> result = future.get();
+  if (result.ok()) return result;
+  return TranslateLookupError(context.client, context.request.object, result.status());
 }
 
 // An error before the first block gets an error response, and a later one closes the connection.
-absl::Status SendStream(Context& context, const ResponsePlan& plan, const ReadStream& stream) {
+absl::Status SendStream(Context& context, const ResponsePlan& plan, OpenedStream opened) {
   RETURN_IF_ERROR(context.ReserveMemory(GetDownloadDemand(plan.range.length)));
+  ASSIGN_OR_RETURN(Buffer block, std::move(opened.first_block));
   uint64_t remaining_bytes = plan.range.length;
-  while (remaining_bytes > 0) {
-    ASSIGN_OR_RETURN(const Buffer block, stream.ReadNext().Get());
+  for (;;) {
     if (block.empty() || block.size() > remaining_bytes) {
       return absl::InternalError("the length of the read stream differs from the requested one");
     }
+    remaining_bytes -= block.size();
+    std::optional<Future<absl::StatusOr<Buffer>>> next_block;
+    if (remaining_bytes > 0) next_block = opened.stream.ReadNext();
     RETURN_IF_ERROR(context.exchange.HasStartedResponse()
                         ? context.exchange.WriteBody(block.GetView())
                         : context.exchange.StartResponse(plan.status_code, plan.headers,
                                                          plan.range.length, block.GetView()));
-    remaining_bytes -= block.size();
+    if (!next_block) return absl::OkStatus();
+    ASSIGN_OR_RETURN(block, next_block->Get());
   }
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -92,18 +114,19 @@ absl::Status GetObject(Context& context) {
   if (requested_range) {
     opened_range = requested_range->ResolveRange(kMaxFileBytes).value_or(FileRange{0, 0});
   }
-  ASSIGN_OR_RETURN(ReadStream stream, OpenStream(context, request.object.GetPath(), opened_range));
-  const FileInfo file = stream.GetFileInfo();
+  ASSIGN_OR_RETURN(OpenedStream opened,
+                   OpenStream(context, request.object.GetPath(), opened_range));
+  const FileInfo file = opened.stream.GetFileInfo();
   ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(request, file));
   if (plan.range.length == 0) return context.exchange.SendResponse(plan.status_code, plan.headers);
 
   if (plan.range.offset != opened_range.offset || plan.range.length > opened_range.length) {
-    ASSIGN_OR_RETURN(stream, OpenStream(context, FileReference::FromId(file.file_id), plan.range));
-    if (stream.GetFileInfo().rewrite_version != file.rewrite_version) {
+    ASSIGN_OR_RETURN(opened, OpenStream(context, FileReference::FromId(file.file_id), plan.range));
+    if (opened.stream.GetFileInfo().rewrite_version != file.rewrite_version) {
       return MakeError("SlowDown", "the object changed while it was being opened");
     }
   }
-  return SendStream(context, plan, stream);
+  return SendStream(context, plan, std::move(opened));
 }
 
 absl::Status HeadObject(Context& context) {

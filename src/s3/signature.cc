@@ -1,14 +1,17 @@
 #include "s3/signature.h"
 
 #include <algorithm>
+#include <array>
+#include <memory>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include "common/check.h"
@@ -24,13 +27,50 @@ constexpr const char* kAlgorithm = "AWS4-HMAC-SHA256";
 constexpr const char* kTimestampFormat = "%E4Y%m%dT%H%M%SZ";
 constexpr absl::Duration kMaxClockSkew = absl::Minutes(15);
 constexpr int64_t kMaxExpirySeconds = 7 * 24 * 3600;
+constexpr const char* kEmptySha256 =
+    "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
+// Takes constant time for a given size.
+bool IsEqualSecret(std::string_view left, std::string_view right) {
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
 
 std::string ComputeHmac(std::string_view key, std::string_view text) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  RACKFS_CHECK(HMAC(EVP_sha256(), key.data(), key.size(),
-                    reinterpret_cast<const uint8_t*>(text.data()), text.size(),
-                    reinterpret_cast<uint8_t*>(digest.data()), nullptr) != nullptr);
-  return digest;
+  // HMAC() fetches its algorithms under a global lock on every call.
+  using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+  thread_local const MacContext context = [] {
+    static EVP_MAC* const algorithm = EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr);
+    std::string digest_name = "SHA256";
+    const std::array parameters = {
+        OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+        OSSL_PARAM_construct_end()};
+    MacContext new_context(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
+    RACKFS_CHECK(new_context && EVP_MAC_CTX_set_params(new_context.get(), parameters.data()) == 1);
+    return new_context;
+  }();
+  const auto get_bytes = [](auto* data) { return reinterpret_cast<const uint8_t*>(data); };
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  RACKFS_CHECK(EVP_MAC_init(context.get(), get_bytes(key.data()), key.size(), nullptr) == 1 &&
+               EVP_MAC_update(context.get(), get_bytes(text.data()), text.size()) == 1 &&
+               EVP_MAC_final(context.get(), digest.data(), nullptr, digest.size()) == 1);
+  return {digest.begin(), digest.end()};
+}
+
+// The requests of a connection, which has one thread, nearly always have the same key and scope.
+std::string GetSigningKey(const std::string& secret_key, const std::string& scope) {
+  thread_local std::string cached_secret_key;
+  thread_local std::string cached_scope;
+  thread_local std::string signing_key;
+  if (signing_key.empty() || scope != cached_scope ||
+      !IsEqualSecret(secret_key, cached_secret_key)) {
+    cached_secret_key = secret_key;
+    cached_scope = scope;
+    signing_key = "AWS4" + secret_key;
+    for (const absl::string_view part : absl::StrSplit(scope, '/')) {
+      signing_key = ComputeHmac(signing_key, {part.data(), part.size()});
+    }
+  }
+  return signing_key;
 }
 
 absl::Status MakeMalformedError(const std::string& message) {
@@ -135,21 +175,16 @@ absl::StatusOr<Authorization> ParseAuthorization(const Request& request, absl::T
   authorization.access_key = parts[0];
   authorization.scope = absl::StrJoin(parts.begin() + 1, parts.end(), "/");
   // curl omits the header, and signs the hash of an empty body.
-  authorization.payload_hash = request.FindHeader("x-amz-content-sha256")
-                                   .value_or(request.headers.contains("authorization")
-                                                 ? ComputeHexDigest(Algorithm::kSha256, "")
-                                                 : "UNSIGNED-PAYLOAD");
+  authorization.payload_hash =
+      request.FindHeader("x-amz-content-sha256")
+          .value_or(request.headers.contains("authorization") ? kEmptySha256 : "UNSIGNED-PAYLOAD");
   return authorization;
 }
 
 SignatureVerifier::SignatureVerifier(Authorization authorization, const std::string& secret_key)
     : authorization_(std::move(authorization)),
-      signing_key_("AWS4" + secret_key),
-      previous_signature_(authorization_.signature) {
-  for (const absl::string_view part : absl::StrSplit(authorization_.scope, '/')) {
-    signing_key_ = ComputeHmac(signing_key_, {part.data(), part.size()});
-  }
-}
+      signing_key_(GetSigningKey(secret_key, authorization_.scope)),
+      previous_signature_(authorization_.signature) {}
 
 absl::Status SignatureVerifier::VerifyHeader(const http::Request& request) const {
   ASSIGN_OR_RETURN(const http::Target target, http::ParseTarget(request.target));
@@ -171,8 +206,8 @@ absl::Status SignatureVerifier::VerifyHeader(const http::Request& request) const
 absl::Status SignatureVerifier::VerifyChunk(const std::string& digest,
                                             const std::string& signature) {
   const std::string text =
-      absl::StrJoin({std::exchange(previous_signature_, signature),
-                     ComputeHexDigest(Algorithm::kSha256, ""), absl::BytesToHexString(digest)},
+      absl::StrJoin({std::exchange(previous_signature_, signature), std::string(kEmptySha256),
+                     absl::BytesToHexString(digest)},
                     "\n");
   return VerifySignature("-PAYLOAD", text, signature);
 }
@@ -193,11 +228,7 @@ std::string SignatureVerifier::ComputeSignature(std::string_view algorithm_suffi
 absl::Status SignatureVerifier::VerifySignature(std::string_view algorithm_suffix,
                                                 const std::string& text,
                                                 const std::string& signature) const {
-  const std::string expected_signature = ComputeSignature(algorithm_suffix, text);
-  if (signature.size() == expected_signature.size() &&
-      CRYPTO_memcmp(signature.data(), expected_signature.data(), signature.size()) == 0) {
-    return absl::OkStatus();
-  }
+  if (IsEqualSecret(signature, ComputeSignature(algorithm_suffix, text))) return absl::OkStatus();
   return MakeError("SignatureDoesNotMatch", "the signature does not match; check the secret key");
 }
 
