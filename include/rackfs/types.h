@@ -242,6 +242,11 @@ struct TeamInfo {
   uint64_t max_files = 0;
   uint64_t used_bytes = 0;
   uint64_t used_files = 0;
+  // Not part of `used_bytes` and `used_files`. Use and trash together may reach twice the quota.
+  uint64_t trash_bytes = 0;
+  uint64_t trash_files = 0;
+  // Overwritten or deleted bytes that compaction has not freed yet.
+  uint64_t unreferenced_bytes = 0;
   // By the name of the grantee.
   std::map<std::string, AccessLevel> grants;
   std::vector<uint64_t> key_ids;

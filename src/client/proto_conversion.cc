@@ -72,6 +72,9 @@ TeamInfo DecodeTeamInfo(const proto::TeamInfo& team) {
                 .max_files = team.max_files(),
                 .used_bytes = team.used_bytes(),
                 .used_files = team.used_files(),
+                .trash_bytes = team.trash_bytes(),
+                .trash_files = team.trash_files(),
+                .unreferenced_bytes = team.unreferenced_bytes(),
                 .key_ids = {team.key_ids().begin(), team.key_ids().end()}};
   for (const proto::TeamInfo::Grant& grant : team.grants()) {
     info.grants.emplace(grant.grantee(), static_cast<AccessLevel>(grant.level()));

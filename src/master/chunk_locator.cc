@@ -17,6 +17,11 @@ constexpr std::string_view kGoodState = "good";
 
 }  // namespace
 
+void ChunkLocator::AddLimits(proto::AllocateChunks& request) const {
+  request.set_chunk_bytes(settings_.chunk_bytes);
+  request.set_overhead_allowance_bytes(settings_.overhead_allowance_bytes);
+}
+
 void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
   for (proto::ReplicaLocation& location : *chunk.mutable_replicas()) {
     const std::optional<DiskIndex> disk_index = GetServers().FindDisk(location.disk_id());

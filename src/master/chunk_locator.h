@@ -21,6 +21,9 @@ class ChunkLocator {
                const LivenessMonitor& liveness, const MasterSettings& settings)
       : runtime_(runtime), keys_(keys), state_(state), liveness_(liveness), settings_(settings) {}
 
+  // Adds the settings by which the state machine limits a team's open chunks.
+  void AddLimits(proto::AllocateChunks& request) const;
+
   // Adds addresses, the capacity and a write token.
   void CompleteAllocation(proto::AllocatedChunk& chunk) const;
 

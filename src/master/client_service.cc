@@ -157,6 +157,7 @@ absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
     request.add_placements()->mutable_disk_ids()->Add(disk_ids->begin(), disk_ids->end());
   }
   request.clear_avoided_disk_ids();
+  locator_.AddLimits(request);
   return absl::OkStatus();
 }
 

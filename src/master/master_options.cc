@@ -7,6 +7,9 @@ void MasterSettings::Register(SettingsRegistry& registry) {
                    "Capacity of new chunks");
   registry.AddDuration("chunk.idle_timeout", &chunk_idle_timeout,
                        "Time without a commit after which an open chunk is sealed");
+  registry.AddSize(
+      "quota.overhead_allowance", &overhead_allowance_bytes, kMaxChunkBytes, 1024 * 1024 * kGiB,
+      "Space that a team's open chunks and overwritten data may occupy beyond twice its quota");
   registry.AddDuration("session.timeout", &session_timeout,
                        "Time without a request after which a client session expires");
   registry.AddDuration("security.token_lifetime", &token_lifetime,

@@ -18,6 +18,7 @@ namespace rackfs {
 struct MasterSettings {
   uint64_t chunk_bytes = 256 * kMiB;
   Duration chunk_idle_timeout = 1min;
+  uint64_t overhead_allowance_bytes = 256 * kGiB;
   Duration session_timeout = 1min;
   Duration token_lifetime = 15min;
   Duration trash_lifetime = 3 * 24h;

@@ -47,6 +47,13 @@ bool IsSameRange(const Extent& extent, const proto::Extent& expected) {
 
 }  // namespace
 
+absl::Status Mutation::AllocateChunks(const proto::AllocateChunks& request) {
+  ASSIGN_OR_RETURN(const int64_t max_count,
+                   tables_.teams.CountAllocatableChunks(
+                       caller_, tables_.cluster.GetChunks().GetOverhead(caller_), request));
+  return tables_.cluster.AllocateChunks(session_id_, caller_, request, max_count, response_);
+}
+
 absl::Status Mutation::Commit(const proto::Commit& request) {
   RETURN_IF_ERROR(CheckItemCount("extents", request.extents_size()));
   RETURN_IF_ERROR(CheckItemCount("chunks", request.chunks_size()));

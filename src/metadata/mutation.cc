@@ -31,7 +31,7 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
   using Request = proto::MutationRequest;
   switch (request.operation_case()) {
     case Request::kAllocateChunks:
-      return tables_.cluster.AllocateChunks(session_id_, request.allocate_chunks(), response_);
+      return AllocateChunks(request.allocate_chunks());
     case Request::kReleaseChunks:
       RETURN_IF_ERROR(CheckItemCount("chunk_ids", request.release_chunks().chunk_ids_size()));
       for (const ChunkId chunk_id : request.release_chunks().chunk_ids()) {

@@ -70,6 +70,7 @@ class Mutation {
   static absl::Status CheckItemCount(std::string_view name, int count);
 
   // content_mutations.cc
+  absl::Status AllocateChunks(const proto::AllocateChunks& request);
   absl::Status Commit(const proto::Commit& request);
   absl::Status CommitToNewFile(const proto::PublishOptions& options,
                                std::span<const Extent> extents);

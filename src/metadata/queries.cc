@@ -156,6 +156,8 @@ class Query {
     info.set_max_files(team.max_files);
     info.set_used_bytes(team.GetActiveUsage().byte_count);
     info.set_used_files(team.GetActiveUsage().file_count);
+    info.set_unreferenced_bytes(
+        tables_.cluster.GetChunks().GetOverhead(team_id).unreferenced_bytes);
     info.set_trash_bytes(team.trashed_usage.byte_count);
     info.set_trash_files(team.trashed_usage.file_count);
     for (const auto& [grantee_id, level] : team.grants) {

@@ -142,5 +142,45 @@ TEST_F(TeamTest, TrashCannotExceedTwiceTheQuota) {
   EXPECT_OK(PutFile("/b/f", 100));
 }
 
+// The limit of the overhead is 2 * 1,000 + 500 bytes.
+class OverheadTest : public TeamTest {
+ protected:
+  OverheadTest() { MutateAs("admin", "set_quota {team: 'b' max_bytes: 1000}"); }
+
+  absl::StatusOr<proto::MutationResponse> AllocateTwoChunks() {
+    return Mutate(
+        "allocate_chunks {placements {disk_ids: [1, 2, 3]} placements {disk_ids: [1, 2, 3]} "
+        "chunk_bytes: 500 overhead_allowance_bytes: 500}");
+  }
+};
+
+TEST_F(OverheadTest, LimitsTheOpenChunksOfAllSessionsOfATeam) {
+  ASSERT_EQ(AllocateTwoChunks().value().chunks_size(), 2);
+  AddClient("second", GetClient().principal);
+  ASSERT_EQ(AllocateTwoChunks().value().chunks_size(), 2);
+  ASSERT_EQ(AllocateTwoChunks().value().chunks_size(), 1);
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_THAT(AllocateTwoChunks(), HasReason(ErrorReason::kQuotaExceeded));
+
+  MutateAs("b", "close_session {}");
+  SelectClient("second");
+  EXPECT_EQ(AllocateTwoChunks().value().chunks_size(), 2);
+}
+
+TEST_F(OverheadTest, LimitsOverwrittenBytes) {
+  ASSERT_OK(PutFile("/b/f", 500));
+  // Each write leaves one byte of the previous chunk referenced.
+  for (int offset = 1; offset <= 5; ++offset) {
+    ASSERT_OK(CommitData(StrFormat("file {path: '/b/f'} write_at {offset: %d}", offset), 500));
+  }
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_EQ(Query("list_teams {}").value().teams(0).unreferenced_bytes(), 5 * 499U);
+  EXPECT_THAT(AllocateTwoChunks(), HasReason(ErrorReason::kQuotaExceeded));
+
+  ASSERT_OK(Mutate("remove {path: '/b/f' purge: true}"));
+  EXPECT_EQ(Query("list_teams {}").value().teams(0).unreferenced_bytes(), 0U);
+  EXPECT_OK(AllocateTwoChunks());
+}
+
 }  // namespace
 }  // namespace rackfs::metadata

@@ -94,6 +94,27 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
                        trash_change);
 }
 
+absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
+    TeamId team_id, const ChunkOverhead& overhead, const proto::AllocateChunks& request) const {
+  const Team& team = teams_[team_id];
+  if (team.max_bytes == 0 || request.chunk_bytes() == 0) return request.placements_size();
+  const auto clamp_size = [](uint64_t size) {
+    return static_cast<int64_t>(std::min<uint64_t>(size, kMaxTeamBytes));
+  };
+  const int64_t limit =
+      2 * clamp_size(team.max_bytes) + clamp_size(request.overhead_allowance_bytes());
+  const int64_t chunk_count =
+      (limit - overhead.unreferenced_bytes) / clamp_size(request.chunk_bytes()) -
+      overhead.open_chunk_count;
+  if (chunk_count > 0) return chunk_count;
+  return MakeQuotaError(absl::StrFormat(
+      "quota of team %s exceeded: it has %d open chunks of %d bytes, and %d overwritten or deleted "
+      "bytes that are not compacted yet, the limit for both is %d bytes; use fewer writers, or "
+      "wait for compaction",
+      team.name, overhead.open_chunk_count, request.chunk_bytes(), overhead.unreferenced_bytes,
+      limit));
+}
+
 TeamId TeamTable::AddTeam(Team team) {
   const auto team_id = static_cast<TeamId>(teams_.AddElement());
   ids_by_name_.emplace(team.name, team_id);

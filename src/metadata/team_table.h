@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/copy_on_write.h"
+#include "metadata/cluster/chunk_table.h"
 #include "metadata/inode.h"
 #include "metadata/usage.h"
 #include "proto/master.pb.h"
@@ -63,6 +64,11 @@ class TeamTable {
   // active usage, and twice the quota for active usage and trash together.
   absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
                           const Usage& trash_change = {}) const;
+
+  // Returns how many more chunks the team may open, or ResourceExhausted if none. The capacity of
+  // its open chunks and its unreferenced bytes may reach twice the quota plus the allowance.
+  absl::StatusOr<int64_t> CountAllocatableChunks(TeamId team_id, const ChunkOverhead& overhead,
+                                                 const proto::AllocateChunks& request) const;
 
   // `team.name` must be new.
   TeamId AddTeam(Team team);

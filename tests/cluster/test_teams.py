@@ -90,3 +90,6 @@ def test_full_quota_refuses_writes_and_damages_nothing(shared_cluster, add_team)
     assert client.read_file(path) == content
     [team] = client.get_report("team", "list", name)
     assert (team["used_bytes"], team["used_files"]) == (2 * MIB + 1, 2)
+    client.run_command("rm", path)
+    [team] = client.get_report("team", "list", name)
+    assert (team["used_bytes"], team["trash_bytes"], team["trash_files"]) == (1, 2 * MIB, 1)

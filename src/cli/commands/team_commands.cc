@@ -74,6 +74,9 @@ void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
                           {"max_bytes", team.max_bytes},
                           {"used_files", team.used_files},
                           {"max_files", team.max_files},
+                          {"trash_bytes", team.trash_bytes},
+                          {"trash_files", team.trash_files},
+                          {"unreferenced_bytes", team.unreferenced_bytes},
                           {"key_ids", team.key_ids},
                           {"grants", FormatGrants(team)}});
   }
@@ -81,13 +84,14 @@ void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
 }
 
 void PrintTeams(const std::vector<TeamInfo>& teams) {
-  std::vector<std::vector<std::string>> rows = {
-      {"NAME", "SIZE", "MAX SIZE", "FILES", "MAX FILES", "KEYS", "GRANTS"}};
+  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "MAX SIZE", "FILES", "MAX FILES",
+                                                 "TRASH SIZE", "TRASH FILES", "KEYS", "GRANTS"}};
   for (const TeamInfo& team : teams) {
     rows.push_back(
         {team.name, FormatSize(team.used_bytes),
          team.max_bytes == 0 ? "-" : FormatSize(team.max_bytes), absl::StrCat(team.used_files),
-         team.max_files == 0 ? "-" : absl::StrCat(team.max_files), absl::StrJoin(team.key_ids, ","),
+         team.max_files == 0 ? "-" : absl::StrCat(team.max_files), FormatSize(team.trash_bytes),
+         absl::StrCat(team.trash_files), absl::StrJoin(team.key_ids, ","),
          absl::StrJoin(FormatGrants(team), ",", absl::PairFormatter(":"))});
   }
   PrintTable(rows);

@@ -1,6 +1,7 @@
 #include "metadata/cluster/chunk_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "common/parallel_ranges.h"
@@ -14,6 +15,14 @@ constexpr uint32_t kMaxGeneration = (1U << kGenerationBits) - 1;
 
 uint32_t GetGeneration(uint32_t tag) { return tag & kMaxGeneration; }
 uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
+
+ChunkOverhead ComputeOverhead(const ChunkRecord& record) {
+  if (record.IsFree()) return {};
+  const uint64_t length = record.length;
+  return {.open_chunk_count = record.is_sealed ? 0 : 1,
+          .unreferenced_bytes =
+              static_cast<int64_t>(length - std::min(length, record.referenced_bytes))};
+}
 
 void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_member) {
   if (is_member) {
@@ -66,17 +75,23 @@ const DiskInventory& ChunkTable::GetInventory(DiskIndex disk_index) const {
   return disk_index < inventories_.size() ? inventories_[disk_index] : *empty_inventory;
 }
 
+ChunkOverhead ChunkTable::GetOverhead(TeamId team_id) const {
+  const auto entry = overheads_.find(team_id);
+  return entry == overheads_.end() ? ChunkOverhead() : entry->second;
+}
+
 bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   const auto tag = static_cast<uint32_t>(chunk_id);
   return slot < records_.GetSize() && GetTagEpoch(tag) == epoch && tag <= records_[slot].tag;
 }
 
-ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch) {
+ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner) {
   RACKFS_CHECK(disks.size() == kReplicaCount);
   ChunkSlot slot = 0;
   if (reusable_slots_.empty()) {
     slot = records_.AddElement();
+    owners_.AddElement();
   } else {
     slot = *reusable_slots_.begin();
     reusable_slots_.erase(reusable_slots_.begin());
@@ -87,6 +102,8 @@ ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.first_replicas[index] = {.disk_index = disks[index]};
   }
+  owners_.GetMutable(slot) = owner;
+  ChargeOwner(slot, {});
   IndexReplicas(slot, /*is_addition=*/true);
   return GetChunkId(slot);
 }
@@ -95,29 +112,38 @@ void ChunkTable::RemoveChunk(ChunkId chunk_id) {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   IndexReplicas(slot, /*is_addition=*/false);
   SetExtraReplicas(slot, {});
-  records_.GetMutable(slot) = {.tag = static_cast<uint32_t>(chunk_id)};
+  ChargeOwner(slot,
+              std::exchange(records_.GetMutable(slot), {.tag = static_cast<uint32_t>(chunk_id)}));
   ReleaseSlot(slot);
 }
 
 void ChunkTable::SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c) {
   ChunkRecord& record = records_.GetMutable(GetChunkSlot(chunk_id));
   RACKFS_CHECK(!record.is_sealed);
+  const ChunkRecord old_record = record;
   record.length = length;
   record.crc32c = crc32c;
+  ChargeOwner(GetChunkSlot(chunk_id), old_record);
 }
 
 void ChunkTable::SealChunk(ChunkId chunk_id) {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   IndexReplicas(slot, /*is_addition=*/false);
+  const ChunkRecord old_record = records_[slot];
   records_.GetMutable(slot).is_sealed = true;
+  ChargeOwner(slot, old_record);
   IndexReplicas(slot, /*is_addition=*/true);
 }
 
 uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta) {
   RACKFS_CHECK(FindChunk(chunk_id) != nullptr);
-  uint64_t& referenced_bytes = records_.GetMutable(GetChunkSlot(chunk_id)).referenced_bytes;
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  const ChunkRecord old_record = records_[slot];
+  uint64_t& referenced_bytes = records_.GetMutable(slot).referenced_bytes;
   RACKFS_CHECK(byte_delta >= 0 || referenced_bytes >= static_cast<uint64_t>(-byte_delta));
-  return referenced_bytes += byte_delta;
+  referenced_bytes += byte_delta;
+  ChargeOwner(slot, old_record);
+  return referenced_bytes;
 }
 
 void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
@@ -133,6 +159,12 @@ void ChunkTable::LoadRecord(const ChunkRecord& record) {
   const ChunkSlot slot = records_.AddElement();
   records_.GetMutable(slot) = record;
   if (record.IsFree()) ReleaseSlot(slot);
+}
+
+void ChunkTable::LoadOwner(TeamId owner) {
+  const ChunkSlot slot = owners_.AddElement();
+  owners_.GetMutable(slot) = owner;
+  ChargeOwner(slot, {});
 }
 
 // Inserting in slot order would miss the cache for every replica. Instead each batch of slots is
@@ -172,6 +204,15 @@ void ChunkTable::BuildInventories(size_t disk_count) {
 void ChunkTable::ReleaseSlot(ChunkSlot slot) {
   ++unused_slot_count_;
   if (GetGeneration(records_[slot].tag) < kMaxGeneration) reusable_slots_.insert(slot);
+}
+
+void ChunkTable::ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record) {
+  const ChunkOverhead before = ComputeOverhead(old_record);
+  const ChunkOverhead after = ComputeOverhead(records_[slot]);
+  if (before == after) return;
+  ChunkOverhead& total = overheads_[owners_[slot]];
+  total.open_chunk_count += after.open_chunk_count - before.open_chunk_count;
+  total.unreferenced_bytes += after.unreferenced_bytes - before.unreferenced_bytes;
 }
 
 void ChunkTable::SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas) {

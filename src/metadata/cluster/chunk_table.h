@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "common/constants.h"
@@ -60,11 +61,22 @@ struct DiskInventory {
   uint64_t sealed_bytes = 0;
 };
 
+// The space in the chunks that one team has allocated which the size of no file accounts for.
+struct ChunkOverhead {
+  bool operator==(const ChunkOverhead&) const = default;
+
+  int64_t open_chunk_count = 0;
+  // Committed bytes that exceed the referenced bytes of their chunk.
+  int64_t unreferenced_bytes = 0;
+};
+
 // The length, checksum, reference count and replica locations of every chunk, with an index by
 // disk. It enforces no policy; ClusterState does.
 class ChunkTable {
  public:
   using Records = CopyOnWriteArray<ChunkRecord, 4096>;
+  // For each slot, the team that allocated its chunk.
+  using Owners = CopyOnWriteArray<TeamId, 32768>;
   // The fourth and later replicas, sharded by slot.
   using ExtraReplicaShard = absl::btree_map<ChunkSlot, absl::InlinedVector<Replica, 2>>;
   using ExtraReplicas = CopyOnWritePages<ExtraReplicaShard>;
@@ -94,6 +106,8 @@ class ChunkTable {
 
   const DiskInventory& GetInventory(DiskIndex disk_index) const;
 
+  ChunkOverhead GetOverhead(TeamId team_id) const;
+
   // The chunks that list more than three replicas. Each has an entry in one shard.
   const ExtraReplicas& GetExtraReplicas() const { return extra_replicas_; }
 
@@ -101,7 +115,7 @@ class ChunkTable {
   bool WasIssued(ChunkId chunk_id, uint32_t epoch) const;
 
   // Creates an open, empty chunk on three distinct disks.
-  ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch);
+  ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner);
   void RemoveChunk(ChunkId chunk_id);
   void SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c);
   void SealChunk(ChunkId chunk_id);
@@ -113,11 +127,14 @@ class ChunkTable {
   void SetReplicas(ChunkId chunk_id, const ReplicaList& replicas);
 
   Records::Capture CaptureRecords() { return records_.CaptureElements(); }
+  Owners::Capture CaptureOwners() { return owners_.CaptureElements(); }
   ExtraReplicas::Capture CaptureExtraReplicas() { return extra_replicas_.CapturePages(); }
 
-  // To load a snapshot, append every slot, set the fourth and later replicas, and then call
-  // BuildInventories(), which uses all cores for a large table.
+  // To load a snapshot, append every slot and every owner, set the fourth and later replicas, and
+  // then call BuildInventories(), which uses all cores for a large table.
   void LoadRecord(const ChunkRecord& record);
+  void LoadOwner(TeamId owner);
+  size_t GetOwnerCount() const { return owners_.GetSize(); }
   void SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas);
   void BuildInventories(size_t disk_count);
 
@@ -134,6 +151,9 @@ class ChunkTable {
 
   void ReleaseSlot(ChunkSlot slot);
 
+  // Updates the overhead of the owner of `slot`, whose record has changed from `old_record`.
+  void ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record);
+
   template <typename Visitor>
   void VisitIndexEntries(ChunkSlot slot, Visitor visitor) const;
   void IndexReplica(const IndexEntry& entry, bool is_addition);
@@ -142,6 +162,8 @@ class ChunkTable {
   void IndexReplicas(ChunkSlot slot, bool is_addition);
 
   Records records_;
+  Owners owners_;
+  absl::flat_hash_map<TeamId, ChunkOverhead> overheads_;
   ExtraReplicas extra_replicas_{kExtraReplicaShardCount};
   std::vector<DiskInventory> inventories_;
   // Excludes slots whose generation is exhausted.

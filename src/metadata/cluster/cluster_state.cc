@@ -98,11 +98,12 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
   return absl::UnimplementedError("cluster command has no known operation");
 }
 
-absl::Status ClusterState::AllocateChunks(SessionId session_id,
-                                          const proto::AllocateChunks& request,
+absl::Status ClusterState::AllocateChunks(SessionId session_id, TeamId owner,
+                                          const proto::AllocateChunks& request, int64_t max_count,
                                           proto::MutationResponse& response) {
   RETURN_IF_ERROR(CheckNotFrozen());
   for (const proto::AllocateChunks::Placement& placement : request.placements()) {
+    if (response.chunks_size() == max_count) break;
     const auto disks = ResolveSafeDisks(placement.disk_ids());
     if (!disks) continue;
     absl::btree_set<ChunkId>& session_chunks = session_chunks_[session_id];
@@ -111,7 +112,7 @@ absl::Status ClusterState::AllocateChunks(SessionId session_id,
       return absl::UnavailableError(
           absl::StrFormat("session has too many open chunks: limit=%d", kMaxOpenChunksPerSession));
     }
-    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_);
+    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_, owner);
     session_chunks.insert(chunk_id);
     open_chunks_[chunk_id] = session_id;
     proto::AllocatedChunk& chunk = *response.add_chunks();

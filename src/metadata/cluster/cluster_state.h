@@ -63,9 +63,11 @@ class ClusterState {
   // proto/cluster.proto describes each operation.
   absl::Status ApplyCommand(const proto::ClusterCommand& command);
 
-  // Creates one open chunk for each placement whose disks are still writable and in three racks.
-  // Returns Unavailable if there is none, or if the session has too many open chunks.
-  absl::Status AllocateChunks(SessionId session_id, const proto::AllocateChunks& request,
+  // Creates one open chunk of `owner` for each of up to `max_count` placements whose disks are
+  // still writable and in three racks. Returns Unavailable if there is none, or if the session has
+  // too many open chunks.
+  absl::Status AllocateChunks(SessionId session_id, TeamId owner,
+                              const proto::AllocateChunks& request, int64_t max_count,
                               proto::MutationResponse& response);
 
   // Checks that the chunks of `commit` are open chunks of the session, that their lengths do not

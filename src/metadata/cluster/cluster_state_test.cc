@@ -49,7 +49,7 @@ class ClusterStateTest : public testing::Test {
     proto::AllocateChunks request;
     request.add_placements()->mutable_disk_ids()->Add(disk_ids.begin(), disk_ids.end());
     proto::MutationResponse response;
-    RETURN_IF_ERROR(state_.AllocateChunks(kSession, request, response));
+    RETURN_IF_ERROR(state_.AllocateChunks(kSession, kAdministratorTeamId, request, 1, response));
     return response.chunks(0).chunk_id();
   }
 

@@ -79,6 +79,11 @@ absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chu
     }
     chunks.LoadRecord(chunk.IsFree() ? ChunkRecord{.tag = chunk.tag} : chunk);
   }
+  for (const TeamId owner : record.chunk_owners()) {
+    if (chunks.GetOwnerCount() == chunks.GetRecords().GetSize())
+      return MakeMalformedError("list of chunk owners");
+    chunks.LoadOwner(owner);
+  }
   for (const Record::ExtraReplicas& extra : record.extra_replicas()) {
     if (!chunks.IsSlotUsed(extra.slot())) return MakeMalformedError("replica list");
     const ChunkId chunk_id = chunks.GetChunkId(extra.slot());
@@ -140,6 +145,8 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
 }
 
 absl::Status ClusterState::FinishLoading() {
+  if (chunks_.GetOwnerCount() != chunks_.GetRecords().GetSize())
+    return MakeMalformedError("list of chunk owners");
   chunks_.BuildInventories(servers_.GetDiskCount());
   size_t open_replica_count = 0;
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {

@@ -135,6 +135,8 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
       kLargeElementBatchSize, servers_.CaptureDisks(),
       [](const DiskRecord& disk, Record& record) { EncodeDisk(disk, *record.add_disks()); });
   reader->AddArray(kSmallElementBatchSize, chunks_.CaptureRecords(), EncodeChunk);
+  reader->AddArray(kSmallElementBatchSize, chunks_.CaptureOwners(),
+                   [](TeamId owner, Record& record) { record.add_chunk_owners(owner); });
   reader->AddPages(kSmallElementBatchSize, chunks_.CaptureExtraReplicas(),
                    [](size_t /*shard_index*/, const auto& entry, Record& record) {
                      Record::ExtraReplicas& output = *record.add_extra_replicas();
