@@ -200,3 +200,7 @@ def test_memory_does_not_grow_with_object_size(cluster):
         with ThreadPoolExecutor() as executor:
             assert list(executor.map(count_correct_blocks, range(4))) == [block_count] * 4
         assert gateway.get_peak_memory_bytes() < 512 * MIB
+
+
+def test_gateway_refuses_to_serve_other_hosts_without_tls(shared_cluster):
+    assert "--allow-http" in shared_cluster.get_error("s3", "--listen=0.0.0.0:0")

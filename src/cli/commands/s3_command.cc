@@ -8,10 +8,22 @@
 #include "cli/output.h"
 #include "common/status.h"
 #include "monitoring/monitoring_server.h"
+#include "runtime/linux/resolver.h"
 #include "s3/gateway.h"
 
 namespace rackfs {
 namespace {
+
+// Objects and presigned URLs must not leave the host unencrypted by default.
+absl::Status RequireTlsOrLoopback(const http::ServerOptions& server) {
+  if (!server.certificate_path.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveAddressBlocking(server.address));
+  if (endpoints.front().address().is_loopback()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("--listen %s is not a loopback address, so data would cross the network "
+                      "unencrypted; add --tls-certificate and --tls-key, or --allow-http",
+                      server.address));
+}
 
 absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_address) {
   if (options.server.max_connection_count == 0 || options.server.timeout <= 0s) {
@@ -42,6 +54,7 @@ void AddS3Command(Command& root) {
   const auto& certificate_path =
       command.AddOption("--tls-certificate", "FILE", "PEM certificate chain; enables HTTPS");
   const auto& private_key_path = command.AddOption("--tls-key", "FILE", "PEM private key");
+  const auto& allows_http = command.AddFlag("--allow-http", "Serve other hosts without TLS");
   const auto& domains =
       command.AddRepeatedOption("--domain", "DOMAIN", "Accept BUCKET.DOMAIN (default localhost)");
   const auto& connection_count = command.AddCountOption("--max-connections", "Default 1024");
@@ -51,12 +64,13 @@ void AddS3Command(Command& root) {
       command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 2GiB)");
   const auto& metrics_address =
       command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
-  SetClientConfigAction(command, [&](ClientConfig config) {
+  SetClientConfigAction(command, [&](ClientConfig config) -> absl::Status {
     s3::GatewayOptions options{.client = std::move(config)};
     http::ServerOptions& server = options.server;
     server.address = *address;
     server.certificate_path = certificate_path.value_or("");
     server.private_key_path = private_key_path.value_or("");
+    if (!allows_http) RETURN_IF_ERROR(RequireTlsOrLoopback(server));
     server.max_connection_count = connection_count.value_or(server.max_connection_count);
     server.timeout = idle_timeout.value_or(server.timeout);
     if (!domains.empty()) options.domains = domains;
