@@ -1,8 +1,9 @@
-// Measures calls from one client loop to several server loops over loopback.
+// Measures calls from client loops to server loops over loopback.
 
 #include <ctime>
 #include <deque>
 #include <future>
+#include <numeric>
 
 #include <CLI/CLI.hpp>
 
@@ -23,6 +24,7 @@ constexpr Method<Range, Range> kTransfer{1, "Transfer", MethodAccess::kClient};
 
 struct BenchmarkOptions {
   size_t server_count = 1;
+  size_t client_count = 1;
   uint32_t lane_count = 1;
   size_t concurrency = 16;
   size_t request_bytes = 0;
@@ -72,20 +74,11 @@ Task<uint64_t> RunCaller(Runtime& runtime, RpcClient& client, Address address, C
   co_return range.offset();
 }
 
-void RunBenchmark(const BenchmarkOptions& options) {
+// Runs one client loop until `end` and returns the number of calls.
+uint64_t RunClient(const BenchmarkOptions& options, const std::deque<BenchmarkServer>& servers,
+                   const PresharedKey& key, const Buffer& data, TimePoint end) {
   LinuxRuntime runtime;
-  const Buffer data = Buffer::Allocate(kMaxFrameBytes);
-  runtime.FillSecureRandom({data.data(), data.size()});
-  const ClusterKeys keys = ClusterKeys::Create({std::string(data.data(), 32)}).value();
-  std::deque<BenchmarkServer> servers;
-  while (servers.size() < options.server_count) {
-    servers.emplace_back(keys, options.use_encryption, data);
-  }
-  RpcClient client(runtime, {.key = keys.DeriveAccessKey(1, 1), .require_encryption = false});
-
-  const TimePoint start = runtime.GetTime();
-  const TimePoint end = start + FromSeconds(options.duration_seconds);
-  const std::clock_t cpu_start = std::clock();
+  RpcClient client(runtime, {.key = key, .require_encryption = false});
   std::vector<Task<uint64_t>> callers;
   for (size_t index = 0; index < options.concurrency; ++index) {
     const CallOptions call_options{
@@ -95,16 +88,38 @@ void RunBenchmark(const BenchmarkOptions& options) {
     callers.push_back(RunCaller(runtime, client, servers[index % servers.size()].GetAddress(),
                                 call_options, options.reply_bytes, end));
   }
-  double call_count = 0;
-  for (const uint64_t count : runtime.RunUntilComplete(WaitForAll(runtime, std::move(callers)))) {
-    call_count += static_cast<double>(count);
+  const std::vector<uint64_t> call_counts =
+      runtime.RunUntilComplete(WaitForAll(runtime, std::move(callers)));
+  runtime.Shutdown();
+  return std::reduce(call_counts.begin(), call_counts.end());
+}
+
+void RunBenchmark(const BenchmarkOptions& options) {
+  LinuxRuntime runtime;
+  const Buffer data = Buffer::Allocate(kMaxFrameBytes);
+  runtime.FillSecureRandom({data.data(), data.size()});
+  const ClusterKeys keys = ClusterKeys::Create({std::string(data.data(), 32)}).value();
+  std::deque<BenchmarkServer> servers;
+  while (servers.size() < options.server_count) {
+    servers.emplace_back(keys, options.use_encryption, data);
   }
+
+  const TimePoint start = runtime.GetTime();
+  const TimePoint end = start + FromSeconds(options.duration_seconds);
+  const std::clock_t cpu_start = std::clock();
+  std::vector<std::future<uint64_t>> clients;
+  for (TeamId team_id = 1; team_id <= options.client_count; ++team_id) {
+    clients.push_back(std::async(std::launch::async, [&, team_id] {
+      return RunClient(options, servers, keys.DeriveAccessKey(team_id, 1), data, end);
+    }));
+  }
+  double call_count = 0;
+  for (std::future<uint64_t>& client : clients) call_count += static_cast<double>(client.get());
   const double seconds = ToSeconds(runtime.GetTime() - start);
   const double cpu_seconds = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
   const auto call_bytes = static_cast<double>(options.request_bytes + options.reply_bytes);
   absl::PrintF("%.0f calls/s %.2f GB/s %.2f CPU us/call\n", call_count / seconds,
                call_count * call_bytes / seconds / 1e9, cpu_seconds / call_count * 1e6);
-  runtime.Shutdown();
 }
 
 }  // namespace
@@ -115,9 +130,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   const CLI::Range payload_range(uint64_t{0}, rackfs::kMaxFrameBytes);
   CLI::App app("Measures RPC throughput over loopback");
   app.add_option("--servers", options.server_count)->check(CLI::PositiveNumber);
+  app.add_option("--clients", options.client_count, "Client loops")->check(CLI::PositiveNumber);
   app.add_option("--lanes", options.lane_count, "Connections per server")
       ->check(CLI::PositiveNumber);
-  app.add_option("--concurrency", options.concurrency)->check(CLI::PositiveNumber);
+  app.add_option("--concurrency", options.concurrency, "Pending calls of each client")
+      ->check(CLI::PositiveNumber);
   app.add_option("--request-bytes", options.request_bytes)->check(payload_range);
   app.add_option("--reply-bytes", options.reply_bytes)->check(payload_range);
   app.add_option("--seconds", options.duration_seconds)->check(CLI::PositiveNumber);

@@ -33,6 +33,7 @@ void AdaptivePolling::RecordPoll(TimePoint start, TimePoint end) {
 }
 
 void AdaptivePolling::RecordWait(Duration duration) {
+  total_wait_time_ += duration;
   mean_wait_ += (std::min(duration, kMaxRecordedWait) - mean_wait_) / kAveragedWaitCount;
 }
 

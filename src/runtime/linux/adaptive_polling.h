@@ -41,6 +41,8 @@ class AdaptivePolling {
     RecordWait(now - start);
   }
 
+  Duration GetTotalWaitTime() const { return total_wait_time_; }
+
   // Disables polling until `time`.
   void SuspendUntil(TimePoint time) { suspension_end_ = std::max(suspension_end_, time); }
 
@@ -54,6 +56,7 @@ class AdaptivePolling {
   TimePoint suspension_end_;
   // Moving average of the duration of waits.
   Duration mean_wait_;
+  Duration total_wait_time_{};
 };
 
 }  // namespace rackfs

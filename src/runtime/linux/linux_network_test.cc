@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <limits>
 
 #include <gmock/gmock.h>
 
@@ -198,6 +199,41 @@ TEST_P(TcpStreamTest, SurvivesShutdownDuringTransfers) {
   Await(runtime_.Offload([] {}));
   runtime_.Shutdown();
   EXPECT_FALSE(write_status.IsSet());
+}
+
+// Returns whether `stream` has echoed `round_count` distinct messages.
+Task<bool> CheckEcho(std::shared_ptr<Stream> stream, int round_count) {
+  for (int round = 0; round < round_count; ++round) {
+    const Buffer message = Buffer::CopyFrom(absl::StrFormat("%p %d", stream.get(), round));
+    const Buffer echo = Buffer::Allocate(message.size());
+    if (!(co_await stream->Write({message})).ok() ||
+        !(co_await stream->Read(echo, echo.size())).ok() || echo.GetView() != message.GetView()) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<> RunEcho(std::shared_ptr<Stream> stream) {
+  const Buffer buffer = Buffer::Allocate(kKiB);
+  while (true) {
+    const absl::StatusOr<size_t> length = co_await stream->Read(buffer, 1);
+    if (!length.ok() || !(co_await stream->Write({buffer.Slice(0, *length)})).ok()) co_return;
+  }
+}
+
+// The load moves the accepted streams to connection threads. The endless check is destroyed by
+// Shutdown(), possibly during a transfer on such a thread.
+TEST_P(TcpStreamTest, KeepsTheBytesOfManyBusyStreamsInOrder) {
+  runtime_.Spawn(RunEcho(server_));
+  StartTask(runtime_, CheckEcho(client_, std::numeric_limits<int>::max()));
+  std::vector<Task<bool>> checks;
+  for (int index = 0; index < 32; ++index) {
+    ASSERT_OK_AND_ASSIGN(const std::shared_ptr<Stream> stream, Connect(port_.address));
+    runtime_.Spawn(RunEcho(Await(listener_->Accept())));
+    checks.push_back(CheckEcho(stream, 200));
+  }
+  EXPECT_THAT(Await(WaitForAll(runtime_, std::move(checks))), ::testing::Each(true));
 }
 
 INSTANTIATE_TEST_SUITE_P(Encryption, TcpStreamTest, ::testing::Bool());

@@ -36,6 +36,9 @@ class Reactor {
   // `deadline` has passed. Can return early.
   void WaitForEvents(TimePoint deadline);
 
+  // The total time for which WaitForEvents() has polled or slept.
+  Duration GetIdleTime() const { return polling_.GetTotalWaitTime(); }
+
   // Makes the loop sleep at once when it is idle, until `time`.
   void SuspendPolling(TimePoint time) { polling_.SuspendUntil(time); }
 

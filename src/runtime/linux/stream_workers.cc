@@ -18,9 +18,10 @@ StreamWorkers::StreamWorkers(const EventLoop& loop)
     : runtime_(loop.runtime),
       reactor_(loop.reactor),
       transfer_thread_count_(
-          std::min<size_t>(std::thread::hardware_concurrency() / 2, kMaxTransferThreadCount)),
+          std::min<size_t>(GetAvailableCoreCount() / 2, kMaxTransferThreadCount)),
       handshake_pool_(loop, "rackfs-tls", kMaxHandshakeThreadCount),
-      transfer_pool_(loop, "rackfs-transfer", transfer_thread_count_) {}
+      transfer_pool_(loop, "rackfs-transfer", transfer_thread_count_),
+      connection_threads_(loop) {}
 
 // The threads use this object, and OpenSSL, which frees its global state when the process exits.
 StreamWorkers::~StreamWorkers() {
@@ -32,6 +33,7 @@ bool StreamWorkers::ShouldOffloadTransfer(uint64_t stream_id) {
   const TimePoint now = runtime_.GetTime();
   // Bulk transfers are pipelined, so polling would cost CPU time and gain no throughput.
   reactor_.SuspendPolling(now + kMeasurementWindow);
+  connection_threads_.RecordBulkTransfer();
   if (now - window_start_ >= kMeasurementWindow) {
     const double utilization =
         ToSeconds(Duration(window_busy_ns_.exchange(0))) / ToSeconds(now - window_start_);

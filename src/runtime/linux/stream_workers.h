@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "common/constants.h"
+#include "runtime/linux/connection_threads.h"
 #include "runtime/linux/thread_pool.h"
 
 namespace rackfs {
@@ -20,11 +21,28 @@ class StreamWorkers {
   ThreadPool& GetHandshakePool() { return handshake_pool_; }
 
   // Runs the non-blocking `transfer` of about `length` bytes for the stream `stream_id`. A handoff
-  // costs CPU time and latency, so it runs on another thread only while large transfers of several
-  // streams would saturate the loop.
+  // costs CPU time and latency, so it runs on another thread only while the transfers of several
+  // streams would saturate the loop. A small one does so only if `is_client_stream` is set.
   template <typename Transfer, typename Result = std::invoke_result_t<Transfer>>
-  Task<Result> RunTransfer(uint64_t stream_id, size_t length, Transfer transfer) {
-    if (length < kMinOffloadBytes) co_return transfer();
+  Task<Result> RunTransfer(uint64_t stream_id, bool is_client_stream, size_t length,
+                           Transfer transfer) {
+    if (length >= kMinBulkBytes) return RunBulkTransfer(stream_id, std::move(transfer));
+    if (is_client_stream) return connection_threads_.RunTransfer(stream_id, std::move(transfer));
+    return RunOnLoop(std::move(transfer));
+  }
+
+  uint64_t AllocateStreamId() { return ++last_stream_id_; }
+
+ private:
+  static constexpr size_t kMinBulkBytes = 128 * kKiB;
+
+  template <typename Transfer>
+  static Task<std::invoke_result_t<Transfer>> RunOnLoop(Transfer transfer) {
+    co_return transfer();
+  }
+
+  template <typename Transfer, typename Result = std::invoke_result_t<Transfer>>
+  Task<Result> RunBulkTransfer(uint64_t stream_id, Transfer transfer) {
     const auto measure_transfer = [this, transfer = std::move(transfer)] {
       const TimePoint start = std::chrono::steady_clock::now();
       Result result = transfer();
@@ -34,11 +52,6 @@ class StreamWorkers {
     if (!ShouldOffloadTransfer(stream_id)) co_return measure_transfer();
     co_return co_await transfer_pool_.Run(measure_transfer);
   }
-
-  uint64_t AllocateStreamId() { return ++last_stream_id_; }
-
- private:
-  static constexpr size_t kMinOffloadBytes = 128 * kKiB;
 
   bool ShouldOffloadTransfer(uint64_t stream_id);
 
@@ -56,6 +69,7 @@ class StreamWorkers {
   size_t transfer_thread_count_;
   ThreadPool handshake_pool_;
   ThreadPool transfer_pool_;
+  ConnectionThreads connection_threads_;
 };
 
 }  // namespace rackfs

@@ -19,12 +19,13 @@ constexpr size_t kMaxWakeupThresholdBytes = 256 * kKiB;
 class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(StreamWorkers& workers, std::shared_ptr<Socket> socket,
-            std::shared_ptr<Transport> transport, std::string identity)
+            std::shared_ptr<Transport> transport, std::string identity, bool is_accepted)
       : workers_(workers),
         stream_id_(workers.AllocateStreamId()),
         socket_(std::move(socket)),
         transport_(std::move(transport)),
-        identity_(std::move(identity)) {}
+        identity_(std::move(identity)),
+        is_accepted_(is_accepted) {}
 
   Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) override {
     const std::shared_ptr<TcpStream> self = shared_from_this();
@@ -38,9 +39,10 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
       auto receive = [transport = transport_, rest = destination.Slice(total_bytes)] {
         return transport->ReceiveBytes({rest.data(), rest.size()});
       };
-      CO_ASSIGN_OR_RETURN(const size_t received_bytes,
-                          co_await workers_.RunTransfer(stream_id_, minimum_bytes - total_bytes,
-                                                        std::move(receive)));
+      CO_ASSIGN_OR_RETURN(
+          const size_t received_bytes,
+          co_await workers_.RunTransfer(stream_id_, IsClientStream(), minimum_bytes - total_bytes,
+                                        std::move(receive)));
       total_bytes += received_bytes;
       is_input_drained_ = total_bytes < destination.size();
     }
@@ -53,9 +55,9 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     while (true) {
       CO_RETURN_IF_ERROR(socket_->CheckOpen());
       auto send = [transport = transport_, cursor] { return transport->SendBytes(*cursor); };
-      CO_ASSIGN_OR_RETURN(
-          const bool is_sent,
-          co_await workers_.RunTransfer(stream_id_, cursor->GetRemainingBytes(), std::move(send)));
+      CO_ASSIGN_OR_RETURN(const bool is_sent, co_await workers_.RunTransfer(
+                                                  stream_id_, IsClientStream(),
+                                                  cursor->GetRemainingBytes(), std::move(send)));
       if (is_sent) co_return absl::OkStatus();
       CO_RETURN_IF_ERROR(co_await socket_->WaitUntilReady(IoDirection::kWrite));
     }
@@ -75,6 +77,9 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   const std::string& GetIdentity() const override { return identity_; }
 
  private:
+  // Whether this is a server's end of a client's stream. Consensus must not queue behind those.
+  bool IsClientStream() const { return is_accepted_ && !is_assured_; }
+
   // Keeps each packet of a large read from waking the loop.
   void SetWakeupThreshold(size_t missing_bytes) {
     const size_t threshold_bytes =
@@ -92,6 +97,7 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<Transport> transport_;
   std::string identity_;
+  bool is_accepted_;
   size_t wakeup_threshold_bytes_ = 1;
   // The last transfer emptied the socket, so another would only return EAGAIN.
   bool is_input_drained_ = false;
@@ -106,6 +112,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
                                                               bool use_encryption,
                                                               TimePoint deadline) {
   socket->SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
+  const bool is_accepted = credentials.resolve_key != nullptr;
   const auto tls = std::make_shared<TlsTransport>(socket->GetDescriptor(), std::move(credentials),
                                                   use_encryption);
   while (true) {
@@ -124,7 +131,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
     transport = std::make_shared<PlaintextTransport>(socket->GetDescriptor());
   }
   co_return std::make_shared<TcpStream>(workers, std::move(socket), std::move(transport),
-                                        tls->GetIdentity());
+                                        tls->GetIdentity(), is_accepted);
 }
 
 }  // namespace rackfs
