@@ -231,6 +231,16 @@ TEST_F(TokenTest, IsNotCheckedAgainstTheLocalClockAfterARestart) {
   EXPECT_EQ(GetReason(ReadWithToken(expired_token)), ErrorReason::kTokenExpired);
 }
 
+TEST_F(TokenTest, IsAcceptedFromTheRegistrationOn) {
+  sends_time_ = false;
+  RestartNode(first_);
+  proto::GetRegistrationRequest request;
+  request.set_time_unix_ms(runtime_.GetUnixTimeMs());
+  ASSERT_OK(Await(Call(kGetRegistrationMethod, first_, request)));
+  world_.RunFor(2s);
+  EXPECT_OK(ReadWithToken(SignGrant(grant_)));
+}
+
 TEST_F(TokenTest, ExpiresByTheClockOfTheMasters) {
   first_.host->ShiftWallClock(24h);
   world_.RunFor(59s);

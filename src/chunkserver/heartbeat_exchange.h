@@ -34,9 +34,15 @@ class HeartbeatExchange {
     return status_;
   }
 
+  // Keeps the previous clock offset if `view` has none.
   void PublishMasterView(MasterView view) {
     const MutexLock lock(mutex_);
+    if (!view.clock_offset_ms) view.clock_offset_ms = master_view_.clock_offset_ms;
     master_view_ = view;
+  }
+  void InitializeClockOffset(int64_t offset_ms) {
+    const MutexLock lock(mutex_);
+    if (!master_view_.clock_offset_ms) master_view_.clock_offset_ms = offset_ms;
   }
   MasterView GetMasterView() {
     const MutexLock lock(mutex_);

@@ -92,7 +92,6 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
     }
     host_server_count = std::max(host_server_count, master.host_server_count);
   }
-  if (!clock_offset_ms) clock_offset_ms = exchange_.GetMasterView().clock_offset_ms;
   exchange_.PublishMasterView({clock_offset_ms, host_server_count});
 }
 

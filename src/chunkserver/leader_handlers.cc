@@ -117,7 +117,12 @@ Reply<proto::ReplicaOutcomes> SyncOutcomes(ServedDisk& disk,
 
 Reply<proto::GetRegistrationResponse> GetRegistration(
     ServerContext& server, RequestContext /*context*/,
-    Message<proto::GetRegistrationRequest> /*request*/) {
+    Message<proto::GetRegistrationRequest> request) {
+  if (request.header.has_time_unix_ms()) {
+    server.exchange.InitializeClockOffset(
+        request.header.time_unix_ms() -
+        ToMilliseconds(server.runtime.GetTime().time_since_epoch()));
+  }
   proto::GetRegistrationResponse response;
   response.set_name(server.options.name);
   response.set_rack(server.options.rack);

@@ -64,10 +64,13 @@ Task<absl::Status> ServerRegistrar::RegisterServer(std::string name) {
            context_.GetServers().GetServer(*server_index).address == server_address;
   };
   const bool is_known_address = is_registered_at(address.mapped());
+  proto::GetRegistrationRequest request;
+  if (context_.liveness.HasClusterTime())
+    request.set_time_unix_ms(context_.liveness.GetClusterTimeMs());
   CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
                       co_await context_.CallAddress(
-                          kGetRegistrationMethod, address.mapped(), proto::GetRegistrationRequest(),
-                          kRegistrationTimeout, is_known_address ? server_index : std::nullopt));
+                          kGetRegistrationMethod, address.mapped(), request, kRegistrationTimeout,
+                          is_known_address ? server_index : std::nullopt));
   if (registration.name() != name) {
     co_return absl::UnavailableError("another chunkserver answers at the address of " + name);
   }
