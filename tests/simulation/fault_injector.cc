@@ -15,11 +15,17 @@ using enum FaultKind;
 // short steps of recovery, sealing, repair and snapshots.
 constexpr double kDiskTriggerProbability = 0.4;
 
+// Leaves two of the five addresses with which the first clients have started.
+constexpr size_t kMaxReplacementCount = 3;
+// Bounds the CPU time of a simulation.
+constexpr size_t kMaxBurstCount = 3;
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
                              std::vector<ClientNode>& clients,
-                             std::function<void(size_t)> start_client)
+                             std::function<void(size_t)> start_client,
+                             std::function<void(size_t)> start_burst)
     : cluster_(cluster),
       world_(cluster.GetWorld()),
       random_(world_.GetRandom()),
@@ -27,6 +33,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, Fa
       record_(record),
       clients_(clients),
       start_client_(std::move(start_client)),
+      start_burst_(std::move(start_burst)),
       operator_(cluster.StartClient("operator")) {
   damageable_nodes_ = cluster_.GetNodesInRack(
       SimulatedCluster::GetRackName(random_.GetBelow(cluster_.GetOptions().rack_count)));
@@ -92,8 +99,13 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     DestroyData(kind);
   } else if (kind == kRollBackAcceptor) {
     RollBackAcceptor();
-  } else {
+  } else if (kind == kLoseRack) {
     LoseRack();
+  } else if (kind == kReplaceMaster) {
+    operator_.process->GetRuntime().Spawn(ReplaceMaster(duration_));
+  } else if (burst_count_++ < kMaxBurstCount) {
+    spdlog::info("fault: overload");
+    for (size_t index = 0; index < clients_.size(); ++index) start_burst_(index);
   }
 }
 
@@ -240,7 +252,7 @@ void FaultInjector::RollBackAcceptor() {
   ServerNode& acceptor = *damageable_nodes_.back();
   std::vector<ServerNode*> others;
   for (ServerNode& node : cluster_.GetNodes()) {
-    if (node.is_master && &node != &acceptor) others.push_back(&node);
+    if (node.is_master && !node.is_retired && &node != &acceptor) others.push_back(&node);
   }
   std::rotate(others.begin(), others.begin() + random_.GetBelow(others.size()), others.end());
   StopServer(*others[0], /*cut_power=*/true);
@@ -254,6 +266,38 @@ void FaultInjector::RollBackAcceptor() {
     acceptor.disks.front()->RestoreImage(image);
     StartServer(acceptor);
   });
+}
+
+// Follows the procedure in docs/operations.md.
+Task<> FaultInjector::ReplaceMaster(Duration shutdown_delay) {
+  ServerNode* old_master = &ChooseServer();
+  while (!old_master->is_master) old_master = &ChooseServer();
+  if (record_.is_replacing_master || replacement_count_ == kMaxReplacementCount) co_return;
+  record_.is_replacing_master = true;
+  ++replacement_count_;
+  ServerNode& successor = cluster_.AddSuccessor(*old_master);
+  spdlog::info("fault: replacement: old_name={} new_name={}", old_master->GetName(),
+               successor.GetName());
+  StartServer(successor);
+
+  proto::AdministrationRequest request;
+  auto& change = *request.mutable_replace_master();
+  change.set_old_name(old_master->GetName());
+  change.set_new_name(successor.GetName());
+  change.set_new_address(SimulatedCluster::GetAddress(successor));
+  change.set_new_rack(successor.host->GetRack());
+  Runtime& runtime = operator_.process->GetRuntime();
+  while (true) {
+    const absl::Status status = (co_await operator_.core->AdministerCluster(request)).status();
+    spdlog::info("fault: replacement: new_name={} status={}", successor.GetName(),
+                 status.ToString());
+    if (status.ok()) break;
+    co_await runtime.Sleep(1s);
+  }
+  co_await runtime.Sleep(shutdown_delay);
+  cluster_.RetireMaster(*old_master);
+  if (damageable_nodes_.back() == old_master) damageable_nodes_.back() = &successor;
+  record_.is_replacing_master = false;
 }
 
 Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
@@ -302,7 +346,10 @@ void FaultInjector::ScheduleRecovery(std::function<void()> recover) {
 ServerNode& FaultInjector::ChooseServer() {
   ServerNode* leader = cluster_.FindLeader();
   if (leader != nullptr && random_.DrawBernoulli(0.2)) return *leader;
-  return random_.ChooseElement(cluster_.GetNodes());
+  while (true) {
+    ServerNode& node = random_.ChooseElement(cluster_.GetNodes());
+    if (!node.is_retired) return node;
+  }
 }
 
 std::vector<std::string> FaultInjector::GetHostNames() {

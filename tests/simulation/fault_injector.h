@@ -39,6 +39,10 @@ enum class FaultKind {
   kRollBackAcceptor,
   // Cuts the power of one rack until RestoreLostRack().
   kLoseRack,
+  // Not a fault, but it changes the quorums during the others.
+  kReplaceMaster,
+  // Every client starts a burst of concurrent operations.
+  kOverload,
 };
 
 struct FaultOptions {
@@ -53,9 +57,11 @@ struct FaultOptions {
 // Lifetime: the constructor's arguments must outlive it, and the world must not run after it.
 class FaultInjector {
  public:
-  // `start_client` starts the workers of the client host with the given index.
+  // `start_client` starts the workers of the client host with the given index, and `start_burst`
+  // starts many single operations there.
   FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
-                std::vector<ClientNode>& clients, std::function<void(size_t)> start_client);
+                std::vector<ClientNode>& clients, std::function<void(size_t)> start_client,
+                std::function<void(size_t)> start_burst);
 
   void StartFaults();
   TimePoint GetNextFaultTime() const { return next_fault_time_; }
@@ -75,6 +81,7 @@ class FaultInjector {
   void DestroyData(FaultKind kind);
   void RollBackAcceptor();
   void LoseRack();
+  Task<> ReplaceMaster(Duration shutdown_delay);
   Task<> DrainServer(std::string name, Duration duration);
 
   // Stops `node` until the end of the current fault, or until another fault restarts it.
@@ -94,7 +101,10 @@ class FaultInjector {
   FaultRecord& record_;
   std::vector<ClientNode>& clients_;
   std::function<void(size_t)> start_client_;
+  std::function<void(size_t)> start_burst_;
   ClientNode operator_;
+  size_t replacement_count_ = 0;
+  size_t burst_count_ = 0;
 
   // The chunkservers of one rack, followed by one master.
   std::vector<ServerNode*> damageable_nodes_;

@@ -10,6 +10,7 @@ namespace rackfs {
 struct FaultRecord {
   uint64_t fault_count = 0;
   bool has_filled_chunkserver_disk = false;
+  bool is_replacing_master = false;
   // The servers whose synced data may have been destroyed.
   std::set<std::string> damaged_servers;
   // The servers that stay off after the other faults have ended.

@@ -87,9 +87,12 @@ absl::Status InvariantChecker::CheckFullRedundancy() {
 }
 
 absl::Status InvariantChecker::CheckMastersCaughtUp() {
+  if (faults_.is_replacing_master)
+    return absl::InternalError("the replacement of a master is incomplete");
   const LogIndex required_index = std::exchange(catch_up_index_, highest_applied_index_);
   for (ServerNode& node : cluster_.GetNodes()) {
-    if (!node.is_master || faults_.lost_servers.contains(node.GetName())) continue;
+    if (!node.is_master || node.is_retired || faults_.lost_servers.contains(node.GetName()))
+      continue;
     if (node.master == nullptr || required_index == 0 || GetAppliedIndex(&node) < required_index) {
       return absl::InternalError(absl::StrFormat("master is behind: name=%s required_index=%d",
                                                  node.GetName(), required_index));

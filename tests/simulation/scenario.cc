@@ -1,5 +1,7 @@
 #include "simulation/scenario.h"
 
+#include <algorithm>
+
 #include <absl/strings/str_format.h>
 
 namespace rackfs {
@@ -42,6 +44,15 @@ FaultOptions DrawFaultOptions(SeededRandom& random) {
   return options;
 }
 
+// Code takes no simulated time, so overload needs limits far below those of a real cluster.
+void AddOverload(SeededRandom& random, Scenario& scenario) {
+  scenario.faults.kinds.push_back(FaultKind::kOverload);
+  scenario.burst_size = random.GetInRange(8, 48);
+  scenario.record_weight = std::max<size_t>(scenario.record_weight, 1);
+  scenario.cluster.master.paxos.max_pending_bytes = random.ChooseValue({2, 4, 16}) * kKiB;
+  scenario.cluster.chunkserver.memory_limit_bytes = random.ChooseValue({16, 64}) * kMiB;
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -61,6 +72,8 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.append_weight = random.GetInRange(0, 2);
   scenario.duration = random.GetDuration(10s, 40s);
   scenario.cluster.master.compaction_interval = random.ChooseValue<Duration>({50ms, 300ms, 2s});
+  if (random.DrawBernoulli(0.3)) scenario.faults.kinds.push_back(FaultKind::kReplaceMaster);
+  if (random.DrawBernoulli(0.2)) AddOverload(random, scenario);
   return scenario;
 }
 
@@ -74,6 +87,7 @@ std::string FormatScenario(const Scenario& scenario) {
       scenario.workers_per_client, ToSeconds(scenario.client_timeout), scenario.max_data_bytes);
   SettingsRegistry registry;
   cluster.master.Register(registry);
+  cluster.chunkserver.Register(registry);
   cluster.bandwidth.Register(registry);
   for (const auto& [key, setting] : registry.GetSettings()) {
     absl::StrAppendFormat(&text, " %s=%s", key, setting.format_value());

@@ -14,19 +14,18 @@ namespace {
 constexpr char kClusterId[] = "simulation";
 constexpr Duration kRestartDelay = 1s;
 
-Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
-
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions options)
     : options_(options), keys_(*ClusterKeys::Create({std::string(32, 'k')})), world_(seed) {
   world_.GetNetwork().GetConditions() = options_.network;
   for (size_t index = 0; index < options_.master_count; ++index) {
-    AddNode(absl::StrFormat("master%d", index), index, /*is_master=*/true);
+    configured_masters_.push_back(
+        &AddNode(absl::StrFormat("master%d", index), GetRackName(index), /*is_master=*/true));
   }
   for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
     for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {
-      AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), rack_index,
+      AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), GetRackName(rack_index),
               /*is_master=*/false);
     }
   }
@@ -52,11 +51,24 @@ std::string SimulatedCluster::GetRackName(size_t rack_index) {
 }
 
 void SimulatedCluster::StartNode(ServerNode& node) {
-  if (node.IsRunning()) return;
+  if (node.IsRunning() || node.is_retired) return;
   node.master = nullptr;
   node.ready_time = kNoDeadline;
   node.process = &node.host->StartProcess();
   node.process->GetRuntime().Spawn(SuperviseStartup(node));
+}
+
+ServerNode& SimulatedCluster::AddSuccessor(const ServerNode& old_master) {
+  const std::string name =
+      absl::StrFormat("master%d", std::ranges::count(nodes_, true, &ServerNode::is_master));
+  ServerNode& successor = AddNode(name, old_master.host->GetRack(), /*is_master=*/true);
+  *std::ranges::find(configured_masters_, &old_master) = &successor;
+  return successor;
+}
+
+void SimulatedCluster::RetireMaster(ServerNode& master) {
+  master.is_retired = true;
+  master.host->KillProcesses();
 }
 
 ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration timeout) {
@@ -91,9 +103,10 @@ ServerNode* SimulatedCluster::FindLeader() {
   return leader;
 }
 
-void SimulatedCluster::AddNode(const std::string& name, size_t rack_index, bool is_master) {
-  ServerNode& node = nodes_.emplace_back(
-      ServerNode{.is_master = is_master, .host = &world_.AddHost(name, GetRackName(rack_index))});
+ServerNode& SimulatedCluster::AddNode(const std::string& name, const std::string& rack,
+                                      bool is_master) {
+  ServerNode& node =
+      nodes_.emplace_back(ServerNode{.is_master = is_master, .host = &world_.AddHost(name, rack)});
   NetworkInterface& interface = node.host->GetInterface();
   interface.egress.bytes_per_second = options_.bandwidth.host_bandwidth;
   interface.ingress.bytes_per_second = options_.bandwidth.host_bandwidth;
@@ -106,6 +119,7 @@ void SimulatedCluster::AddNode(const std::string& name, size_t rack_index, bool 
         .bytes_per_second = options_.bandwidth.disk_bandwidth,
         .sync_latency = world_.GetRandom().GetDuration(100us, options_.max_sync_latency)};
   }
+  return node;
 }
 
 Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
@@ -116,10 +130,11 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
                         .use_encryption = options_.use_encryption,
                         .bandwidth = options_.bandwidth,
                         .settings = options_.master};
-  for (size_t index = 0; index < options_.master_count; ++index) {
-    const ServerNode& member = nodes_[index];
+  for (const ServerNode* member : configured_masters_) {
+    // A master that is being replaced keeps its old configuration.
+    if (member->host->GetRack() == node.host->GetRack()) member = &node;
     options.initial_members.push_back(
-        {member.GetName(), GetAddress(member), member.host->GetRack()});
+        {member->GetName(), GetAddress(*member), member->host->GetRack()});
   }
   SimulatedProcess& process = *node.process;
   auto& master =
@@ -164,9 +179,8 @@ Task<> SimulatedCluster::SuperviseStartup(ServerNode& node) {
 
 std::vector<Address> SimulatedCluster::GetMasterAddresses() const {
   std::vector<Address> addresses;
-  addresses.reserve(options_.master_count);
-  for (size_t index = 0; index < options_.master_count; ++index)
-    addresses.push_back(GetAddress(nodes_[index]));
+  addresses.reserve(configured_masters_.size());
+  for (const ServerNode* master : configured_masters_) addresses.push_back(GetAddress(*master));
   return addresses;
 }
 

@@ -39,6 +39,8 @@ struct ServerNode {
   bool IsRunning() const { return process != nullptr && process->IsAlive(); }
 
   bool is_master = false;
+  // Set for a master that has been replaced. It never starts again.
+  bool is_retired = false;
   SimulatedHost* host = nullptr;
   std::vector<std::string> disk_directories;
   std::vector<SimulatedDisk*> disks;
@@ -73,7 +75,7 @@ class SimulatedCluster {
   SimulatedWorld& GetWorld() { return world_; }
   const SimulatedClusterOptions& GetOptions() const { return options_; }
 
-  // The masters come first.
+  // The initial masters come first.
   std::deque<ServerNode>& GetNodes() { return nodes_; }
   ServerNode& GetNode(const std::string& name);
   std::vector<ServerNode*> GetNodesInRack(const std::string& rack);
@@ -81,6 +83,12 @@ class SimulatedCluster {
 
   // Starts a process unless one is running. A process whose startup fails is restarted.
   void StartNode(ServerNode& node);
+
+  // Adds a master in the rack of `old_master`, which it replaces in the configuration of every
+  // process that starts later. Neither starts it nor changes the members.
+  ServerNode& AddSuccessor(const ServerNode& old_master);
+  void RetireMaster(ServerNode& master);
+  static Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
 
   // Starts a client process with the administrator's key on the host `host_name`.
   ClientNode StartClient(const std::string& host_name, Duration timeout = 60s);
@@ -92,7 +100,7 @@ class SimulatedCluster {
   ServerNode* FindLeader();
 
  private:
-  void AddNode(const std::string& name, size_t rack_index, bool is_master);
+  ServerNode& AddNode(const std::string& name, const std::string& rack, bool is_master);
   Task<absl::Status> StartMaster(ServerNode& node);
   Task<absl::Status> StartChunkserver(ServerNode& node);
   Task<> SuperviseStartup(ServerNode& node);
@@ -101,6 +109,7 @@ class SimulatedCluster {
   SimulatedClusterOptions options_;
   ClusterKeys keys_;
   std::deque<ServerNode> nodes_;
+  std::vector<const ServerNode*> configured_masters_;
   SimulatedWorld world_;
 };
 

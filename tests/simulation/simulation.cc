@@ -31,12 +31,15 @@ class Simulation {
         context_(world_.GetEvents(), fault_record_, scenario.max_data_bytes,
                  [this] { AuditAcknowledgement(); }),
         clients_(scenario.client_count),
-        injector_(cluster_, scenario.faults, fault_record_, clients_,
-                  [this](size_t index) { StartWorkers(index); }) {
+        injector_(
+            cluster_, scenario.faults, fault_record_, clients_,
+            [this](size_t index) { StartWorkers(index); },
+            [this](size_t index) { StartBurst(index); }) {
     AddWorkload(CreateNamespaceWorkload(context_), scenario.namespace_weight);
     AddWorkload(
         CreateRecordWorkload(context_, scenario.record_file_count, scenario.max_record_bytes),
         scenario.record_weight);
+    if (scenario.record_weight > 0) burst_workload_ = workloads_.back().get();
     AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
   }
@@ -164,6 +167,20 @@ class Simulation {
     }
   }
 
+  void StartBurst(size_t client_index) {
+    const ClientNode& client = clients_[client_index];
+    if (burst_workload_ == nullptr || !is_load_running_) return;
+    for (size_t index = 0; index < scenario_.burst_size; ++index) {
+      client.process->GetRuntime().Spawn(RunBurstOperation(client));
+    }
+  }
+
+  Task<> RunBurstOperation(ClientNode client) {
+    ++running_worker_count_;
+    const absl::Cleanup decrement_count = [this] { --running_worker_count_; };
+    co_await burst_workload_->RunOperation(*client.core);
+  }
+
   Task<> RunWorker(ClientNode client) {
     ++running_worker_count_;
     const absl::Cleanup decrement_count = [this] { --running_worker_count_; };
@@ -231,6 +248,8 @@ class Simulation {
   InvariantChecker checker_{cluster_, fault_record_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Workload*> weighted_workloads_;
+  // The records, whose check needs no search through the orders of concurrent operations.
+  Workload* burst_workload_ = nullptr;
   bool is_load_running_ = false;
   size_t running_worker_count_ = 0;
   uint64_t next_audit_count_ = 0;
