@@ -1,15 +1,15 @@
 #include "rpc/credentials.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
-#include <openssl/core_names.h>
+// The EVP interface allocates several times for each signature. See journal/master-request-path.md.
+#define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-
-#include "common/check.h"
+#include <openssl/sha.h>
 
 namespace rackfs {
 namespace {
@@ -29,38 +29,26 @@ constexpr uint8_t kFingerprintDomain = 0x80;
 constexpr uint8_t kSecretDomain = 0x81;
 
 using Signature = std::array<char, kSignatureBytes>;
-using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
 
-const unsigned char* AsBytes(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-// HMAC-SHA256 under one cluster key. Each call copies a keyed context, which is cheaper than
-// fetching the algorithm and hashing the key again.
+// HMAC-SHA256 (RFC 2104) under one cluster key. It keeps the hash states that follow the two padded
+// key blocks, so a short message costs two compressions.
 class KeyedMac {
  public:
-  explicit KeyedMac(std::string_view secret) : context_(nullptr, EVP_MAC_CTX_free) {
-    EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr);
-    RACKFS_CHECK(algorithm != nullptr);
-    context_.reset(EVP_MAC_CTX_new(algorithm));
-    EVP_MAC_free(algorithm);
-    std::string digest_name = "SHA256";
-    const std::array parameters = {
-        OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
-        OSSL_PARAM_construct_end()};
-    RACKFS_CHECK(context_ && EVP_MAC_init(context_.get(), AsBytes(secret), secret.size(),
-                                          parameters.data()) == 1);
-    fingerprint_ = ComputeHexSignature(kFingerprintDomain, "").substr(0, kFingerprintDigits);
-  }
+  explicit KeyedMac(std::string_view secret)
+      : inner_state_(HashPaddedKey(secret, 0x36)),
+        outer_state_(HashPaddedKey(secret, 0x5c)),
+        fingerprint_(ComputeHexSignature(kFingerprintDomain, "").substr(0, kFingerprintDigits)) {}
 
   Signature ComputeSignature(uint8_t domain, std::string_view message) const {
-    const MacContext context(EVP_MAC_CTX_dup(context_.get()), EVP_MAC_CTX_free);
     Signature signature{};
-    size_t signature_bytes = 0;
-    RACKFS_CHECK(context && EVP_MAC_update(context.get(), &domain, 1) == 1 &&
-                 EVP_MAC_update(context.get(), AsBytes(message), message.size()) == 1 &&
-                 EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(signature.data()),
-                               &signature_bytes, signature.size()) == 1);
+    auto* const digest = reinterpret_cast<unsigned char*>(signature.data());
+    SHA256_CTX state = inner_state_;
+    SHA256_Update(&state, &domain, 1);
+    SHA256_Update(&state, message.data(), message.size());
+    SHA256_Final(digest, &state);
+    state = outer_state_;
+    SHA256_Update(&state, digest, signature.size());
+    SHA256_Final(digest, &state);
     return signature;
   }
 
@@ -71,12 +59,27 @@ class KeyedMac {
   const std::string& GetFingerprint() const { return fingerprint_; }
 
  private:
+  static SHA256_CTX HashPaddedKey(std::string_view secret, unsigned char pad) {
+    std::array<unsigned char, SHA256_CBLOCK> block{};
+    if (secret.size() > block.size()) {
+      SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), block.data());
+    } else {
+      std::ranges::copy(secret, block.begin());
+    }
+    for (unsigned char& byte : block) byte ^= pad;
+    SHA256_CTX state;
+    SHA256_Init(&state);
+    SHA256_Update(&state, block.data(), block.size());
+    return state;
+  }
+
   std::string ComputeHexSignature(uint8_t domain, std::string_view message) const {
     const Signature signature = ComputeSignature(domain, message);
     return absl::BytesToHexString({signature.data(), signature.size()});
   }
 
-  MacContext context_;
+  SHA256_CTX inner_state_;
+  SHA256_CTX outer_state_;
   std::string fingerprint_;
 };
 
@@ -139,7 +142,10 @@ std::optional<std::string> ClusterKeys::FindSecret(const std::string& identity) 
 std::string ClusterKeys::Sign(SignaturePurpose purpose, std::string_view message) const {
   const Signature signature =
       state_->macs.front().ComputeSignature(static_cast<uint8_t>(purpose), message);
-  return std::string(message).append(signature.data(), signature.size());
+  std::string signed_message;
+  signed_message.reserve(message.size() + signature.size());
+  signed_message.append(message).append(signature.data(), signature.size());
+  return signed_message;
 }
 
 std::optional<std::string_view> ClusterKeys::Verify(SignaturePurpose purpose,

@@ -1,6 +1,7 @@
 #include "rpc/credentials.h"
 
 #include <gmock/gmock.h>
+#include <openssl/hmac.h>
 
 namespace rackfs {
 namespace {
@@ -35,6 +36,21 @@ TEST(ClusterKeysTest, DerivationIsStable) {
   const PresharedKey key = CreateKeys("a").DeriveAccessKey(7, 9);
   EXPECT_EQ(key.identity, "RFA10000000700000000000000091b9986b3");
   EXPECT_EQ(key.secret, "0f25cb45136d1285e3e0489c2f625db82108c8d7d82e81736f211ec890b3b7ce");
+}
+
+TEST(ClusterKeysTest, SignatureIsTheHmacOfPurposeAndMessage) {
+  for (const int secret_bytes : {32, 64, 65, 200}) {
+    const std::string secret(secret_bytes, '\xe7');
+    const std::string message(secret_bytes, 'm');
+    const std::string input = static_cast<char>(SignaturePurpose::kHeartbeat) + message;
+    std::string expected(32, '\0');
+    HMAC(EVP_sha256(), secret.data(), secret_bytes,
+         reinterpret_cast<const unsigned char*>(input.data()), input.size(),
+         reinterpret_cast<unsigned char*>(expected.data()), nullptr);
+
+    EXPECT_EQ(ClusterKeys::Create({secret})->Sign(SignaturePurpose::kHeartbeat, message),
+              message + expected);
+  }
 }
 
 TEST(ClusterKeysTest, RefusesMalformedAndForeignIdentities) {
