@@ -28,7 +28,7 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
   options.deadline = deadline;
   Backoff backoff;
   while (true) {
-    CO_RETURN_IF_ERROR(co_await EnsureOpen(options));
+    if (session_id_ == 0 || is_closed_) CO_RETURN_IF_ERROR(co_await EnsureOpen(options));
     absl::StatusOr<proto::MutationResponse> response = co_await SendInSession(request, options);
     const absl::Status status = response.ok() ? DecodeError(response->error()) : response.status();
     if (status.ok()) co_return response;
@@ -82,7 +82,7 @@ Task<absl::Status> ClientSession::EnsureOpen(MasterCallOptions options) {
 }
 
 Task<absl::StatusOr<proto::MutationResponse>> ClientSession::SendInSession(
-    proto::MutationRequest request, MasterCallOptions options) {
+    proto::MutationRequest& request, MasterCallOptions options) {
   const SessionId session_id = session_id_;
   const auto has_sequence = [this, session_id] {
     return session_id_ != session_id || pending_sequences_.empty() ||
@@ -101,7 +101,7 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::SendInSession(
   request.set_session_id(session_id);
   request.set_sequence(sequence);
   request.set_first_pending_sequence(*pending_sequences_.begin());
-  auto response = co_await masters_.CallLeader(kMutateMethod, std::move(request), options);
+  auto response = co_await masters_.SendMutation(request, options);
   if (session_id_ == session_id) {
     const bool was_first = *pending_sequences_.begin() == sequence;
     pending_sequences_.erase(sequence);

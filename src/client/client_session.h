@@ -40,7 +40,8 @@ class ClientSession {
   Task<absl::StatusOr<proto::MutationResponse>> ApplyWithRetries(proto::MutationRequest request,
                                                                  MasterCallOptions options);
   Task<absl::Status> EnsureOpen(MasterCallOptions options);
-  Task<absl::StatusOr<proto::MutationResponse>> SendInSession(proto::MutationRequest request,
+  // Sets the session and sequence fields of `request`, which must outlive the call.
+  Task<absl::StatusOr<proto::MutationResponse>> SendInSession(proto::MutationRequest& request,
                                                               MasterCallOptions options);
   Task<> KeepAlive(SessionId session_id);
   void HandleExpiry(SessionId session_id, const absl::Status& status);

@@ -56,6 +56,36 @@ TEST_F(ClientSessionTest, BacklogOfAnElectionIsNotRepeatedAndCompletesAfterIt) {
             2 * kCallCount * kMaxAttemptBytes);
 }
 
+TEST_F(ClientSessionTest, BatchWhoseReplyIsLostReturnsTheFirstResultOfEachMutation) {
+  DropRepliesFromMasters();
+  const LogIndex start_index = cluster_.FindLeader()->master->GetLog()->GetAppliedIndex();
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  results.reserve(100);
+  for (int index = 0; index < 100; ++index) {
+    results.push_back(StartInBackground(core_.CreateDirectory(absl::StrFormat("/d%d", index / 2))));
+  }
+  world_.RunFor(100ms);
+  EXPECT_LT(cluster_.FindLeader()->master->GetLog()->GetAppliedIndex(), start_index + 10);
+  cluster_.FindLeader()->host->CutPower();
+  world_.GetNetwork().HealPartitions();
+
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(WaitForResult(results[index]).status().code(),
+              index % 2 == 0 ? absl::StatusCode::kOk : absl::StatusCode::kAlreadyExists);
+  }
+}
+
+TEST_F(ClientSessionTest, EachQueryOfABatchGetsItsOwnAnswerOrError) {
+  const auto missing = StartInBackground(core_.GetFileInfo("/missing"));
+  const auto malformed = StartInBackground(core_.GetFileInfo("/\xff"));
+  const auto present = StartInBackground(core_.GetFileInfo("/first"));
+
+  EXPECT_TRUE(absl::IsNotFound(WaitForResult(missing).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(WaitForResult(malformed).status()));
+  ASSERT_OK_AND_ASSIGN(const FileInfo file, WaitForResult(present));
+  EXPECT_EQ(file.name, "first");
+}
+
 TEST_F(ClientSessionTest, UnresolvedMutationIsOutcomeUnknownAndNotRetryable) {
   DropRepliesFromMasters();
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/check.h"
+#include "common/constants.h"
 #include "common/error_proto.h"
 #include "common/path.h"
 
@@ -29,6 +30,9 @@ constexpr Duration kMaxPostponement = 250ms;
 // The weight of a request that is pending at the leader. A follower's reply includes a round trip
 // to the leader, so equal weights would send most queries to the master that is already busiest.
 constexpr size_t kLeaderCost = 32;
+
+// A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
+constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
 
 // Returns true if `error` proves that its attempt was not logged.
 bool IsRefusal(const absl::Status& error) {
@@ -70,10 +74,53 @@ int GetCauseRank(const absl::Status& error) {
 
 MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retry_budget,
                            const ClientConfig& config)
-    : runtime_(runtime), rpc_(rpc), retry_budget_(retry_budget), timeout_(config.timeout) {
+    : runtime_(runtime),
+      rpc_(rpc),
+      retry_budget_(retry_budget),
+      timeout_(config.timeout),
+      query_batcher_(runtime,
+                     [this](proto::BatchRequest batch, MasterCallOptions options) {
+                       return CallMasters(kQueryBatchMethod, std::move(batch),
+                                          /*needs_leader=*/false, options);
+                     }),
+      mutation_batcher_(runtime, [this](proto::BatchRequest batch, MasterCallOptions options) {
+        return CallLeader(kMutateBatchMethod, std::move(batch), options);
+      }) {
   RACKFS_CHECK(!config.masters.empty());
   for (const Address& address : config.masters) AddMaster(address);
   leader_index_ = query_index_ = runtime_.GetRandomBelow(masters_.size());
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> MasterClient::SendMutation(
+    const proto::MutationRequest& request, MasterCallOptions options) {
+  if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes) {
+    co_return co_await CallLeader(kMutateMethod, request, options);
+  }
+  CO_RETURN_IF_ERROR(ValidateStrings(request));
+  CO_ASSIGN_OR_RETURN(std::optional<proto::MutationResponse> response,
+                      co_await mutation_batcher_.SendRequest<proto::MutationResponse>(
+                          request, request.session_id(), options));
+  if (response) co_return *std::move(response);
+  co_return WithReason(absl::UnknownError("the reply of the master has no result for the mutation"),
+                       ErrorReason::kOutcomeUnknown);
+}
+
+Task<absl::StatusOr<proto::QueryResponse>> MasterClient::RunQuery(proto::QueryRequest request,
+                                                                  MasterCallOptions options) {
+  options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
+  if (IsBatchable(request)) {
+    CO_RETURN_IF_ERROR(ValidateStrings(request));
+    CO_ASSIGN_OR_RETURN(std::optional<proto::QueryResponse> response,
+                        co_await query_batcher_.SendRequest<proto::QueryResponse>(
+                            request, /*session_id=*/0, options));
+    if (response && !response->has_error()) co_return *std::move(response);
+    if (response) {
+      const absl::Status error = DecodeError(response->error());
+      if (!error.ok() && !IsRetryable(error)) co_return error;
+    }
+  }
+  // This also repeats a query that its batch did not answer, or answered with a retryable error.
+  co_return co_await CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
 }
 
 size_t MasterClient::AddMaster(const Address& address) {
@@ -111,6 +158,18 @@ absl::Status MasterClient::GetUnloggedError(const proto::MutationResponse& respo
   const bool is_unlogged =
       GetReason(error) == ErrorReason::kSessionExpired || absl::IsUnauthenticated(error);
   return is_unlogged ? error : absl::OkStatus();
+}
+
+// The mutations of a batch share a session, a key and a command, so the first stands for all.
+absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response) {
+  const auto responses = SplitBatch(response.responses());
+  proto::MutationResponse first;
+  if (!responses.ok() || responses->empty() ||
+      !first.ParseFromArray(responses->front().data(),
+                            static_cast<int>(responses->front().size()))) {
+    return absl::OkStatus();
+  }
+  return GetUnloggedError(first);
 }
 
 // Keeps to one master, and so to one connection, unless that master is busy or failing.

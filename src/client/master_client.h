@@ -10,23 +10,13 @@
 
 #include "client/attempt_set.h"
 #include "client/backlog_limiter.h"
+#include "client/request_batcher.h"
 #include "client/retry.h"
 #include "protocol/master_methods.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
 
 namespace rackfs {
-
-struct MasterCallOptions {
-  // The request has an effect that must not be reported as absent: once an attempt may have
-  // reached a master, any error becomes ErrorReason::kOutcomeUnknown.
-  bool has_effect = false;
-  // The request continues work that has already been admitted, so an overload refusal causes
-  // backoff even when the retry budget is empty.
-  bool is_continuation = false;
-  // Defaults to the timeout of the client.
-  std::optional<TimePoint> deadline;
-};
 
 // Sends requests to the masters, and retries them on one master after another until a deadline.
 //
@@ -39,10 +29,14 @@ class MasterClient {
   // Any master answers a query.
   Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request,
                                                        MasterCallOptions options = {}) {
-    auto query = CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
+    auto query = RunQuery(std::move(request), options);
     if (options.is_continuation) return query;
     return query_limiter_.RunOperation(std::move(query));
   }
+
+  // Returns the logged result of `request`, which must outlive the call. Requires a deadline.
+  Task<absl::StatusOr<proto::MutationResponse>> SendMutation(const proto::MutationRequest& request,
+                                                             MasterCallOptions options);
 
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallLeader(Method<Request, Response> method, Request request,
@@ -160,17 +154,22 @@ class MasterClient {
                                              Request request, TimePoint deadline) {
     absl::StatusOr<Message<Response>> reply =
         co_await rpc_.Call(method, masters_[index].address, std::move(request), {deadline});
-    RecordCompletion(index, reply.status(), /*is_query=*/method.id == kQueryMethod.id);
+    const bool is_query = method.id == kQueryMethod.id || method.id == kQueryBatchMethod.id;
+    RecordCompletion(index, reply.status(), is_query);
     if (!reply.ok()) co_return reply.status();
-    CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
+    if (!is_query) CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
     co_return std::move(reply->header);
   }
+
+  Task<absl::StatusOr<proto::QueryResponse>> RunQuery(proto::QueryRequest request,
+                                                      MasterCallOptions options);
 
   // Returns InvalidArgument for a string field that is not UTF-8, which Protobuf cannot carry.
   static absl::Status ValidateStrings(const google::protobuf::Message& request);
 
   // Returns the error inside a response that, like an RPC error, resolves no earlier attempt.
   static absl::Status GetUnloggedError(const proto::MutationResponse& response);
+  static absl::Status GetUnloggedError(const proto::BatchResponse& response);
   static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
 
   size_t ChooseQueryMaster();
@@ -186,6 +185,8 @@ class MasterClient {
   size_t leader_index_ = 0;
   size_t query_index_ = 0;
   LatencyEstimator query_latency_{50ms};
+  RequestBatcher query_batcher_;
+  RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
 };
 

@@ -1,11 +1,14 @@
 #include "master/client_service.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "common/error_proto.h"
 #include "master/audit_log.h"
+#include "metadata/client_commands.h"
 #include "protocol/master_methods.h"
+#include "protocol/request_batch.h"
 
 namespace rackfs {
 namespace {
@@ -20,6 +23,14 @@ uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
   return request.has_lookup_extents() ? 8 * kKiB : 128 * kKiB;
 }
 
+// A master answers no further query of a batch once the reply has this size.
+constexpr size_t kMaxBatchReplyBytes = 256 * kKiB;
+
+uint64_t EstimateBatchReplyBytes(const proto::BatchRequest& request) {
+  const auto requests = SplitBatch(request.requests());
+  return std::min<uint64_t>(requests.ok() ? requests->size() * 8 * kKiB : 0, kMaxBatchReplyBytes);
+}
+
 // True from the election of a restored leader until its FreezeCluster command is applied.
 bool IsFreezePending(const CommandLog& log) {
   const ClusterState& state = log.GetClusterState();
@@ -28,10 +39,18 @@ bool IsFreezePending(const CommandLog& log) {
          state.GetFreezeReason().empty();
 }
 
-uint64_t CountCommittedBytes(const proto::Commit& commit) {
-  uint64_t byte_count = 0;
-  for (const proto::Extent& extent : commit.extents()) byte_count += extent.length();
-  return byte_count;
+absl::Status CheckMutationSize(size_t size) {
+  if (size <= kMaxMutationBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("mutation is too large: size=%d limit=%d", size, kMaxMutationBytes));
+}
+
+proto::ClientCommand CreateClientCommand(const Principal& principal) {
+  proto::ClientCommand command;
+  command.set_team_id(principal.team_id);
+  command.set_is_server(principal.is_server);
+  command.set_key_id(principal.key_id);
+  return command;
 }
 
 }  // namespace
@@ -48,6 +67,11 @@ ClientService::ClientService(RpcServer& rpc_server, const ClusterKeys& keys, Com
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
                              EstimateQueryReplyBytes);
+  rpc_server.RegisterHandler(kMutateBatchMethod,
+                             std::bind_front(&ClientService::HandleMutationBatch, this));
+  rpc_server.RegisterHandler(kQueryBatchMethod,
+                             std::bind_front(&ClientService::HandleQueryBatch, this),
+                             EstimateBatchReplyBytes);
   rpc_server.RegisterHandler(kKeepAliveMethod,
                              std::bind_front(&ClientService::HandleKeepAlive, this));
 }
@@ -56,23 +80,11 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     RequestContext context, Message<proto::MutationRequest> request) {
   proto::MutationRequest& mutation = request.header;
   const Principal& principal = context.principal;
-  CO_RETURN_IF_ERROR(log_.CheckLeadership());
-  if (IsFreezePending(log_)) {
-    co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
-  }
-  // The state machine authenticates too; this keeps revoked keys from filling the log.
-  if (!log_.GetState().Authenticate(principal).ok()) {
-    CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-    CO_RETURN_IF_ERROR(log_.GetState().Authenticate(principal));
-  }
-  expiry_manager_.RenewSession(mutation.session_id());
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
   }
-  if (const size_t size = mutation.ByteSizeLong(); size > kMaxMutationBytes) {
-    co_return absl::InvalidArgumentError(
-        absl::StrFormat("mutation is too large: size=%d limit=%d", size, kMaxMutationBytes));
-  }
+  CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
 
   std::unique_ptr<google::protobuf::Message> audited_operation;
   if (const google::protobuf::Message* operation = FindAuditedOperation(mutation)) {
@@ -80,17 +92,14 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     audited_operation->CopyFrom(*operation);
     WriteAuditRecord(log_.GetState(), principal, *operation);
   }
-  const uint64_t commit_bytes = CountCommittedBytes(mutation.commit());
-  proto::ClientCommand command;
-  command.set_team_id(principal.team_id);
-  command.set_is_server(principal.is_server);
-  command.set_key_id(principal.key_id);
+  const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
+  proto::ClientCommand command = CreateClientCommand(principal);
   *command.mutable_request() = std::move(mutation);
   absl::StatusOr<proto::MutationResponse> response =
       co_await log_.ProposeClientCommand(std::move(command), context.deadline);
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
-  team_load_.RecordRequest(principal.team_id, result.ok() ? commit_bytes : 0, 0);
+  team_load_.RecordRequests(principal.team_id, 1, result.ok() ? commit_bytes : 0, 0);
   if (audited_operation && !result.ok()) {
     WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
   }
@@ -104,17 +113,33 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
 Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
     RequestContext context, Message<proto::QueryRequest> request) {
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
-                      log_.GetState().Query(context.principal, request.header));
-  CO_RETURN_IF_ERROR(CompleteQueryResponse(request.header, response));
-
+  Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
-  // A lookup with details is for a report, and no read follows it.
-  if (!request.header.lookup_extents().include_replica_details()) {
-    for (const auto& extent : response.extents()) read_bytes += extent.extent().length();
-  }
-  team_load_.RecordRequest(context.principal.team_id, 0, read_bytes);
-  co_return Message<proto::QueryResponse>{std::move(response)};
+  CO_RETURN_IF_ERROR(AnswerQuery(context.principal, request.header, reply.header, read_bytes));
+  team_load_.RecordRequests(context.principal.team_id, 1, 0, read_bytes);
+  co_return reply;
+}
+
+Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutationBatch(
+    RequestContext context, Message<proto::BatchRequest> request) {
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
+  CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
+  CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(request.header.requests()));
+  const size_t mutation_count = mutations.size();
+  proto::ClientCommand command = CreateClientCommand(context.principal);
+  command.set_batch(std::move(*request.header.mutable_requests()));
+  CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
+                      co_await log_.ProposeClientBatch(std::move(command), context.deadline));
+  team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
+                            0);
+  co_return Message<proto::BatchResponse>{std::move(response)};
+}
+
+Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBatch(
+    RequestContext context, Message<proto::BatchRequest> request) {
+  CO_ASSIGN_OR_RETURN(const auto queries, SplitBatch(request.header.requests()));
+  CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  co_return Message<proto::BatchResponse>{AnswerQueries(context.principal, queries)};
 }
 
 Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKeepAlive(
@@ -144,6 +169,60 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
     response.add_master_addresses(status.member.address);
   }
   co_return Message<proto::KeepAliveResponse>{std::move(response)};
+}
+
+Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  if (IsFreezePending(log_)) {
+    co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
+  }
+  // The state machine authenticates too; this keeps revoked keys from filling the log.
+  if (!log_.GetState().Authenticate(context.principal).ok()) {
+    CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+    CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
+  }
+  expiry_manager_.RenewSession(session_id);
+  co_return absl::OkStatus();
+}
+
+proto::BatchResponse ClientService::AnswerQueries(const Principal& principal,
+                                                  std::span<const std::string_view> queries) {
+  using google::protobuf::Arena;
+  proto::BatchResponse batch;
+  uint64_t read_bytes = 0;
+  for (const std::string_view bytes : queries) {
+    if (batch.responses().size() >= kMaxBatchReplyBytes) break;
+    // Holds the messages of a typical query, which then need no heap allocation.
+    alignas(std::max_align_t) std::array<char, 4096> arena_block;
+    Arena arena(arena_block.data(), arena_block.size());
+    auto& request = *Arena::CreateMessage<proto::QueryRequest>(&arena);
+    auto& response = *Arena::CreateMessage<proto::QueryResponse>(&arena);
+    const bool is_valid = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+                          IsBatchable(request);
+    const absl::Status status =
+        is_valid ? AnswerQuery(principal, request, response, read_bytes)
+                 : absl::InvalidArgumentError(
+                       "the query is malformed, or its operation is not allowed in a batch");
+    if (!status.ok()) {
+      response.Clear();
+      *response.mutable_error() = EncodeError(status);
+    }
+    AppendToBatch(response, *batch.mutable_responses());
+  }
+  team_load_.RecordRequests(principal.team_id, queries.size(), 0, read_bytes);
+  return batch;
+}
+
+absl::Status ClientService::AnswerQuery(const Principal& principal,
+                                        const proto::QueryRequest& request,
+                                        proto::QueryResponse& response, uint64_t& read_bytes) {
+  RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, request, response));
+  RETURN_IF_ERROR(CompleteQueryResponse(request, response));
+  // A lookup with details is for a report, and no read follows it.
+  if (!request.lookup_extents().include_replica_details()) {
+    for (const auto& extent : response.extents()) read_bytes += extent.extent().length();
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <span>
+#include <string_view>
+
 #include "master/chunk_locator.h"
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
@@ -25,9 +28,21 @@ class ClientService {
       RequestContext context, Message<proto::MutationRequest> request);
   Task<absl::StatusOr<Message<proto::QueryResponse>>> HandleQuery(
       RequestContext context, Message<proto::QueryRequest> request);
+  Task<absl::StatusOr<Message<proto::BatchResponse>>> HandleMutationBatch(
+      RequestContext context, Message<proto::BatchRequest> request);
+  Task<absl::StatusOr<Message<proto::BatchResponse>>> HandleQueryBatch(
+      RequestContext context, Message<proto::BatchRequest> request);
   Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> HandleKeepAlive(
       RequestContext context, Message<proto::KeepAliveRequest> request);
 
+  // Checks that this master may propose mutations of the caller, and renews the session.
+  Task<absl::Status> AdmitMutation(RequestContext context, SessionId session_id);
+  // Requires a read index.
+  proto::BatchResponse AnswerQueries(const Principal& principal,
+                                     std::span<const std::string_view> queries);
+  // Requires a read index. Adds the bytes that the caller is about to read to `read_bytes`.
+  absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
+                           proto::QueryResponse& response, uint64_t& read_bytes);
   absl::Status ChoosePlacements(proto::AllocateChunks& request);
   absl::Status CompleteQueryResponse(const proto::QueryRequest& request,
                                      proto::QueryResponse& response);

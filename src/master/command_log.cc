@@ -56,6 +56,13 @@ Task<absl::StatusOr<proto::MutationResponse>> CommandLog::ProposeClientCommand(
   return Propose<proto::MutationResponse>(std::move(envelope), deadline);
 }
 
+Task<absl::StatusOr<proto::BatchResponse>> CommandLog::ProposeClientBatch(
+    proto::ClientCommand command, TimePoint deadline) {
+  proto::Command envelope;
+  *envelope.mutable_client() = std::move(command);
+  return Propose<proto::BatchResponse>(std::move(envelope), deadline);
+}
+
 Task<absl::StatusOr<LogIndex>> CommandLog::ProposeInternalCommand(proto::Command command) {
   auto proposal = Propose<proto::CommandResult>(std::move(command),
                                                 runtime_.GetTime() + kInternalCommandTimeout);

@@ -39,11 +39,13 @@ class CommandLog : public MasterContext {
   // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
   absl::Status CheckLeadership() const;
 
-  // Each has the errors of ReplicatedLog::Propose(). The first returns the state machine's error
-  // inside the response, and the other two as their status. A command is refused as overloaded
-  // until the cluster time is known.
+  // Each has the errors of ReplicatedLog::Propose(). The first two return the state machine's
+  // errors inside the response, and the other two as their status. A command is refused as
+  // overloaded until the cluster time is known.
   Task<absl::StatusOr<proto::MutationResponse>> ProposeClientCommand(proto::ClientCommand command,
                                                                      TimePoint deadline);
+  Task<absl::StatusOr<proto::BatchResponse>> ProposeClientBatch(proto::ClientCommand command,
+                                                                TimePoint deadline);
   Task<absl::StatusOr<LogIndex>> ProposeInternalCommand(proto::Command command);
   Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) override;
 

@@ -49,9 +49,9 @@ TeamLoadTracker::TeamLoadTracker(Runtime& runtime, RpcServer& rpc_server, RpcCli
 
 void TeamLoadTracker::Start() { runtime_.Spawn(PublishReports()); }
 
-void TeamLoadTracker::RecordRequest(TeamId team_id, uint64_t committed_bytes,
-                                    uint64_t requested_read_bytes) {
-  AddLoad(current_loads_, team_id, 1, committed_bytes, requested_read_bytes);
+void TeamLoadTracker::RecordRequests(TeamId team_id, uint64_t request_count,
+                                     uint64_t committed_bytes, uint64_t requested_read_bytes) {
+  AddLoad(current_loads_, team_id, request_count, committed_bytes, requested_read_bytes);
 }
 
 void TeamLoadTracker::AddBusiestTeams(const MetadataState& state,

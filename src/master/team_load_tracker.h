@@ -26,7 +26,8 @@ class TeamLoadTracker {
 
   void Start();
 
-  void RecordRequest(TeamId team_id, uint64_t committed_bytes, uint64_t requested_read_bytes);
+  void RecordRequests(TeamId team_id, uint64_t request_count, uint64_t committed_bytes,
+                      uint64_t requested_read_bytes);
 
   // Adds the teams with the most bytes, and then requests, in each master's last complete window.
   void AddBusiestTeams(const MetadataState& state, proto::ClusterStatus& status) const;

@@ -1,9 +1,12 @@
 #include "metadata/client_commands.h"
 
+#include <array>
+
 #include "common/error_proto.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
+#include "protocol/request_batch.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -41,8 +44,8 @@ std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
 }
 
 // These refusals are not recorded: every later copy of the request is refused as well.
-absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& command) {
-  const proto::MutationRequest& request = command.request();
+absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& command,
+                              const proto::MutationRequest& request) {
   const Session* session = tables.sessions.FindSession(request.session_id());
   if (session == nullptr || session->team_id != GetCaller(command)) {
     return WithReason(absl::FailedPreconditionError(absl::StrFormat(
@@ -66,10 +69,11 @@ absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& 
 }
 
 absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
-                            int64_t time_unix_ms, proto::MutationResponse& response) {
-  const SessionId session_id = command.request().session_id();
+                            const proto::MutationRequest& request, int64_t time_unix_ms,
+                            proto::MutationResponse& response) {
+  const SessionId session_id = request.session_id();
   RETURN_IF_ERROR(Authenticate(tables, command));
-  if (command.request().has_close_session()) {
+  if (request.has_close_session()) {
     EndSession(tables, session_id, time_unix_ms);
     return absl::OkStatus();
   }
@@ -80,17 +84,15 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
                                                kMaxSessionResultBytes),
                                kRetryDelay);
   }
-  return Mutation(tables, GetCaller(command), session_id, time_unix_ms, response)
-      .Execute(command.request());
+  return Mutation(tables, GetCaller(command), session_id, time_unix_ms, response).Execute(request);
 }
 
-}  // namespace
-
-std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
-                               int64_t time_unix_ms, google::protobuf::Arena& arena) {
-  const proto::MutationRequest& request = command.request();
+// Returns a serialized MutationResponse. Adds to `committed_bytes` if it applies a commit.
+std::string ApplyRequest(Tables& tables, const proto::ClientCommand& command,
+                         const proto::MutationRequest& request, int64_t time_unix_ms,
+                         google::protobuf::Arena& arena, uint64_t& committed_bytes) {
   if (request.has_open_session()) return OpenSession(tables, command);
-  if (const absl::Status status = ValidateSequence(tables, command); !status.ok()) {
+  if (const absl::Status status = ValidateSequence(tables, command, request); !status.ok()) {
     return EncodeRefusal(status);
   }
 
@@ -104,11 +106,52 @@ std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& comma
   }
 
   auto& response = *google::protobuf::Arena::CreateMessage<proto::MutationResponse>(&arena);
-  const absl::Status status = ExecuteRequest(tables, command, time_unix_ms, response);
+  const absl::Status status = ExecuteRequest(tables, command, request, time_unix_ms, response);
+  if (status.ok()) committed_bytes += CountCommittedBytes(request);
   std::string result = status.ok() ? response.SerializeAsString() : EncodeRefusal(status);
   const bool is_closed = status.ok() && request.has_close_session();
   if (!is_closed) session.AddResult(request.sequence(), result);
   return result;
+}
+
+// Holds the messages of a typical request, which then need no heap allocation.
+using ArenaBlock = std::array<char, 2048>;
+
+std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int64_t time_unix_ms) {
+  proto::BatchResponse response;
+  // The leader has refused a malformed batch.
+  const auto requests = SplitBatch(command.batch());
+  if (!requests.ok()) return response.SerializeAsString();
+  uint64_t committed_bytes = 0;
+  for (const std::string_view bytes : *requests) {
+    alignas(std::max_align_t) ArenaBlock arena_block;
+    google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+    auto& request = *google::protobuf::Arena::CreateMessage<proto::MutationRequest>(&arena);
+    const bool is_valid = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+                          IsBatchable(request);
+    AppendToBatch(
+        is_valid ? ApplyRequest(tables, command, request, time_unix_ms, arena, committed_bytes)
+                 : EncodeRefusal(absl::InvalidArgumentError(
+                       "the mutation is malformed, or its operation is not allowed in a batch")),
+        *response.mutable_responses());
+  }
+  response.set_committed_bytes(committed_bytes);
+  return response.SerializeAsString();
+}
+
+}  // namespace
+
+std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
+                               int64_t time_unix_ms, google::protobuf::Arena& arena) {
+  if (command.has_batch()) return ApplyBatch(tables, command, time_unix_ms);
+  uint64_t committed_bytes = 0;
+  return ApplyRequest(tables, command, command.request(), time_unix_ms, arena, committed_bytes);
+}
+
+uint64_t CountCommittedBytes(const proto::MutationRequest& request) {
+  uint64_t byte_count = 0;
+  for (const proto::Extent& extent : request.commit().extents()) byte_count += extent.length();
+  return byte_count;
 }
 
 void EndSession(Tables& tables, SessionId session_id, int64_t time_unix_ms) {

@@ -10,10 +10,13 @@
 
 namespace rackfs::metadata {
 
-// Applies `command` unless its session already has a result for it, and returns that result, a
-// serialized MutationResponse. `arena` holds temporary messages.
+// Applies each request of `command` unless its session already has a result for it. Returns a
+// serialized MutationResponse, or a BatchResponse for a batch. `arena` holds temporary messages.
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
                                int64_t time_unix_ms, google::protobuf::Arena& arena);
+
+// Returns the length of the extents that `request` commits.
+uint64_t CountCommittedBytes(const proto::MutationRequest& request);
 
 // Seals the chunks of a session and discards its staging files. Ignores an unknown session.
 void EndSession(Tables& tables, SessionId session_id, int64_t time_unix_ms);

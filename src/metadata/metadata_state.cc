@@ -114,11 +114,17 @@ absl::Status MetadataState::Authenticate(const Principal& principal) const {
 
 absl::StatusOr<proto::QueryResponse> MetadataState::Query(
     const Principal& principal, const proto::QueryRequest& request) const {
+  proto::QueryResponse response;
+  RETURN_IF_ERROR(AnswerQuery(principal, request, response));
+  return response;
+}
+
+absl::Status MetadataState::AnswerQuery(const Principal& principal,
+                                        const proto::QueryRequest& request,
+                                        proto::QueryResponse& response) const {
   RETURN_IF_ERROR(Authenticate(principal));
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
-  proto::QueryResponse response;
-  RETURN_IF_ERROR(metadata::AnswerQuery(*tables_, caller, request, response));
-  return response;
+  return metadata::AnswerQuery(*tables_, caller, request, response);
 }
 
 const ClusterState& MetadataState::GetClusterState() const { return tables_->cluster; }

@@ -35,8 +35,8 @@ class MetadataState : public StateMachine {
   MetadataState();
   ~MetadataState() override;
 
-  // Returns a serialized MutationResponse for a ClientCommand, otherwise a CommandResult. Ends the
-  // process if the version of `command` exceeds kCommandFormatVersion.
+  // Returns the serialized result that proto/command.proto specifies. Ends the process if the
+  // version of `command` exceeds kCommandFormatVersion.
   std::string Apply(LogIndex log_index, std::string_view command) override;
   std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
   std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;
@@ -50,6 +50,10 @@ class MetadataState : public StateMachine {
   // rights of `principal`: the caller parses the requested key and passes it to Authenticate().
   absl::StatusOr<proto::QueryResponse> Query(const Principal& principal,
                                              const proto::QueryRequest& request) const;
+
+  // As Query(), into an empty `response`, which can be on an arena.
+  absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
+                           proto::QueryResponse& response) const;
 
   // Installing a snapshot invalidates the reference.
   const ClusterState& GetClusterState() const;

@@ -9,9 +9,8 @@ namespace {
 constexpr size_t kMaxCommandBytes = 4 * kMiB;
 constexpr Duration kOverloadRetryDelay = 20ms;
 
-// The apply loop lets I/O proceed after this long. It reads the clock once per group of entries.
+// The apply loop lets I/O proceed after this long.
 constexpr Duration kMaxSliceDuration = 1ms;
-constexpr int kEntriesPerClockRead = 16;
 
 }  // namespace
 
@@ -77,10 +76,9 @@ Task<> Applier::RunApplyLoop() {
       continue;
     }
     const TimePoint slice_end = runtime.GetTime() + kMaxSliceDuration;
-    for (int count = 1; can_apply(); ++count) {
+    do {
       ApplyNextEntry();
-      if (count % kEntriesPerClockRead == 0 && runtime.GetTime() >= slice_end) break;
-    }
+    } while (can_apply() && runtime.GetTime() < slice_end);
     progress_.NotifyAll();
     if (can_apply()) co_await runtime.Yield();
   }

@@ -20,6 +20,10 @@ inline constexpr Method<proto::DrainRequest, proto::DrainResponse> kDrainMethod{
     204, "Drain", MethodAccess::kClient};
 inline constexpr Method<proto::AdministrationRequest, proto::AdministrationResponse>
     kAdministerMethod{205, "Administer", MethodAccess::kClient};
+inline constexpr Method<proto::BatchRequest, proto::BatchResponse> kMutateBatchMethod{
+    206, "MutateBatch", MethodAccess::kClient};
+inline constexpr Method<proto::BatchRequest, proto::BatchResponse> kQueryBatchMethod{
+    207, "QueryBatch", MethodAccess::kClient};
 inline constexpr Method<proto::TeamLoadReport, proto::AdministrationResponse> kReportTeamLoadMethod{
     220, "ReportTeamLoad", MethodAccess::kServer};
 
