@@ -1,6 +1,7 @@
 #include "master/control/heartbeat_receiver.h"
 
 #include <algorithm>
+#include <array>
 
 #include <spdlog/spdlog.h>
 
@@ -22,6 +23,22 @@ constexpr Duration kWarningInterval = 10s;
 // only one heartbeat in server_count / kServersPerReplyStride. A chunkserver keeps a reply for 64.
 constexpr uint64_t kServersPerReplyStride = 1000;
 constexpr uint64_t kMaxReplyStride = 8;
+
+// Multiplied by the number of servers, this is the age of a heartbeat until which one that differs
+// only in its counters does not replace it.
+constexpr Duration kCounterAgePerServer = 100us;
+
+void ClearCounters(proto::Heartbeat& heartbeat) {
+  heartbeat.clear_sequence();
+  heartbeat.clear_client_read_bytes();
+  heartbeat.clear_client_write_bytes();
+  heartbeat.clear_repair_bytes();
+  heartbeat.clear_scrub_bytes();
+  for (proto::DiskHealth& disk : *heartbeat.mutable_disks()) {
+    disk.clear_available_bytes();
+    disk.clear_queue_length();
+  }
+}
 
 }  // namespace
 
@@ -67,21 +84,26 @@ Task<> HeartbeatReceiver::AdvanceListeningTime() {
 }
 
 void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
-  std::optional<proto::Heartbeat> heartbeat =
-      ParseSignedMessage<proto::Heartbeat>(keys_, SignaturePurpose::kHeartbeat, datagram.bytes);
-  if (!heartbeat || heartbeat->format_version() != kHeartbeatFormatVersion) {
+  alignas(std::max_align_t) std::array<char, 2048> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto* const heartbeat = google::protobuf::Arena::CreateMessage<proto::Heartbeat>(&arena);
+  const std::optional<std::string_view> bytes =
+      keys_.Verify(SignaturePurpose::kHeartbeat, datagram.bytes);
+  if (!bytes || !heartbeat->ParseFromArray(bytes->data(), static_cast<int>(bytes->size())) ||
+      heartbeat->format_version() != kHeartbeatFormatVersion) {
     static auto& refusals = GetCounter("rackfs_master_refused_heartbeats_total",
                                        "Heartbeats with an invalid signature or format version");
     refusals.Increment();
     if (runtime_.GetTime() >= next_warning_time_) {
       next_warning_time_ = runtime_.GetTime() + kWarningInterval;
       spdlog::warn("heartbeat refused: peer={} cause={}", datagram.peer,
-                   heartbeat ? "unknown format version" : "not signed with the cluster key");
+                   bytes ? "unknown format version" : "not signed with the cluster key");
     }
     return;
   }
 
-  Sender& sender = senders_[heartbeat->name()];
+  Sender& sender =
+      senders_.try_emplace(heartbeat->name(), Sender{.index = senders_.size()}).first->second;
   if (sender.boot_id == heartbeat->boot_id() && sender.sequence >= heartbeat->sequence()) return;
   const uint64_t reply_stride =
       std::clamp<uint64_t>(senders_.size() / kServersPerReplyStride, 1, kMaxReplyStride);
@@ -92,17 +114,34 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
   }
   sender.boot_id = heartbeat->boot_id();
   sender.sequence = heartbeat->sequence();
-  RecordArrival(sender, std::make_shared<const proto::Heartbeat>(*std::move(heartbeat)));
+  UpdateHeartbeat(sender, *heartbeat, *bytes);
+  RecordArrival(sender);
 }
 
-void HeartbeatReceiver::RecordArrival(Sender& sender,
-                                      std::shared_ptr<const proto::Heartbeat> heartbeat) {
+void HeartbeatReceiver::UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat,
+                                        std::string_view bytes) {
+  ClearCounters(heartbeat);
+  heartbeat.SerializeToString(&state_bytes_);
+  const TimePoint now = runtime_.GetTime();
+  if (state_bytes_ == sender.state_bytes &&
+      now < sender.heartbeat_time + std::ssize(senders_) * kCounterAgePerServer) {
+    return;
+  }
+  auto complete_heartbeat = std::make_shared<proto::Heartbeat>();
+  complete_heartbeat->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  sender.heartbeat = std::move(complete_heartbeat);
+  sender.state_bytes = state_bytes_;
+  sender.heartbeat_time = now;
+}
+
+void HeartbeatReceiver::RecordArrival(Sender& sender) {
   const MutexLock lock(mutex_);
   if (std::exchange(sender.take_count, take_count_) != take_count_) {
     sender.arrival_index = arrivals_.latest.size();
     arrivals_.latest.emplace_back();
   }
-  arrivals_.latest[sender.arrival_index] = {std::move(heartbeat), arrivals_.listening_time};
+  arrivals_.latest[sender.arrival_index] = {sender.heartbeat, arrivals_.listening_time,
+                                            sender.index};
 }
 
 void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heartbeat& heartbeat) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -26,8 +27,12 @@ namespace rackfs {
 class HeartbeatReceiver {
  public:
   struct Arrival {
+    // While only its counters change, a server of a large cluster keeps the same object for about a
+    // second. The request loop then only compares the pointer.
     std::shared_ptr<const proto::Heartbeat> heartbeat;
     Duration listening_time{};
+    // Numbers the names consecutively, in the order of their first heartbeat.
+    size_t sender_index = 0;
   };
 
   struct Arrivals {
@@ -53,6 +58,11 @@ class HeartbeatReceiver {
 
  private:
   struct Sender {
+    size_t index = 0;
+    // The heartbeat that arrivals refer to, its serialization without counters, and its arrival.
+    std::shared_ptr<const proto::Heartbeat> heartbeat;
+    std::string state_bytes;
+    TimePoint heartbeat_time;
     uint64_t boot_id = 0;
     uint64_t sequence = 0;
     // The index of its last arrival in Arrivals::latest, which is valid until that is taken.
@@ -63,7 +73,9 @@ class HeartbeatReceiver {
   Task<> ReceiveHeartbeats();
   Task<> AdvanceListeningTime();
   void HandleDatagram(const Datagram& datagram);
-  void RecordArrival(Sender& sender, std::shared_ptr<const proto::Heartbeat> heartbeat);
+  // Clears the counters of `heartbeat`, which was parsed from `bytes`.
+  void UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat, std::string_view bytes);
+  void RecordArrival(Sender& sender);
   void SendReply(const Address& destination, const proto::Heartbeat& heartbeat);
 
   Runtime& runtime_;
@@ -71,6 +83,8 @@ class HeartbeatReceiver {
   const std::string master_name_;
   std::unique_ptr<DatagramSocket> socket_;
   absl::flat_hash_map<std::string, Sender> senders_;
+  // Reused for each heartbeat.
+  std::string state_bytes_;
   TimePoint next_warning_time_ = TimePoint::min();
 
   Mutex mutex_;

@@ -122,9 +122,18 @@ Task<> LivenessMonitor::CollectArrivals() {
 }
 
 void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
+  if (arrival.sender_index >= server_indexes_.size()) {
+    server_indexes_.resize(arrival.sender_index + 1);
+  }
+  ServerIndex& server_index = server_indexes_[arrival.sender_index];
+  if (IsLatestHeartbeat(server_index, arrival.heartbeat.get())) {
+    arrivals_[server_index].listening_time = arrival.listening_time;
+    return;
+  }
   const std::string& name = arrival.heartbeat->name();
   const std::optional<ServerIndex> index = context_.GetClusterState().GetServers().FindServer(name);
   if (index && *index < arrivals_.size()) {
+    server_index = *index;
     arrivals_[*index] = std::move(arrival);
   } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
     unregistered_arrivals_[name] = arrival;

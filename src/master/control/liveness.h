@@ -35,8 +35,13 @@ class LivenessMonitor {
   Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
 
   // The latest heartbeat under the name of a registered server, or null if this master has received
-  // none. It may be old: see GetLocalSilence().
+  // none. It may be old: see GetLocalSilence() and HeartbeatReceiver::Arrival.
   std::shared_ptr<const proto::Heartbeat> GetHeartbeat(ServerIndex server_index) const;
+
+  // True if GetHeartbeat() would return `heartbeat`. Cheaper, because it reads only the pointer.
+  bool IsLatestHeartbeat(ServerIndex server_index, const proto::Heartbeat* heartbeat) const {
+    return server_index < arrivals_.size() && arrivals_[server_index].heartbeat.get() == heartbeat;
+  }
 
   // Recent heartbeats whose name is not in the server table, in name order.
   std::vector<std::shared_ptr<const proto::Heartbeat>> GetUnregisteredHeartbeats() const;
@@ -89,6 +94,8 @@ class LivenessMonitor {
   // Both are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
   std::vector<Duration> majority_silences_;
+  // By Arrival::sender_index: the server under which the latest arrival was stored.
+  std::vector<ServerIndex> server_indexes_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
   absl::btree_map<std::string, PeerView> peer_views_;
   // The cluster time at monotonic time zero.

@@ -95,19 +95,28 @@ Task<> ServerMonitor::RefreshAllServers() {
     const ServerRecord& server = context_.GetServers().GetServer(index);
     if (!server.is_removed) ++host_server_counts_[server.host_index];
   }
+  size_t count = 0;
   for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
+    if (!NeedsRefresh(index)) continue;
     RefreshServer(index);
-    if ((index + 1) % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
+    if (++count % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
   }
   is_ready_ = true;
   UpdateTraffic();
 
-  size_t count = 0;
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
     rollback_detector_.CheckStamp(heartbeat->name(), heartbeat->highest_stamp());
     registrar_.RequestRegistration(*heartbeat);
     if (++count % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
   }
+}
+
+bool ServerMonitor::NeedsRefresh(ServerIndex server_index) {
+  return server_index >= servers_.size() || !servers_[server_index].is_settled ||
+         !context_.liveness.IsLatestHeartbeat(server_index,
+                                              servers_[server_index].heartbeat.get()) ||
+         context_.liveness.GetLocalSilence(server_index) >= context_.settings.GetSuspectTimeout() ||
+         context_.GetRequestFailures(server_index).count > 0;
 }
 
 void ServerMonitor::RefreshServer(ServerIndex server_index) {
@@ -128,6 +137,12 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
   for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
+  server.is_settled =
+      server.is_live && !server.heartbeat->has_findings() &&
+      MatchesRegistration(context_.GetServers(), server_index, *server.heartbeat) &&
+      std::ranges::all_of(record.disks, [&](DiskIndex disk_index) {
+        return context_.GetCatalog().GetDisk(disk_index).condition == DiskCondition::kHealthy;
+      });
 }
 
 bool ServerMonitor::IsHeard(ServerIndex server_index) const {

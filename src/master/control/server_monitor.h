@@ -18,7 +18,8 @@ namespace rackfs {
 class ServerMonitor {
  public:
   struct Callbacks {
-    // Called after each refresh of a disk's view, whether or not the view changed.
+    // Called after each refresh of a disk's view, whether or not the view changed. That of a
+    // healthy disk is refreshed only when LivenessMonitor::GetHeartbeat() or its record changes.
     std::function<void(DiskIndex)> on_disk_refreshed;
     std::function<void(ServerIndex)> on_findings;
   };
@@ -47,6 +48,8 @@ class ServerMonitor {
     // Heartbeats of the registered boot are arriving, and its stamp is consistent.
     bool is_reachable = false;
     bool is_live = false;
+    // The server is live, has no findings, and all its disks are healthy.
+    bool is_settled = false;
     // Set while heartbeats arrive from a boot that has not been registered.
     std::optional<TimePoint> replaced_since;
     Duration replaced_time{};
@@ -59,6 +62,8 @@ class ServerMonitor {
 
   Task<> RefreshContinuously();
   Task<> RefreshAllServers();
+  // False if only a new heartbeat, silence or a logged change could alter the views of the server.
+  bool NeedsRefresh(ServerIndex server_index);
   void RefreshServer(ServerIndex server_index);
   bool IsHeard(ServerIndex server_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
