@@ -9,12 +9,14 @@ import dataclasses
 import json
 import os
 import shutil
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from repair_audit import Copy, audit_repair
-from scale_cluster import RACKFS, Report, ScaleCluster, Shape, wait_for
+from scale_cluster import RACKFS, Report, ScaleCluster, Shape
 
 # The closed loops keep PEAK_CLIENT_COUNT * PEAK_QUEUE_DEPTH operations pending.
 PEAK_CLIENT_COUNT = 16
@@ -36,12 +38,21 @@ class Scenarios:
     duration_seconds: float
 
     def measure_under_load(self, action: Callable[[], object], *options: str) -> Report:
-        """Reports the latency of the load, by default the open loop, while `action` runs."""
+        """Reports the latency of the load, by default the open loop, while `action` runs.
+
+        At the time limit it reports the latency until then, with `is_complete` false.
+        """
         load = self.cluster.start_load(*options or [f"--rate={self.operations_per_second}"])
-        seconds = measure_seconds(action)
+        start_time = time.monotonic()
+        is_complete = True
+        try:
+            action()
+        except TimeoutError:
+            is_complete = False
+        seconds = time.monotonic() - start_time
         report = load.finish()
-        return {"seconds": seconds, "ops": report["operations_per_second"],
-                "errors": report["errors"],
+        return {"seconds": seconds, "is_complete": is_complete,
+                "ops": report["operations_per_second"], "errors": report["errors"],
                 **{key: report["latency"][key] for key in ("p50_ms", "p99_ms", "max_ms")},
                 "mutation_p99_ms": report["mutation_latency"]["p99_ms"]}
 
@@ -53,7 +64,8 @@ class Scenarios:
         cluster, name = self.cluster, self.cluster.master_names[0]
         cluster.evict_page_cache()
         cluster.start_master(name)
-        seconds = measure_seconds(lambda: wait_for(lambda: cluster.count_log_lines(name, "serves")))
+        seconds = measure_seconds(
+            lambda: cluster.wait_until(lambda: cluster.count_log_lines(name, "serves")))
         report = {"seconds": seconds, "resident_bytes": cluster.get_memory_bytes(name),
                   "peak_resident_bytes": cluster.get_memory_bytes(name, "VmHWM")}
         cluster.kill_processes([cluster.masters[name]])
@@ -71,8 +83,8 @@ class Scenarios:
         cluster.run_client_command("mkdir", f"/started-{start_time}", "--timeout=15min")
         serving_seconds = time.monotonic() - start_time
         cluster.wait_for_reconciliation()
-        wait_for(lambda: all(server["disks"][0]["state"] == "online"
-                             for server in cluster.get_status("--servers")["servers"]))
+        cluster.wait_until(lambda: all(server["disks"][0]["state"] == "online"
+                                       for server in cluster.get_status("--servers")["servers"]))
         return {"serving_seconds": serving_seconds,
                 "reconciled_seconds": time.monotonic() - start_time,
                 "leader_resident_bytes": cluster.get_memory_bytes(cluster.get_status()["leader"])}
@@ -122,7 +134,7 @@ class Scenarios:
             backup = cluster.start_process(
                 RACKFS, "master-state", "backup", cluster.directory / f"backup{count}",
                 "--config", cluster.get_config_path(leader), "--timeout=15min")
-            wait_for(lambda: cluster.count_log_lines(leader, "snapshot stored") > count)
+            cluster.wait_until(lambda: cluster.count_log_lines(leader, "snapshot stored") > count)
             cluster.kill_processes([backup])
 
         return self.measure_under_load(write_snapshot)
@@ -149,9 +161,10 @@ class Scenarios:
 
         def catch_up() -> None:
             cluster.start_master(name)
-            wait_for(lambda: cluster.count_log_lines(name, "snapshot stored"))
-            wait_for(lambda: all(master["is_recovered"] and master["is_reachable"]
-                                 for master in cluster.get_status()["masters"]), interval_seconds=1)
+            cluster.wait_until(lambda: cluster.count_log_lines(name, "snapshot stored"))
+            cluster.wait_until(
+                lambda: all(master["is_recovered"] and master["is_reachable"]
+                            for master in cluster.get_status()["masters"]), interval_seconds=1)
 
         return self.measure_under_load(catch_up)
 
@@ -185,23 +198,37 @@ def parse_arguments() -> argparse.Namespace:
         name.removeprefix("run_") for name in vars(Scenarios) if name.startswith("run_")])
     parser.add_argument("--rate", type=int, default=60_000, help="operations/s of the open loop")
     parser.add_argument("--seconds", type=float, default=10, help="length of a measurement")
+    parser.add_argument("--time-limit", type=float, default=7200,
+                        help="seconds after which the run reports its current scenario and ends")
     for field in dataclasses.fields(Shape):
         parser.add_argument("--" + field.name.replace("_", "-"), type=int, default=field.default)
     return parser.parse_args()
+
+
+def print_report(name: str, report: Report) -> None:
+    values = {**report, "load_average": os.getloadavg()[0]}
+    rounded_values = {key: round(value, 3) if isinstance(value, float) else value
+                      for key, value in values.items()}
+    print(json.dumps({name: rounded_values}, separators=(",", ":")), flush=True)
 
 
 def main() -> None:
     arguments = parse_arguments()
     shape = Shape(**{field.name: getattr(arguments, field.name)
                      for field in dataclasses.fields(Shape)})
-    cluster = ScaleCluster(arguments.directory, shape)
+    cluster = ScaleCluster(arguments.directory, shape, arguments.time_limit)
     try:
-        cluster.generate_state(with_inventories=set(arguments.scenarios) != {"one_master"})
+        with_inventories = set(arguments.scenarios) != {"one_master"}
+        print_report("generate", {
+            "seconds": measure_seconds(lambda: cluster.generate_state(with_inventories))})
         scenarios = Scenarios(cluster, arguments.rate, arguments.seconds)
         for name in arguments.scenarios:
-            report = {**getattr(scenarios, "run_" + name)(), "load_average": os.getloadavg()[0]}
-            print(json.dumps({name: {key: round(value, 3) for key, value in report.items()}},
-                             separators=(",", ":")), flush=True)
+            if time.monotonic() > cluster.deadline:
+                sys.exit(f"the time limit has passed before the scenario {name}")
+            try:
+                print_report(name, getattr(scenarios, "run_" + name)())
+            except (RuntimeError, TimeoutError, subprocess.SubprocessError) as error:
+                sys.exit(f"the scenario {name} has failed: {error}")
     finally:
         cluster.close()
 

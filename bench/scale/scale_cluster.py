@@ -22,6 +22,10 @@ RACKFS_SCALE = BUILD_DIRECTORY / "rackfs_scale"
 # A modelled chunkserver needs a listener and one connection for each leader.
 SERVERS_PER_PROCESS = 1500
 
+# The time in which a load must drain its backlog and verify its commits.
+LOAD_EXIT_TIMEOUT_SECONDS = 30
+
+SNAPSHOT_TRANSFER_RATE = 60_000_000
 HOST_BANDWIDTH = 125_000_000
 RACK_BANDWIDTH = 1_250_000_000
 DISK_BANDWIDTH = 150_000_000
@@ -50,15 +54,6 @@ class Shape:
         return self.teams * self.files_per_team * self.chunks_per_file
 
 
-def wait_for(predicate: Callable[[], object], timeout_seconds: float = 900,
-             interval_seconds: float = 0.1) -> None:
-    deadline = time.monotonic() + timeout_seconds
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"condition is false after {timeout_seconds} s")
-        time.sleep(interval_seconds)
-
-
 class Load:
     """A running `rackfs_scale load`. Its measurement starts before the constructor returns."""
 
@@ -71,7 +66,7 @@ class Load:
     def finish(self) -> Report:
         """Ends the load, which then checks that each acknowledged commit was applied once."""
         self.process.terminate()
-        output = self.process.communicate()[0]
+        output = self.process.communicate(timeout=LOAD_EXIT_TIMEOUT_SECONDS)[0]
         if self.process.returncode != 0:
             raise RuntimeError(f"the load failed: {output}")
         report: Report = json.loads(output)
@@ -79,9 +74,13 @@ class Load:
 
 
 class ScaleCluster:
-    """Owns `directory`, which must not exist, and the processes that it starts."""
+    """Owns `directory`, which must not exist, and the processes that it starts.
 
-    def __init__(self, directory: Path, shape: Shape) -> None:
+    Every wait raises TimeoutError once `time_limit_seconds` have passed since the construction.
+    """
+
+    def __init__(self, directory: Path, shape: Shape, time_limit_seconds: float = 900) -> None:
+        self.deadline = time.monotonic() + time_limit_seconds
         self.directory = directory
         self.shape = shape
         # Below the ephemeral range. Every server has its own loopback address.
@@ -97,6 +96,12 @@ class ScaleCluster:
     def close(self) -> None:
         self.kill_processes(self.processes)
         shutil.rmtree(self.directory)
+
+    def wait_until(self, predicate: Callable[[], object], interval_seconds: float = 0.1) -> None:
+        while not predicate():
+            if time.monotonic() > self.deadline:
+                raise TimeoutError("the run has reached its time limit")
+            time.sleep(interval_seconds)
 
     def generate_state(self, with_inventories: bool = True) -> None:
         self.write_configs()
@@ -122,6 +127,7 @@ class ScaleCluster:
                 f'network.host_bandwidth = "{HOST_BANDWIDTH * factor}B/s"\n'
                 f'network.rack_bandwidth = "{RACK_BANDWIDTH * factor}B/s"\n'
                 f'disk.bandwidth = "{DISK_BANDWIDTH * factor}B/s"\n'
+                f'paxos.snapshot_transfer_rate = "{SNAPSHOT_TRANSFER_RATE * factor}B/s"\n'
                 + "".join(f"[[masters]]\n{other}" for other in members))
 
     def get_config_path(self, name: str) -> Path:
@@ -184,11 +190,11 @@ class ScaleCluster:
         return total
 
     def wait_for_reconciliation(self) -> None:
-        wait_for(lambda: self.send_fleet_command("report")["unreconciled_servers"] == 0)
+        self.wait_until(lambda: self.send_fleet_command("report")["unreconciled_servers"] == 0)
 
     def wait_for_redundancy(self) -> None:
-        wait_for(lambda: self.get_status()["chunks"]["under_replicated"] == 0,
-                 timeout_seconds=7200, interval_seconds=1)
+        self.wait_until(lambda: self.get_status()["chunks"]["under_replicated"] == 0,
+                        interval_seconds=1)
 
     def start_load(self, *options: object) -> Load:
         return Load(self.start_tool("load", *options))
@@ -196,7 +202,8 @@ class ScaleCluster:
     def run_client_command(self, *arguments: object) -> str:
         return subprocess.run(
             [RACKFS, *map(str, arguments), "--config", self.directory / "client.toml"],
-            check=True, stdout=subprocess.PIPE, text=True).stdout
+            check=True, stdout=subprocess.PIPE, text=True,
+            timeout=max(self.deadline - time.monotonic(), 0) + LOAD_EXIT_TIMEOUT_SECONDS).stdout
 
     def get_status(self, *options: str) -> Report:
         status: Report = json.loads(self.run_client_command("status", "--json", *options))

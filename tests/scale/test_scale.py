@@ -11,6 +11,11 @@ from scale_cluster import ScaleCluster, Shape
 SHAPE = Shape(racks=20, servers_per_rack=10, teams=50, files_per_team=1200, bandwidth_factor=2000)
 
 
+def assert_complete_without_errors(report):
+    assert report["is_complete"]
+    assert report["errors"] == 0
+
+
 @pytest.fixture
 def create_scenarios(tmp_path):
     clusters = []
@@ -33,13 +38,13 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     assert scenarios.cluster.get_status()["chunks"]["total"] == SHAPE.get_chunk_count()
     assert scenarios.cluster.send_fleet_command("report")["listed_replicas"] == 0
 
-    assert scenarios.run_registration()["errors"] == 0
+    assert_complete_without_errors(scenarios.run_registration())
     listing = scenarios.run_listing()
-    assert listing["errors"] == 0
+    assert_complete_without_errors(listing)
     assert listing["listed_replicas"] >= replica_count - SHAPE.get_server_count()
     for run_scenario in (scenarios.run_snapshot, scenarios.run_failover, scenarios.run_new_master,
                          scenarios.run_rack_loss):
-        assert run_scenario()["errors"] == 0
+        assert_complete_without_errors(run_scenario())
 
     repair = scenarios.run_rack_repair()
     assert repair["declared_deaths"] == SHAPE.servers_per_rack
