@@ -76,7 +76,7 @@ wire::ConsensusReply Acceptor::HandleAccept(Ballot ballot, const wire::Accept& a
   }
   required_snapshot_index_ = 0;
   matched_index_ = std::max(matched_index_, *last_index);
-  AdvanceCommitIndex(std::min(accept.commit_index(), matched_index_));
+  LearnCommitIndex(accept.commit_index());
   UpdateRecovery();
   reply.set_matched_index(*last_index);
   reply.set_requests_election(!is_recovered_ && recovery_ballot_ != ballot &&
@@ -91,6 +91,11 @@ void Acceptor::CompleteAcceptReply(Ballot ballot, wire::ConsensusReply& reply) c
   reply.set_is_recovered(is_recovered_);
   reply.set_is_recovering(!is_recovered_ && recovery_ballot_ == ballot);
   reply.set_matched_index(reply.is_granted() ? std::min(matched_index_, durable_index_) : 0);
+}
+
+void Acceptor::LearnCommitIndex(LogIndex index) {
+  leader_commit_index_ = std::max(leader_commit_index_, index);
+  AdvanceCommitIndex(std::min(leader_commit_index_, matched_index_));
 }
 
 bool Acceptor::AdoptSuffix(const wire::LogSpan& suffix) { return MergeSpan(suffix).has_value(); }
@@ -146,6 +151,7 @@ bool Acceptor::Promise(Ballot ballot) {
   if (ballot > state_.promised_ballot) {
     state_.promised_ballot = ballot;
     matched_index_ = 0;
+    leader_commit_index_ = 0;
     ++version_;
   }
   return ballot == state_.promised_ballot;

@@ -29,6 +29,8 @@ class Acceptor {
   Ballot GetPromisedBallot() const { return state_.promised_ballot; }
   LogIndex GetCommitIndex() const { return state_.commit_index; }
   LogIndex GetDurableIndex() const { return durable_index_; }
+  // The log equals that of the promised ballot's leader up to this index.
+  LogIndex GetMatchedIndex() const { return matched_index_; }
   uint64_t GetBootId() const { return boot_id_; }
   wire::Integrity GetIntegrity() const { return state_.integrity; }
   bool IsRecovered() const { return is_recovered_; }
@@ -52,6 +54,9 @@ class Acceptor {
   // `matched_index` is that of the span's last entry until then.
   wire::ConsensusReply HandleAccept(Ballot ballot, const wire::Accept& accept);
   void CompleteAcceptReply(Ballot ballot, wire::ConsensusReply& reply) const;
+
+  // Reports a commit index of the promised ballot's leader. It takes effect as the entries arrive.
+  void LearnCommitIndex(LogIndex index);
 
   // For the local leader, whose log is this log.
   bool AdoptSuffix(const wire::LogSpan& suffix);
@@ -83,8 +88,9 @@ class Acceptor {
   bool is_recovered_ = false;
   // The latest ballot that was chosen after this boot began and whose first Prepare it answered.
   std::optional<Ballot> recovery_ballot_;
-  // The log equals that of the promised ballot's leader up to this index.
   LogIndex matched_index_ = 0;
+  // The highest commit index that the promised ballot's leader has reported.
+  LogIndex leader_commit_index_ = 0;
   LogIndex required_snapshot_index_ = 0;
 
   // Counts the changes of the promise and the integrity. The first write of a boot stores them.

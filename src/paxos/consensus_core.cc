@@ -99,9 +99,9 @@ void ConsensusCore::CompleteReply(const wire::ConsensusRequest& request,
   *reply.mutable_digest() = digest_;
 }
 
-std::vector<OutgoingRequest> ConsensusCore::TakeRequests() {
+std::vector<OutgoingRequest> ConsensusCore::TakeRequests(bool announces_commit_index) {
   // Peers would refuse the previous ballot while the leader prepares a new one.
-  if (leader_ && !IsPreparing()) leader_->AddRequests(outbox_);
+  if (leader_ && !IsPreparing()) leader_->AddRequests(announces_commit_index, outbox_);
   for (OutgoingRequest& outgoing : outbox_) {
     outgoing.tag.body_case = outgoing.request.body_case();
     *outgoing.request.mutable_ballot() = Encode(outgoing.tag.ballot);
@@ -127,6 +127,43 @@ void ConsensusCore::HandleReply(const std::string& name, const RequestTag& tag,
   } else if (election_->GetPhase() == Election::Phase::kLost) {
     election_.reset();
   }
+}
+
+wire::ReadVote ConsensusCore::GetReadVote() const {
+  wire::ReadVote vote;
+  if (acceptor_.IsRecovered()) {
+    *vote.mutable_promised_ballot() = Encode(acceptor_.GetPromisedBallot());
+  }
+  if (leader_ && acceptor_.GetCommitIndex() >= leader_->GetLeadership().first_log_index) {
+    wire::ReadVote::Leadership& leadership = *vote.mutable_leadership();
+    *leadership.mutable_ballot() = Encode(leader_->GetBallot());
+    leadership.set_commit_index(acceptor_.GetCommitIndex());
+    leadership.set_membership_index(acceptor_.GetLog().GetLastMembershipIndex());
+  }
+  return vote;
+}
+
+std::optional<LogIndex> ConsensusCore::CountReadVotes(const ReadVotes& votes) {
+  const Ballot ballot = acceptor_.GetPromisedBallot();
+  const auto leader_vote = std::ranges::find_if(votes, [&](const auto& vote) {
+    return vote.second.has_leadership() && Decode(vote.second.leadership().ballot()) == ballot;
+  });
+  if (leader_vote == votes.end()) return std::nullopt;
+  const wire::ReadVote::Leadership& leadership = leader_vote->second.leadership();
+  // Otherwise the local log does not show the membership that the leader had at its vote or later.
+  if (acceptor_.GetMatchedIndex() < leadership.membership_index()) return std::nullopt;
+
+  const MemoryLog& log = acceptor_.GetLog();
+  const auto has_confirmed = [&](const std::string& name) -> uint64_t {
+    const auto vote = std::ranges::find(votes, name, &ReadVotes::value_type::first);
+    return vote != votes.end() && Decode(vote->second.promised_ballot()) == ballot ? 1 : 0;
+  };
+  if (log.GetMembership(std::max(acceptor_.GetMatchedIndex(), log.GetBaseIndex()))
+          .GetMajorityValue(has_confirmed) == 0) {
+    return std::nullopt;
+  }
+  acceptor_.LearnCommitIndex(leadership.commit_index());
+  return leadership.commit_index();
 }
 
 std::optional<wire::LogRecord> ConsensusCore::BeginWrite() {

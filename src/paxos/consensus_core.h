@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
 #include <absl/status/statusor.h>
 
 #include "paxos/acceptor.h"
@@ -35,9 +36,19 @@ class ConsensusCore {
   void CompleteReply(const wire::ConsensusRequest& request, wire::ConsensusReply& reply) const;
 
   // The driver calls HandleReply() once for each request. `reply` is null if the call failed.
-  std::vector<OutgoingRequest> TakeRequests();
+  // `announces_commit_index` is as for Leader::AddRequests().
+  std::vector<OutgoingRequest> TakeRequests(bool announces_commit_index);
   void HandleReply(const std::string& name, const RequestTag& tag,
                    const wire::ConsensusReply* reply);
+
+  // A read collects votes after it has started, from this master and from others, by name.
+  using ReadVotes = absl::InlinedVector<std::pair<std::string, wire::ReadVote>, 3>;
+  wire::ReadVote GetReadVote() const;
+
+  // Returns the commit index of a leader if a majority of recovered masters had promised no greater
+  // ballot than its own. No later leader can then have been elected before the read started. Also
+  // advances the local commit index.
+  std::optional<LogIndex> CountReadVotes(const ReadVotes& votes);
 
   // Returns the next record to write, if any. The driver then calls CompleteWrite().
   std::optional<wire::LogRecord> BeginWrite();

@@ -64,6 +64,39 @@ TEST(ConsensusCoreTest, UnrecoveredMasterDoesNotCountTowardCommit) {
   )");
 }
 
+TEST(ConsensusCoreTest, ReadNeedsTheLeaderAndAMajorityOfRecoveredMasters) {
+  RunScript(R"(
+    restart e
+    read b bcd none
+    read b ab none
+    read b abe none
+    read b abc 1
+    read a abc 1
+  )");
+}
+
+TEST(ConsensusCoreTest, DeposedLeaderGivesNoReadIndex) {
+  RunScript(R"(
+    propose a x
+    elect c cde
+    read a abd none
+    read b abd none
+    read d abd none
+    read d cde 2
+  )");
+}
+
+TEST(ConsensusCoreTest, ReadIndexIsCommittedLocallyWhenItsEntryArrives) {
+  RunScript(R"(
+    propose a x
+    send a accept bc
+    read d abd 2
+    expect d: follower recovered log=# commit=1
+    step a d
+    expect d: follower recovered log=#x commit=2
+  )");
+}
+
 TEST(ConsensusCoreTest, LeaderKeepsPendingEntriesWhileItRecoversAMaster) {
   RunScript(R"(
     restart b

@@ -76,6 +76,7 @@ Task<> CoreDriver::RunTickLoop() {
   while (true) {
     co_await runtime_.Sleep(GetTickInterval());
     core_.Tick();
+    is_commit_announcement_due_ = true;
     NotifyChange();
     ReportState();
   }
@@ -83,7 +84,8 @@ Task<> CoreDriver::RunTickLoop() {
 
 Task<> CoreDriver::RunSendLoop() {
   while (true) {
-    for (OutgoingRequest& outgoing : core_.TakeRequests()) {
+    for (OutgoingRequest& outgoing :
+         core_.TakeRequests(std::exchange(is_commit_announcement_due_, false))) {
       runtime_.Spawn(SendRequest(std::move(outgoing)));
     }
     co_await WaitForChange();

@@ -57,6 +57,8 @@ class CoreDriver {
   const PaxosOptions& options_;
   ConsensusCore core_;
   ConditionVariable change_;
+  // Set at each tick. A follower that needs the commit index sooner gets it with a read vote.
+  bool is_commit_announcement_due_ = false;
 
   // What was last logged, so that only changes are.
   std::string reported_state_;

@@ -11,7 +11,6 @@ constexpr uint64_t kHeartbeatTicks = 2;
 constexpr uint64_t kQuorumTimeoutTicks = 2 * kElectionTimeoutTicks;
 constexpr size_t kMaxAcceptBytes = 1 * kMiB;
 constexpr size_t kMaxPendingAppendCount = 4;
-constexpr size_t kMaxPendingEmptyCount = 2;
 
 // A learner that lags by more entries would delay commits if it became a member.
 constexpr LogIndex kMaxLearnerLag = 16'384;
@@ -42,8 +41,8 @@ void Leader::StartBallot(Ballot ballot, const Membership& membership) {
   is_election_requested_ = false;
 }
 
-void Leader::AddRequests(std::vector<OutgoingRequest>& outbox) {
-  for (auto& [name, peer] : peers_) AddPeerRequests(peer, outbox);
+void Leader::AddRequests(bool announces_commit_index, std::vector<OutgoingRequest>& outbox) {
+  for (auto& [name, peer] : peers_) AddPeerRequests(peer, announces_commit_index, outbox);
 }
 
 void Leader::HandleReply(const std::string& name, const RequestTag& tag,
@@ -54,29 +53,25 @@ void Leader::HandleReply(const std::string& name, const RequestTag& tag,
   peer.is_status_stale = reply == nullptr || !reply->is_granted();
   if (reply != nullptr) {
     is_election_requested_ |= !reply->is_granted() || reply->requests_election();
-    if (reply->is_granted()) UpdateProgress(peer, tag, *reply);
+    if (reply->is_granted()) UpdateProgress(peer, *reply);
   }
   if (tag.generation == peer.generation) UpdateStream(peer, tag, reply);
   UpdateCommitIndex();
 }
 
 void Leader::UpdateCommitIndex() {
-  const LogIndex index =
-      GetRecoveredMajorityValue(acceptor_.GetDurableIndex(), &Peer::matched_index);
+  // Unrecovered masters do not count.
+  const LogIndex index = GetMembership().GetMajorityValue([this](const std::string& name) {
+    if (name == self_.name) return acceptor_.IsRecovered() ? acceptor_.GetDurableIndex() : 0;
+    const Peer& peer = peers_.at(name);
+    return peer.is_recovered ? peer.matched_index : 0;
+  });
   // An earlier entry counts as accepted under this ballot only together with the ballot's entry.
   if (index < acceptor_.GetLog().GetLastBallotIndex()) return;
   acceptor_.AdvanceCommitIndex(index);
   if (GetMembership().IsChanging() && IsMembershipChosen()) {
     AppendMembership({.members = GetMembership().members});
   }
-}
-
-std::optional<LogIndex> Leader::GetReadIndex(uint64_t read_round) const {
-  if (acceptor_.GetCommitIndex() < leadership_.first_log_index ||
-      GetRecoveredMajorityValue(read_round_, &Peer::confirmed_read_round) < read_round) {
-    return std::nullopt;
-  }
-  return acceptor_.GetCommitIndex();
 }
 
 bool Leader::ShouldStepDown() const {
@@ -181,27 +176,22 @@ void Leader::RestartStream(Peer& peer, LogIndex sent_index, bool is_probing) {
   peer.generation = ++last_generation_;
   peer.sent_index = sent_index;
   peer.sent_commit_index = 0;
-  peer.sent_read_round = 0;
   peer.pending_append_count = 0;
-  peer.pending_empty_count = 0;
   peer.is_probing = is_probing;
 }
 
-void Leader::AddPeerRequests(Peer& peer, std::vector<OutgoingRequest>& outbox) {
+void Leader::AddPeerRequests(Peer& peer, bool announces_commit_index,
+                             std::vector<OutgoingRequest>& outbox) {
   const MemoryLog& log = acceptor_.GetLog();
   if (peer.sent_index < log.GetBaseIndex()) {
     RestartStream(peer, log.GetBaseIndex(), /*is_probing=*/true);
   }
-  // The reply to an empty Accept does not wait for the peer's disk, so it carries the read checks
-  // and heartbeats.
-  const bool has_unsent_entries = peer.sent_index < log.GetLastIndex();
-  const bool is_commit_index_due = peer.sent_commit_index < acceptor_.GetCommitIndex() &&
-                                   peer.pending_append_count == 0 && !has_unsent_entries;
-  const bool is_update_due = !peer.is_probing && peer.pending_empty_count < kMaxPendingEmptyCount &&
-                             (peer.sent_read_round < read_round_ || is_commit_index_due);
-  if (is_update_due || tick_ - peer.sent_tick >= kHeartbeatTicks) {
-    ++peer.pending_empty_count;
-    peer.sent_read_round = read_round_;
+  // The reply to an empty Accept does not wait for the peer's disk, so it serves as the heartbeat.
+  const bool is_commit_index_due = announces_commit_index && !peer.is_probing &&
+                                   peer.sent_commit_index < acceptor_.GetCommitIndex() &&
+                                   peer.pending_append_count == 0 &&
+                                   peer.sent_index >= log.GetLastIndex();
+  if (is_commit_index_due || tick_ - peer.sent_tick >= kHeartbeatTicks) {
     peer.sent_tick = tick_;
     outbox.push_back(MakeAccept(peer, 0));
   }
@@ -217,7 +207,6 @@ OutgoingRequest Leader::MakeAccept(Peer& peer, size_t max_bytes) {
                            .tag = {.ballot = ballot_,
                                    .generation = peer.generation,
                                    .previous_index = peer.sent_index,
-                                   .read_round = read_round_,
                                    .has_entries = max_bytes > 0}};
   const MemoryLog& log = acceptor_.GetLog();
   wire::Accept& accept = *outgoing.request.mutable_accept();
@@ -228,7 +217,7 @@ OutgoingRequest Leader::MakeAccept(Peer& peer, size_t max_bytes) {
   return outgoing;
 }
 
-void Leader::UpdateProgress(Peer& peer, const RequestTag& tag, const wire::ConsensusReply& reply) {
+void Leader::UpdateProgress(Peer& peer, const wire::ConsensusReply& reply) {
   if (reply.boot_id() != peer.boot_id) {
     peer.boot_id = reply.boot_id();
     peer.is_recovered = false;
@@ -239,9 +228,6 @@ void Leader::UpdateProgress(Peer& peer, const RequestTag& tag, const wire::Conse
   peer.reply_tick = tick_;
   peer.digest = reply.digest();
   if (reply.is_recovered() || reply.is_recovering()) peer.support_tick = tick_;
-  if (reply.is_recovered()) {
-    peer.confirmed_read_round = std::max(peer.confirmed_read_round, tag.read_round);
-  }
 }
 
 void Leader::UpdateStream(Peer& peer, const RequestTag& tag, const wire::ConsensusReply* reply) {
@@ -251,17 +237,9 @@ void Leader::UpdateStream(Peer& peer, const RequestTag& tag, const wire::Consens
     const LogIndex index = std::min(reply->resume_index(), acceptor_.GetLog().GetLastIndex());
     RestartStream(peer, index, /*is_probing=*/index == tag.previous_index);
   } else {
-    --(tag.has_entries ? peer.pending_append_count : peer.pending_empty_count);
+    if (tag.has_entries) --peer.pending_append_count;
     peer.is_probing = false;
   }
-}
-
-uint64_t Leader::GetRecoveredMajorityValue(uint64_t own_value, uint64_t Peer::* field) const {
-  return GetMembership().GetMajorityValue([&](const std::string& name) -> uint64_t {
-    if (name == self_.name) return acceptor_.IsRecovered() ? own_value : 0;
-    const Peer& peer = peers_.at(name);
-    return peer.is_recovered ? peer.*field : 0;
-  });
 }
 
 }  // namespace rackfs::paxos

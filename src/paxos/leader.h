@@ -26,8 +26,9 @@ class Leader {
 
   void Tick() { ++tick_; }
 
-  // Returns the Accepts that are due: entries, read checks, commit indexes and heartbeats.
-  void AddRequests(std::vector<OutgoingRequest>& outbox);
+  // Returns the Accepts that are due: entries, heartbeats and, if `announces_commit_index`, those
+  // that carry only a new commit index.
+  void AddRequests(bool announces_commit_index, std::vector<OutgoingRequest>& outbox);
 
   // `reply` is null if the call failed.
   void HandleReply(const std::string& name, const RequestTag& tag,
@@ -35,12 +36,6 @@ class Leader {
 
   // Advances the commit index, and completes a membership change whose first step is chosen.
   void UpdateCommitIndex();
-
-  // Starts a quorum check and returns its number.
-  uint64_t StartReadRound() { return ++read_round_; }
-
-  // Returns the commit index once a majority has confirmed this ballot in `read_round` or later.
-  std::optional<LogIndex> GetReadIndex(uint64_t read_round) const;
 
   // True if a majority has not answered for two election timeouts, or this master was removed.
   bool ShouldStepDown() const;
@@ -74,7 +69,6 @@ class Leader {
     // The latest call failed or was refused, so the peer may have restarted since its last reply.
     bool is_status_stale = false;
     LogIndex matched_index = 0;
-    uint64_t confirmed_read_round = 0;
     std::optional<uint64_t> reply_tick;
     // The last reply from a boot that is recovered or recovering.
     uint64_t support_tick = 0;
@@ -84,10 +78,8 @@ class Leader {
     uint64_t generation = 0;
     LogIndex sent_index = 0;
     LogIndex sent_commit_index = 0;
-    uint64_t sent_read_round = 0;
     uint64_t sent_tick = 0;
     size_t pending_append_count = 0;
-    size_t pending_empty_count = 0;
     // Only heartbeats are sent, until one of them matches the peer's log.
     bool is_probing = false;
   };
@@ -98,13 +90,11 @@ class Leader {
   void AppendMembership(const Membership& membership);
   void UpdatePeers();
   void RestartStream(Peer& peer, LogIndex sent_index, bool is_probing);
-  void AddPeerRequests(Peer& peer, std::vector<OutgoingRequest>& outbox);
+  void AddPeerRequests(Peer& peer, bool announces_commit_index,
+                       std::vector<OutgoingRequest>& outbox);
   OutgoingRequest MakeAccept(Peer& peer, size_t max_bytes);
-  void UpdateProgress(Peer& peer, const RequestTag& tag, const wire::ConsensusReply& reply);
+  void UpdateProgress(Peer& peer, const wire::ConsensusReply& reply);
   void UpdateStream(Peer& peer, const RequestTag& tag, const wire::ConsensusReply* reply);
-
-  // Returns the majority value of a field of Peer. Unrecovered masters contribute zero.
-  uint64_t GetRecoveredMajorityValue(uint64_t own_value, uint64_t Peer::* field) const;
 
   Member self_;
   Acceptor& acceptor_;
@@ -114,7 +104,6 @@ class Leader {
   std::optional<Member> learner_;
   uint64_t tick_ = 0;
   uint64_t last_generation_ = 0;
-  uint64_t read_round_ = 0;
   LogIndex agreed_digest_index_ = 0;
   bool has_digest_conflict_ = false;
   bool is_election_requested_ = false;

@@ -18,7 +18,6 @@ struct RequestTag {
 
   // For Accept.
   LogIndex previous_index = 0;
-  uint64_t read_round = 0;
   bool has_entries = false;
 };
 

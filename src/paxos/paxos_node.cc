@@ -53,6 +53,8 @@ PaxosNode::PaxosNode(Runtime& runtime, std::shared_ptr<Disk> disk, RpcServer& rp
                              std::bind_front(&PaxosNode::HandleConsensus, this));
   rpc_server.RegisterHandler(paxos::kReadIndexMethod,
                              std::bind_front(&PaxosNode::HandleReadIndex, this));
+  rpc_server.RegisterHandler(paxos::kGetReadVoteMethod,
+                             std::bind_front(&PaxosNode::HandleGetReadVote, this));
   rpc_server.RegisterHandler(paxos::kReadSnapshotMethod,
                              std::bind_front(&PaxosNode::HandleReadSnapshot, this));
 }
@@ -164,6 +166,13 @@ Task<absl::StatusOr<Message<wire::ReadIndexReply>>> PaxosNode::HandleReadIndex(
   Message<wire::ReadIndexReply> reply;
   reply.header.set_index(index);
   co_return reply;
+}
+
+Task<absl::StatusOr<Message<wire::ReadVote>>> PaxosNode::HandleGetReadVote(
+    RequestContext /*context*/, Message<wire::Envelope> request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  CO_RETURN_IF_ERROR(components_->driver.ValidateIncomingEnvelope(request.header));
+  co_return Message<wire::ReadVote>{components_->driver.GetCore().GetReadVote()};
 }
 
 Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> PaxosNode::HandleReadSnapshot(

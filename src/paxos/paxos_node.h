@@ -51,6 +51,8 @@ class PaxosNode : public ReplicatedLog {
       RequestContext context, Message<paxos::wire::ConsensusRequest> request);
   Task<absl::StatusOr<Message<paxos::wire::ReadIndexReply>>> HandleReadIndex(
       RequestContext context, Message<paxos::wire::ReadIndexRequest> request);
+  Task<absl::StatusOr<Message<paxos::wire::ReadVote>>> HandleGetReadVote(
+      RequestContext context, Message<paxos::wire::Envelope> request);
   Task<absl::StatusOr<Message<paxos::wire::ReadSnapshotReply>>> HandleReadSnapshot(
       RequestContext context, Message<paxos::wire::ReadSnapshotRequest> request);
 

@@ -18,6 +18,8 @@ inline constexpr Method<wire::ReadIndexRequest, wire::ReadIndexReply> kReadIndex
     101, "ReadIndex", MethodAccess::kServer};
 inline constexpr Method<wire::ReadSnapshotRequest, wire::ReadSnapshotReply> kReadSnapshotMethod{
     102, "ReadSnapshot", MethodAccess::kServer};
+inline constexpr Method<wire::Envelope, wire::ReadVote> kGetReadVoteMethod{103, "GetReadVote",
+                                                                           MethodAccess::kServer};
 
 inline constexpr uint32_t kConsensusLane = 100;
 inline constexpr uint32_t kSnapshotLane = 101;

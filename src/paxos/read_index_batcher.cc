@@ -1,8 +1,34 @@
 #include "paxos/read_index_batcher.h"
 
+#include <algorithm>
+
 #include "common/status.h"
 
 namespace rackfs::paxos {
+namespace {
+
+// A check that lasts longer asks every master. The delay doubles, up to the tick interval.
+constexpr Duration kInitialRetryDelay = 2ms;
+
+// Bounds the calls to a master that does not answer.
+constexpr size_t kMaxPendingCallCount = 4;
+
+CallOptions GetCallOptions(const CoreDriver& driver) {
+  return {.deadline = driver.GetRuntime().GetTime() + driver.GetOptions().settings.election_timeout,
+          .lane = kConsensusLane};
+}
+
+}  // namespace
+
+void ReadIndexBatcher::QuorumCheck::StoreVote(const std::string& name, wire::ReadVote vote) {
+  const auto position =
+      std::ranges::find(votes, name, &ConsensusCore::ReadVotes::value_type::first);
+  if (position == votes.end()) {
+    votes.emplace_back(name, std::move(vote));
+  } else {
+    position->second = std::move(vote);
+  }
+}
 
 ReadIndexBatcher::ReadIndexBatcher(CoreDriver& driver)
     : driver_(driver), batch_available_(driver.GetRuntime()) {
@@ -23,38 +49,98 @@ Task<> ReadIndexBatcher::RunBatchLoop() {
   while (true) {
     while (!next_batch_) co_await batch_available_.Wait();
     const std::shared_ptr<Batch> batch = std::exchange(next_batch_, nullptr);
-    const bool is_leader = driver_.GetCore().GetLeader() != nullptr;
-    Task<absl::StatusOr<LogIndex>> task = is_leader ? CheckQuorum() : CallLeader();
-    batch->index = co_await task;
+    batch->index = co_await CheckQuorum();
     batch->completion.NotifyAll();
   }
 }
 
 Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum() {
+  Runtime& runtime = driver_.GetRuntime();
   ConsensusCore& core = driver_.GetCore();
-  const Leadership leadership = core.GetLeader()->GetLeadership();
-  const uint64_t read_round = core.GetLeader()->StartReadRound();
-  driver_.NotifyChange();
-  while (core.GetLeader() != nullptr && core.GetLeader()->GetLeadership() == leadership) {
-    if (const std::optional<LogIndex> index = core.GetLeader()->GetReadIndex(read_round)) {
+  if (!core.GetLeaderMember()) co_return driver_.MakeNotLeaderError();
+  const TimePoint start_time = runtime.GetTime();
+  const auto check = std::make_shared<QuorumCheck>(runtime);
+  ++check_number_;
+  RequestQuorumVotes(check, *core.GetLeaderMember());
+
+  Duration retry_delay = kInitialRetryDelay;
+  TimePoint retry_time = start_time + retry_delay;
+  while (true) {
+    check->StoreVote(driver_.GetOptions().name, core.GetReadVote());
+    const LogIndex commit_index = core.GetAcceptor().GetCommitIndex();
+    if (const std::optional<LogIndex> index = core.CountReadVotes(check->votes)) {
+      if (core.GetAcceptor().GetCommitIndex() > commit_index) driver_.NotifyChange();
       co_return *index;
     }
-    co_await driver_.WaitForChange();
+    if (check->leader_result) co_return *check->leader_result;
+    if (co_await check->change.Wait(retry_time)) continue;
+    // A leader that lacks a majority steps down by itself.
+    const TimePoint now = runtime.GetTime();
+    if (!core.GetLeaderMember() ||
+        (core.GetLeader() == nullptr &&
+         now >= start_time + driver_.GetOptions().settings.election_timeout)) {
+      co_return driver_.MakeNotLeaderError();
+    }
+    for (const Member& member : core.GetMembership().GetAllMembers()) RequestVote(check, member);
+    if (core.GetLeader() == nullptr && !std::exchange(check->has_called_leader, true)) {
+      runtime.Spawn(CallLeader(check, *core.GetLeaderMember()));
+    }
+    retry_delay = std::min(2 * retry_delay, driver_.GetTickInterval());
+    retry_time = now + retry_delay;
   }
-  co_return driver_.MakeNotLeaderError();
 }
 
-Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CallLeader() {
-  const std::optional<Member> leader = driver_.GetCore().GetLeaderMember();
-  if (!leader) co_return driver_.MakeNotLeaderError();
+void ReadIndexBatcher::RequestQuorumVotes(const std::shared_ptr<QuorumCheck>& check,
+                                          const Member& leader) {
+  RequestVote(check, leader);
+  const std::string& own_name = driver_.GetOptions().name;
+  const std::vector<Member>& members = driver_.GetCore().GetMembership().members;
+  // Starting after this master spreads the first choices of the group over its members.
+  const size_t own_index = std::ranges::find(members, own_name, &Member::name) - members.begin();
+  absl::InlinedVector<const Member*, 8> candidates;
+  for (size_t step = 1; step <= members.size(); ++step) {
+    const Member& member = members[(own_index + step) % members.size()];
+    if (member.name != own_name && member.name != leader.name) candidates.push_back(&member);
+  }
+  for (size_t count = members.size() - candidates.size(); count <= members.size() / 2; ++count) {
+    const auto best = std::ranges::max_element(candidates, {}, [this](const Member* member) {
+      return voters_[member->name].timely_check_number;
+    });
+    RequestVote(check, **best);
+    candidates.erase(best);
+  }
+}
+
+void ReadIndexBatcher::RequestVote(const std::shared_ptr<QuorumCheck>& check,
+                                   const Member& member) {
+  if (member.name == driver_.GetOptions().name) return;
+  size_t& pending_call_count = voters_[member.name].pending_call_count;
+  if (pending_call_count >= kMaxPendingCallCount) return;
+  ++pending_call_count;
+  driver_.GetRuntime().Spawn(CallVoter(check, member));
+}
+
+Task<> ReadIndexBatcher::CallLeader(std::weak_ptr<QuorumCheck> check, Member leader) {
   wire::ReadIndexRequest request;
-  *request.mutable_envelope() = driver_.MakeEnvelopeFor(*leader);
-  const TimePoint deadline =
-      driver_.GetRuntime().GetTime() + driver_.GetOptions().settings.election_timeout;
-  const auto reply = co_await driver_.GetRpcClient().Call(
-      kReadIndexMethod, leader->address, request, {.deadline = deadline, .lane = kConsensusLane});
-  if (!reply.ok()) co_return driver_.MakeNotLeaderError();
-  co_return reply->header.index();
+  *request.mutable_envelope() = driver_.MakeEnvelopeFor(leader);
+  const auto reply = co_await driver_.GetRpcClient().Call(kReadIndexMethod, leader.address, request,
+                                                          GetCallOptions(driver_));
+  const std::shared_ptr<QuorumCheck> running_check = check.lock();
+  if (!reply.ok() || !running_check) co_return;
+  running_check->leader_result = reply->header.index();
+  running_check->change.NotifyAll();
+}
+
+Task<> ReadIndexBatcher::CallVoter(std::weak_ptr<QuorumCheck> check, Member member) {
+  auto reply = co_await driver_.GetRpcClient().Call(
+      kGetReadVoteMethod, member.address, driver_.MakeEnvelopeFor(member), GetCallOptions(driver_));
+  Voter& voter = voters_[member.name];
+  --voter.pending_call_count;
+  const std::shared_ptr<QuorumCheck> running_check = check.lock();
+  if (!reply.ok() || !running_check) co_return;
+  if (reply->header.has_promised_ballot()) voter.timely_check_number = check_number_;
+  running_check->StoreVote(member.name, std::move(reply->header));
+  running_check->change.NotifyAll();
 }
 
 }  // namespace rackfs::paxos

@@ -57,6 +57,13 @@ void ScriptedGroup::RunCommand(const std::string& line) {
     node.saved_state = CopyState(node);
   } else if (command == "restart") {
     Restart(name, argument == "old" ? node.saved_state : CopyState(node));
+  } else if (command == "read") {
+    ConsensusCore::ReadVotes votes;
+    for (const char voter : argument) {
+      votes.emplace_back(std::string(1, voter), nodes_.at({voter}).core->GetReadVote());
+    }
+    const std::optional<LogIndex> index = node.core->CountReadVotes(votes);
+    EXPECT_EQ(index ? std::to_string(*index) : "none", option);
   } else if (command == "expect") {
     EXPECT_EQ(Describe(node), line.substr(line.find(':') + 2));
   } else {
@@ -124,7 +131,7 @@ void ScriptedGroup::DeliverOldestRequests(Node& sender, const std::string& recip
 
 void ScriptedGroup::Flush(Node& node) {
   while (node.core->BeginWrite()) node.core->CompleteWrite(/*is_durable=*/true);
-  for (OutgoingRequest& outgoing : node.core->TakeRequests()) {
+  for (OutgoingRequest& outgoing : node.core->TakeRequests(/*announces_commit_index=*/true)) {
     node.requests.push_back(std::move(outgoing));
   }
 }

@@ -19,6 +19,7 @@ namespace rackfs::paxos {
 //   step a NAMES            delivers a's oldest pending request to each of NAMES
 //   run a NAMES             ticks a twice, and exchanges messages with NAMES until none is left
 //   propose a LETTER [big]  appends a command on the leader a; a big one fills an Accept
+//   read a NAMES INDEX      checks the read index, or "none", that the votes of NAMES give a
 //   save a                  saves the state of a
 //   restart a [old]         restarts a with its current or its saved state
 //   expect a: DESCRIPTION   checks a, as in "leader recovered log=#x#y commit=2", where # is a
