@@ -24,6 +24,10 @@ constexpr Duration kWarningInterval = 10s;
 constexpr uint64_t kServersPerReplyStride = 1000;
 constexpr uint64_t kMaxReplyStride = 8;
 
+// The previous boot of a name, which a clone leaves running, is ignored for this long after the
+// first heartbeat of a new one. Otherwise it could hide the new one from every refresh.
+constexpr Duration kNewBootExposureTime = 250ms;
+
 // Multiplied by the number of servers, this is the age of a heartbeat until which one that differs
 // only in its counters does not replace it.
 constexpr Duration kCounterAgePerServer = 100us;
@@ -105,6 +109,14 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
   Sender& sender =
       senders_.try_emplace(heartbeat->name(), Sender{.index = senders_.size()}).first->second;
   if (sender.boot_id == heartbeat->boot_id() && sender.sequence >= heartbeat->sequence()) return;
+  if (heartbeat->boot_id() != sender.boot_id) {
+    if (heartbeat->boot_id() != sender.previous_boot_id) {
+      sender.new_boot_time = runtime_.GetTime();
+    } else if (runtime_.GetTime() < sender.new_boot_time + kNewBootExposureTime) {
+      return;
+    }
+    sender.previous_boot_id = sender.boot_id;
+  }
   const uint64_t reply_stride =
       std::clamp<uint64_t>(senders_.size() / kServersPerReplyStride, 1, kMaxReplyStride);
   // The boot id spreads the replies to servers that started together.

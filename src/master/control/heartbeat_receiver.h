@@ -65,6 +65,9 @@ class HeartbeatReceiver {
     TimePoint heartbeat_time;
     uint64_t boot_id = 0;
     uint64_t sequence = 0;
+    // The boot before `boot_id`, and when a boot other than these two last appeared.
+    uint64_t previous_boot_id = 0;
+    TimePoint new_boot_time;
     // The index of its last arrival in Arrivals::latest, which is valid until that is taken.
     size_t arrival_index = 0;
     uint64_t take_count = UINT64_MAX;

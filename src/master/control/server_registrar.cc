@@ -39,9 +39,9 @@ ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollb
 
 void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
   const auto refusal = refusals_.find(heartbeat.name());
-  if (refusal != refusals_.end() && refusal->second.boot_id == heartbeat.boot_id() &&
-      context_.GetTime() < refusal->second.time + kRefusalInterval) {
-    return;
+  if (refusal != refusals_.end() && refusal->second.boot_id == heartbeat.boot_id()) {
+    if (context_.GetTime() < refusal->second.time + kRefusalInterval) return;
+    if (!refusal->second.recheck_time) refusal->second.recheck_time = context_.GetTime();
   }
   addresses_[heartbeat.name()] = heartbeat.address();
   queue_.Schedule(heartbeat.name());
@@ -51,7 +51,8 @@ bool ServerRegistrar::IsClone(const proto::Heartbeat& heartbeat) const {
   const auto refusal = refusals_.find(heartbeat.name());
   return refusal != refusals_.end() && refusal->second.is_clone &&
          refusal->second.boot_id == heartbeat.boot_id() &&
-         context_.GetTime() < refusal->second.time + 2 * kRefusalInterval;
+         context_.GetTime() <
+             refusal->second.recheck_time.value_or(context_.GetTime()) + kRefusalInterval;
 }
 
 Task<absl::Status> ServerRegistrar::RegisterServer(std::string name) {

@@ -44,6 +44,8 @@ class ServerRegistrar {
     uint64_t boot_id = 0;
     bool is_clone = false;
     TimePoint time;
+    // When a heartbeat first caused the boot to be examined again.
+    std::optional<TimePoint> recheck_time;
   };
 
   Task<absl::Status> RegisterServer(std::string name);
