@@ -2,6 +2,7 @@
 
 #include "common/status.h"
 #include "fuse/posix_mapping.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 
@@ -16,7 +17,7 @@ absl::StatusOr<const DirectoryCursor::Entry*> DirectoryCursor::GetEntry(
     if (!next_start_after_) return nullptr;
     ASSIGN_OR_RETURN(
         const ListPage page,
-        client_.ListDirectory(directory_path, {.start_after = *next_start_after_}).Get());
+        WaitForResult(client_.ListDirectory(directory_path, {.start_after = *next_start_after_})));
     for (const FileInfo& file : page.entries) {
       entries_.push_back({file.name, file.file_id, ConvertToStat(file).st_mode});
     }

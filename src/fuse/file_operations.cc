@@ -9,6 +9,7 @@
 #include "fuse/file_system.h"
 #include "fuse/process_mappings.h"
 #include "fuse/read_cursor.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -78,7 +79,7 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if ((file->flags & O_TRUNC) != 0) {
     DrainWrites(inode);
-    RETURN_IF_ERROR(client_.Truncate(GetReference(inode), 0).Get().status());
+    RETURN_IF_ERROR(WaitForResult(client_.Truncate(GetReference(inode), 0)).status());
   }
   AttachDescriptor(inode, *file);
   if (fuse_reply_open(request, file) != 0) DetachDescriptor(*file);
@@ -91,6 +92,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !descriptor.is_mapped) {
+    ReleaseReceiverRole();
     if (!HasMappedFile(fuse_req_ctx(request)->pid, device_, descriptor.file_id)) {
       return absl::InvalidArgumentError("only memory mappings may use the page cache");
     }
@@ -143,6 +145,7 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   // An asynchronous write can complete after the flush of close().
   if (descriptor.is_writable) descriptor.writes->Drain();
   if (descriptor.is_mapped) {
+    ReleaseReceiverRole();
     fuse_lowlevel_notify_inval_inode(session_, inode, /*off=*/0, /*len=*/0);
   }
   DetachDescriptor(*file);

@@ -12,12 +12,10 @@
 #include "common/constants.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
-
-// A request that waits for a write or for read-ahead blocks one thread.
-constexpr unsigned kMaxThreadCount = 64;
 
 // Adapts a FileSystem method to its fuse_lowlevel_ops member, from which `Parameters` are deduced.
 template <auto kOperation, typename... Parameters>
@@ -80,13 +78,9 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
   file_system.AttachSession(session, makedev(root.stx_dev_major, root.stx_dev_minor));
   if (options.on_mounted) options.on_mounted();
 
-  const std::unique_ptr<fuse_loop_config, decltype(&fuse_loop_cfg_destroy)> config(
-      fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
-  fuse_loop_cfg_set_max_threads(config.get(), kMaxThreadCount);
-  // A positive result is the number of the signal that ended the loop.
-  const int result = fuse_session_loop_mt(session, config.get());
-  RETURN_IF_ERROR(file_system.CompleteOperations());
-  return result >= 0 ? absl::OkStatus() : absl::ErrnoToStatus(-result, "serve FUSE requests");
+  absl::Status status = ServeRequests(session);
+  status.Update(file_system.CompleteOperations());
+  return status;
 }
 
 }  // namespace

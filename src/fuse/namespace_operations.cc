@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "fuse/directory_cursor.h"
 #include "fuse/file_system.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -71,7 +72,7 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
                                        int field_mask, fuse_file_info* file) {
   DrainWrites(inode);
   if ((field_mask & FUSE_SET_ATTR_SIZE) != 0) {
-    RETURN_IF_ERROR(client_.Truncate(GetReference(inode), values->st_size).Get().status());
+    RETURN_IF_ERROR(WaitForResult(client_.Truncate(GetReference(inode), values->st_size)).status());
   }
   FileUpdate update = BuildUpdate(*values, field_mask);
   if (update.set_attributes.empty() && !update.modification_time_unix_ns) {
@@ -86,12 +87,12 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
                                          mode_t mode) {
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
-  ASSIGN_OR_RETURN(FileInfo directory, client_.CreateDirectory(path).Get());
+  ASSIGN_OR_RETURN(FileInfo directory, WaitForResult(client_.CreateDirectory(path)));
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
     FileUpdate update;
     SetModeAttribute(mode, update.set_attributes);
     ASSIGN_OR_RETURN(directory,
-                     client_.UpdateFile(FileReference::FromId(directory.file_id), update).Get());
+                     WaitForResult(client_.UpdateFile(FileReference::FromId(directory.file_id), update)));
   }
   const fuse_entry_param entry = AddEntry(link, directory);
   fuse_reply_entry(request, &entry);
@@ -104,14 +105,14 @@ absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, f
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
   ASSIGN_OR_RETURN(
       const FileInfo file,
-      client_.WriteFile({.path = path, .attributes = {{kSymlinkAttribute, target}}}, {}).Get());
+      WaitForResult(client_.WriteFile({.path = path, .attributes = {{kSymlinkAttribute, target}}}, {})));
   const fuse_entry_param entry = AddEntry(link, file);
   fuse_reply_entry(request, &entry);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t inode) {
-  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetReference(inode)).Get());
+  ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(GetReference(inode))));
   const auto target = file.attributes.find(kSymlinkAttribute);
   if (target == file.attributes.end()) return absl::InvalidArgumentError("not a symbolic link");
   fuse_reply_readlink(request, target->second.c_str());
@@ -129,7 +130,7 @@ absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, 
 absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
-  RETURN_IF_ERROR(client_.Remove(path, {.expected_kind = kind}).Get());
+  RETURN_IF_ERROR(WaitForResult(client_.Remove(path, {.expected_kind = kind})));
   nodes_.RemoveLink(link);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -144,7 +145,7 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   const NodeTable::Link destination(new_parent, new_name);
   ASSIGN_OR_RETURN(const std::string source_path, nodes_.GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, nodes_.GetPath(destination));
-  RETURN_IF_ERROR(client_.Rename(source_path, destination_path, {.overwrite = flags == 0}).Get());
+  RETURN_IF_ERROR(WaitForResult(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
   nodes_.MoveLink(source, destination);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -193,7 +194,7 @@ absl::Status FileSystem::ReleaseDirectory(fuse_req_t request, fuse_ino_t /*inode
 }
 
 absl::Status FileSystem::GetCapacity(fuse_req_t request, fuse_ino_t /*inode*/) {
-  ASSIGN_OR_RETURN(const Capacity capacity, client_.GetCapacity().Get());
+  ASSIGN_OR_RETURN(const Capacity capacity, WaitForResult(client_.GetCapacity()));
   const struct statvfs result = {.f_bsize = kCapacityUnitBytes,
                                  .f_frsize = kCapacityUnitBytes,
                                  .f_blocks = capacity.capacity_bytes / kCapacityUnitBytes,

@@ -4,6 +4,7 @@
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -18,7 +19,7 @@ constexpr size_t kRequestedBlockCount = 2;
 }  // namespace
 
 std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length) {
-  const MutexLock lock(mutex_);
+  const BlockingLock lock(mutex_);
   const bool is_continuation = std::exchange(next_offset_, offset + length) == offset;
   if (is_continuation && sequential_bytes_ < kReadAheadThresholdBytes) {
     sequential_bytes_ += length;
@@ -35,9 +36,9 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset,
 }
 
 Future<absl::StatusOr<Buffer>> ReadCursor::ReadRange(uint64_t offset, uint64_t length) {
-  const MutexLock lock(mutex_);
+  const BlockingLock lock(mutex_);
   if (++range_count_ == kMaxRangeCountWithoutReader + 1) {
-    if (absl::StatusOr<FileReader> reader = client_.OpenReader(file_).Get(); reader.ok()) {
+    if (absl::StatusOr<FileReader> reader = WaitForResult(client_.OpenReader(file_)); reader.ok()) {
       reader_ = *std::move(reader);
     }
   }
@@ -47,7 +48,7 @@ Future<absl::StatusOr<Buffer>> ReadCursor::ReadRange(uint64_t offset, uint64_t l
 std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, uint64_t length) {
   Future<absl::StatusOr<FileInfo>> validation = client_.GetFileInfo(file_);
   if (!stream_) {
-    absl::StatusOr<ReadStream> stream = client_.OpenReadStream(file_, {.offset = offset}).Get();
+    absl::StatusOr<ReadStream> stream = WaitForResult(client_.OpenReadStream(file_, {.offset = offset}));
     if (!stream.ok()) return std::nullopt;
     stream_ = *std::move(stream);
   }
@@ -57,7 +58,7 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
     if (remainder_.empty()) {
       while (next_blocks_.size() <= kRequestedBlockCount)
         next_blocks_.push_back(stream_->ReadNext());
-      absl::StatusOr<Buffer> data = next_blocks_.front().Get();
+      absl::StatusOr<Buffer> data = WaitForResult(std::move(next_blocks_.front()));
       next_blocks_.pop_front();
       if (!data.ok()) return std::nullopt;
       if (data->empty()) break;
@@ -69,7 +70,7 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
     end_offset += part_length;
   }
 
-  const absl::StatusOr<FileInfo> current = validation.Get();
+  const absl::StatusOr<FileInfo> current = WaitForResult(std::move(validation));
   if (!current.ok() || current->rewrite_version != stream_->GetFileInfo().rewrite_version ||
       end_offset < std::min(offset + length, current->size)) {
     return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -15,14 +16,9 @@ constexpr size_t kMaxBufferedWriteCount = 4096;
 
 }  // namespace
 
-uint64_t WriteQueue::GetFailureCount() const {
-  const MutexLock lock(mutex_);
-  return failure_count_;
-}
-
 absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> offset,
                                std::string_view bytes) {
-  const MutexLock lock(mutex_);
+  const BlockingLock lock(mutex_);
   if (offset != next_offset_) DrainLocked();
   RETURN_IF_ERROR(GetFailureSince(failure_count));
   if (offset) {
@@ -39,20 +35,20 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
 }
 
 absl::Status WriteQueue::Flush(uint64_t failure_count) {
-  const MutexLock lock(mutex_);
+  const BlockingLock lock(mutex_);
   DrainLocked();
   return GetFailureSince(failure_count);
 }
 
 void WriteQueue::Drain() {
-  const MutexLock lock(mutex_);
+  const BlockingLock lock(mutex_);
   DrainLocked();
 }
 
 void WriteQueue::DrainLocked() {
   SubmitBuffer();
   // Close() also returns the error of `pending_write_`.
-  if (writer_) RecordResult(writer_->Close().Get().status());
+  if (writer_) RecordResult(WaitForResult(writer_->Close()).status());
   EndRun();
 }
 
@@ -68,9 +64,9 @@ void WriteQueue::SubmitBuffer() {
   buffered_writes_.clear();
   buffered_bytes_ = 0;
   if (!writer_) {
-    RecordResult(client_.AppendRecord(file_, std::move(data)).Get().status());
+    RecordResult(WaitForResult(client_.AppendRecord(file_, std::move(data))).status());
   } else if (auto previous_write = std::exchange(pending_write_, writer_->Write(std::move(data)))) {
-    RecordResult(previous_write->Get());
+    RecordResult(WaitForResult(*std::move(previous_write)));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -21,7 +22,8 @@ class WriteQueue {
  public:
   WriteQueue(Client& client, FileReference file) : client_(client), file_(std::move(file)) {}
 
-  uint64_t GetFailureCount() const;
+  // Does not block.
+  uint64_t GetFailureCount() const { return failure_count_; }
 
   // Without `offset`, the bytes go atomically to the end that the file has when they are committed.
   absl::Status Write(uint64_t failure_count, std::optional<uint64_t> offset,
@@ -43,7 +45,7 @@ class WriteQueue {
   Client& client_;
   const FileReference file_;
 
-  mutable Mutex mutex_;
+  Mutex mutex_;
   // Set during a sequential run, with the offset at which the run continues.
   std::optional<FileWriter> writer_ ABSL_GUARDED_BY(mutex_);
   std::optional<uint64_t> next_offset_ ABSL_GUARDED_BY(mutex_);
@@ -52,7 +54,8 @@ class WriteQueue {
   // Bytes that have not been passed to the client yet.
   std::vector<Buffer> buffered_writes_ ABSL_GUARDED_BY(mutex_);
   size_t buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t failure_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Changes only under `mutex_`.
+  std::atomic<uint64_t> failure_count_ = 0;
   absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
 };
 

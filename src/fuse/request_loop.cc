@@ -1,0 +1,143 @@
+#include "fuse/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <condition_variable>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+#include <vector>
+
+#include "runtime/linux/adaptive_polling.h"
+#include "runtime/linux/system_call.h"
+
+namespace rackfs {
+namespace {
+
+// Further requests wait in the kernel while this many operations are blocked.
+constexpr size_t kMaxThreadCount = 64;
+// A signal whose handler runs on another thread does not interrupt the wait of the first one.
+constexpr int kExitCheckPeriodMs = 500;
+
+class RequestLoop;
+
+// Set while this thread is the receiver.
+thread_local RequestLoop* receiving_loop = nullptr;
+
+class RequestLoop {
+ public:
+  explicit RequestLoop(fuse_session* session) : session_(session) {}
+
+  absl::Status Run() {
+    if (!stop_event_.IsValid() || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
+      return absl::ErrnoToStatus(errno, "prepare to poll the FUSE device");
+    }
+    OfferReceiverRole();
+    pollfd stop_request = {.fd = stop_event_.GetValue(), .events = POLLIN};
+    while (!fuse_session_exited(session_) && poll(&stop_request, 1, kExitCheckPeriodMs) <= 0) {
+    }
+    RequestStop(/*error_number=*/0);
+    MutexLock lock(mutex_);
+    std::vector<std::jthread> threads = std::move(threads_);
+    const int error_number = error_number_;
+    lock.unlock();
+    threads.clear();
+    return absl::ErrnoToStatus(error_number, "receive a FUSE request");
+  }
+
+  void OfferReceiverRole() {
+    MutexLock lock(mutex_);
+    is_role_free_ = true;
+    if (idle_thread_count_ > 0) {
+      lock.unlock();
+      role_change_.notify_one();
+    } else if (!is_stopping_ && threads_.size() < kMaxThreadCount) {
+      threads_.emplace_back(&RequestLoop::RunThread, this);
+    }
+  }
+
+ private:
+  void RunThread() {
+    sigset_t blocked_signals;
+    sigemptyset(&blocked_signals);
+    for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&blocked_signals, number);
+    pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
+
+    fuse_buf buffer = {};
+    while (AcquireReceiverRole()) {
+      receiving_loop = this;
+      while (receiving_loop != nullptr && !is_stopping_) {
+        const int result = ReceiveRequest(buffer);
+        if (result > 0) {
+          fuse_session_process_buf(session_, &buffer);
+        } else if (result != -EAGAIN && result != -EINTR) {
+          // Zero means that the file system is unmounted.
+          RequestStop(-result);
+        }
+      }
+    }
+    std::free(buffer.mem);
+  }
+
+  // Returns false once the loop stops.
+  bool AcquireReceiverRole() {
+    MutexLock lock(mutex_);
+    ++idle_thread_count_;
+    while (!is_role_free_ && !is_stopping_) role_change_.wait(lock);
+    --idle_thread_count_;
+    is_role_free_ = false;
+    return !is_stopping_;
+  }
+
+  // Has the result of fuse_session_receive_buf().
+  int ReceiveRequest(fuse_buf& buffer) {
+    int result = -EAGAIN;
+    const auto try_receiving = [&] {
+      result = fuse_session_receive_buf(session_, &buffer);
+      return result != -EAGAIN;
+    };
+    polling_.WaitForWork(kNoDeadline, try_receiving, [&] {
+      std::array<pollfd, 2> requests = {{{.fd = fuse_session_fd(session_), .events = POLLIN},
+                                         {.fd = stop_event_.GetValue(), .events = POLLIN}}};
+      poll(requests.data(), requests.size(), /*timeout=*/-1);
+      try_receiving();
+    });
+    return result;
+  }
+
+  void RequestStop(int error_number) {
+    const MutexLock lock(mutex_);
+    if (!is_stopping_.exchange(true)) error_number_ = error_number;
+    role_change_.notify_all();
+    eventfd_write(stop_event_.GetValue(), 1);
+  }
+
+  fuse_session* const session_;
+  const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  // Belongs to the receiver.
+  AdaptivePolling polling_;
+
+  Mutex mutex_;
+  std::condition_variable role_change_;
+  // Changes only under `mutex_`.
+  std::atomic<bool> is_stopping_ = false;
+  int error_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_role_free_ ABSL_GUARDED_BY(mutex_) = false;
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace
+
+absl::Status ServeRequests(fuse_session* session) { return RequestLoop(session).Run(); }
+
+void ReleaseReceiverRole() {
+  if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();
+}
+
+}  // namespace rackfs
