@@ -7,7 +7,7 @@
 #include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
-#include "fuse/process_mappings.h"
+#include "fuse/caller_inspection.h"
 #include "fuse/read_cursor.h"
 #include "fuse/request_loop.h"
 
@@ -99,7 +99,9 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
     descriptor.is_mapped = true;
   }
   descriptor.writes->Drain();
-  if (auto parts = descriptor.reads.ReadSequentially(offset, size)) {
+  // No thread waits for the read-ahead of the page cache.
+  const pid_t thread_id = file->lock_owner == 0 ? 0 : fuse_req_ctx(request)->pid;
+  if (auto parts = descriptor.reads.ReadSequentially(offset, size, thread_id)) {
     ReplyWithData(request, *std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size),

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "fuse/caller_inspection.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
 
 // The reads of one descriptor. Sequential reads are served from a stream with read-ahead, after the
-// masters have confirmed that the bytes of the file are unchanged.
+// masters have confirmed that the bytes of the file are unchanged. The kernel splits a large read()
+// into requests, which share one confirmation: a read must see only the writes that preceded it.
 //
 // Thread ownership: thread-safe. Lifetime: `client` must outlive it.
 class ReadCursor {
@@ -20,14 +22,17 @@ class ReadCursor {
 
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
-  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length);
+  // `thread_id` is the thread that waits for the request, or zero.
+  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length, pid_t thread_id);
 
   Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length);
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
-  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length)
+  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length, pid_t thread_id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns fewer than `length` bytes only at the end of the stream, and nullopt after an error.
+  std::optional<std::vector<Buffer>> TakeBytes(uint64_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
   const FileReference file_;
@@ -40,6 +45,8 @@ class ReadCursor {
   // The bytes at next_offset_ that the stream has already returned, and its calls that follow them.
   Buffer remainder_ ABSL_GUARDED_BY(mutex_);
   std::deque<Future<absl::StatusOr<Buffer>>> next_blocks_ ABSL_GUARDED_BY(mutex_);
+  // A call that began before the latest confirmation of `stream_`.
+  std::optional<ReadCall> confirmed_call_ ABSL_GUARDED_BY(mutex_);
 
   // From the third range on, a FileReader overlaps the validation with the transfer.
   uint64_t range_count_ ABSL_GUARDED_BY(mutex_) = 0;

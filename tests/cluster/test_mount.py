@@ -126,6 +126,20 @@ def test_open_descriptor_sees_writes_of_other_clients(shared_cluster, directory,
         assert file.readall() == b"appended"
 
 
+def test_large_read_sees_the_write_that_precedes_it(shared_cluster, directory, mount):
+    content = generate_bytes(16 * MIB)
+    shared_cluster.write_file(f"{directory}/file", content)
+    # Page-aligned, so that the last request of a call is as large as the others.
+    with open(mount / "file", "rb", buffering=0) as file, mmap.mmap(-1, 4 * MIB) as block:
+        for offset in range(0, len(content), len(block)):
+            # Another thread runs the command, so this one makes no other read() in between.
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(shared_cluster.run_command, "write", "-", f"{directory}/file",
+                                f"--offset={offset}", stdin=b"new").result()
+            assert file.readinto(block) == len(block)
+            assert block[:] == b"new" + content[offset + 3:offset + len(block)]
+
+
 def test_append_does_not_overwrite_another_clients_append(shared_cluster, directory, mount):
     with open(mount / "log", "ab", buffering=0) as file:
         file.write(b"first,")
