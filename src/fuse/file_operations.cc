@@ -102,7 +102,6 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   // No thread waits for the read-ahead of the page cache.
   const pid_t thread_id = file->lock_owner == 0 ? 0 : fuse_req_ctx(request)->pid;
   if (auto parts = descriptor.reads.ReadSequentially(offset, size, thread_id)) {
-    ReleaseContendedReceiverRole();
     ReplyWithData(request, *std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size),

@@ -86,7 +86,7 @@ std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t length) {
       while (next_blocks_.size() <= kRequestedBlockCount) {
         next_blocks_.push_back(stream_->ReadNext());
       }
-      absl::StatusOr<Buffer> data = TakeResult(std::move(next_blocks_.front()));
+      absl::StatusOr<Buffer> data = WaitForResult(std::move(next_blocks_.front()));
       next_blocks_.pop_front();
       if (!data.ok()) return std::nullopt;
       if (data->empty()) break;

@@ -1,7 +1,6 @@
 #include "fuse/request_loop.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -62,8 +61,6 @@ class RequestLoop {
     }
   }
 
-  bool IsContended() const { return is_contended_; }
-
  private:
   void RunThread() {
     sigset_t blocked_signals;
@@ -77,8 +74,6 @@ class RequestLoop {
       while (receiving_loop != nullptr && !is_stopping_) {
         const int result = ReceiveRequest(buffer);
         if (result > 0) {
-          const uint32_t sender_id = static_cast<const fuse_in_header*>(buffer.mem)->pid;
-          is_contended_ = std::exchange(last_sender_id_, sender_id) != sender_id;
           fuse_session_process_buf(session_, &buffer);
         } else if (result != -EAGAIN && result != -EINTR) {
           // Zero means that the file system is unmounted.
@@ -124,10 +119,8 @@ class RequestLoop {
 
   fuse_session* const session_;
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
-  // These belong to the receiver.
+  // Belongs to the receiver.
   AdaptivePolling polling_;
-  uint32_t last_sender_id_ = 0;
-  bool is_contended_ = false;
 
   Mutex mutex_;
   std::condition_variable role_change_;
@@ -145,10 +138,6 @@ absl::Status ServeRequests(fuse_session* session) { return RequestLoop(session).
 
 void ReleaseReceiverRole() {
   if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();
-}
-
-void ReleaseContendedReceiverRole() {
-  if (receiving_loop != nullptr && receiving_loop->IsContended()) ReleaseReceiverRole();
 }
 
 }  // namespace rackfs

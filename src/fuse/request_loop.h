@@ -20,19 +20,9 @@ absl::Status ServeRequests(fuse_session* session);
 // Lets another thread receive requests. Has no effect unless the calling thread is the receiver.
 void ReleaseReceiverRole();
 
-// Precedes a long copy. Releases the role only if several threads have been sending requests.
-void ReleaseContendedReceiverRole();
-
 template <typename Result>
 Result WaitForResult(Future<Result> future) {
   ReleaseReceiverRole();
-  return future.Get();
-}
-
-// For an operation that started long ago, and has probably completed.
-template <typename Result>
-Result TakeResult(Future<Result> future) {
-  if (!future.WaitFor({})) ReleaseReceiverRole();
   return future.Get();
 }
 

@@ -66,7 +66,7 @@ void WriteQueue::SubmitBuffer() {
   if (!writer_) {
     RecordResult(WaitForResult(client_.AppendRecord(file_, std::move(data))).status());
   } else if (auto previous_write = std::exchange(pending_write_, writer_->Write(std::move(data)))) {
-    RecordResult(TakeResult(*std::move(previous_write)));
+    RecordResult(WaitForResult(*std::move(previous_write)));
   }
 }
 
