@@ -6,8 +6,8 @@
 
 #include "common/metrics.h"
 #include "common/status.h"
-#include "fuse/file_system.h"
 #include "fuse/caller_inspection.h"
+#include "fuse/file_system.h"
 #include "fuse/read_cursor.h"
 #include "fuse/request_loop.h"
 

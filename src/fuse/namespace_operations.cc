@@ -91,8 +91,8 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
     FileUpdate update;
     SetModeAttribute(mode, update.set_attributes);
-    ASSIGN_OR_RETURN(directory,
-                     WaitForResult(client_.UpdateFile(FileReference::FromId(directory.file_id), update)));
+    ASSIGN_OR_RETURN(directory, WaitForResult(client_.UpdateFile(
+                                    FileReference::FromId(directory.file_id), update)));
   }
   const fuse_entry_param entry = AddEntry(link, directory);
   fuse_reply_entry(request, &entry);
@@ -103,9 +103,9 @@ absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, f
                                        const char* name) {
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
-  ASSIGN_OR_RETURN(
-      const FileInfo file,
-      WaitForResult(client_.WriteFile({.path = path, .attributes = {{kSymlinkAttribute, target}}}, {})));
+  ASSIGN_OR_RETURN(const FileInfo file,
+                   WaitForResult(client_.WriteFile(
+                       {.path = path, .attributes = {{kSymlinkAttribute, target}}}, {})));
   const fuse_entry_param entry = AddEntry(link, file);
   fuse_reply_entry(request, &entry);
   return absl::OkStatus();
@@ -145,7 +145,8 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   const NodeTable::Link destination(new_parent, new_name);
   ASSIGN_OR_RETURN(const std::string source_path, nodes_.GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, nodes_.GetPath(destination));
-  RETURN_IF_ERROR(WaitForResult(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
+  RETURN_IF_ERROR(
+      WaitForResult(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
   nodes_.MoveLink(source, destination);
   fuse_reply_err(request, 0);
   return absl::OkStatus();

@@ -26,7 +26,8 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 
 }  // namespace
 
-std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length, pid_t thread_id) {
+std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length,
+                                                                pid_t thread_id) {
   const BlockingLock lock(mutex_);
   const bool is_continuation = std::exchange(next_offset_, offset + length) == offset;
   if (is_continuation && sequential_bytes_ < kReadAheadThresholdBytes) {
@@ -54,7 +55,8 @@ Future<absl::StatusOr<Buffer>> ReadCursor::ReadRange(uint64_t offset, uint64_t l
   return reader_ ? reader_->Read(offset, length) : client_.ReadFile(file_, {offset, length});
 }
 
-std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, uint64_t length, pid_t thread_id) {
+std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, uint64_t length,
+                                                              pid_t thread_id) {
   // Only a new confirmation can tell whether the file ends where the stream does.
   if (confirmed_call_ && confirmed_call_->thread_id == thread_id &&
       offset + length <= stream_->GetFileInfo().size && IsInProgress(*confirmed_call_)) {

@@ -23,16 +23,19 @@ class ReadCursor {
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
   // `thread_id` is the thread that waits for the request, or zero.
-  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length, pid_t thread_id);
+  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length,
+                                                      pid_t thread_id);
 
   Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length);
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
-  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length, pid_t thread_id)
+  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length,
+                                                    pid_t thread_id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns fewer than `length` bytes only at the end of the stream, and nullopt after an error.
-  std::optional<std::vector<Buffer>> TakeBytes(uint64_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<std::vector<Buffer>> TakeBytes(uint64_t length)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
   const FileReference file_;
