@@ -1,14 +1,12 @@
 // The operations of FileSystem on open files.
 #include <fcntl.h>
 
-#include <atomic>
 #include <climits>
 
 #include "common/metrics.h"
 #include "common/status.h"
 #include "fuse/caller_inspection.h"
 #include "fuse/file_system.h"
-#include "fuse/read_cursor.h"
 #include "fuse/request_loop.h"
 
 namespace rackfs {
@@ -31,16 +29,6 @@ void ReplyWithData(fuse_req_t request, std::vector<Buffer> parts) {
 }
 
 }  // namespace
-
-struct FileSystem::Descriptor {
-  uint64_t file_id;
-  std::shared_ptr<WriteQueue> writes;
-  uint64_t initial_failure_count;
-  bool is_writable;
-  ReadCursor reads;
-  // Set by the first read for a memory mapping, which keeps the descriptor open.
-  std::atomic<bool> is_mapped = false;
-};
 
 absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name,
                                     mode_t mode, fuse_file_info* file) {
@@ -88,7 +76,7 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
 
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size_t size,
                                   off_t offset, fuse_file_info* file) {
-  Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  Descriptor& descriptor = descriptors_.GetHandle(*file);
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !descriptor.is_mapped) {
@@ -112,7 +100,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
 
 absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, const char* data,
                                    size_t size, off_t offset, fuse_file_info* file) {
-  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  const Descriptor& descriptor = descriptors_.GetHandle(*file);
   // For O_APPEND the kernel passes the size that it last saw, which another client may have
   // changed.
   const bool is_append = (file->flags & O_APPEND) != 0;
@@ -129,21 +117,21 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, con
 }
 
 absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  if (GetHandle<Descriptor>(*file)->is_writable) return SyncFile(request, inode, 0, file);
+  if (descriptors_.GetHandle(*file).is_writable) return SyncFile(request, inode, 0, file);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                                   fuse_file_info* file) {
-  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  const Descriptor& descriptor = descriptors_.GetHandle(*file);
   RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  const Descriptor& descriptor = *GetHandle<Descriptor>(*file);
+  const Descriptor& descriptor = descriptors_.GetHandle(*file);
   // An asynchronous write can complete after the flush of close().
   if (descriptor.is_writable) descriptor.writes->Drain();
   if (descriptor.is_mapped) {
@@ -189,15 +177,14 @@ void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
   const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
   file.direct_io = 1;
   file.noflush = !is_writable;
-  file.fh = reinterpret_cast<uintptr_t>(new Descriptor{nodes_.GetFileId(inode),
-                                                       writes,
-                                                       writes->GetFailureCount(),
-                                                       is_writable,
-                                                       {client_, GetReference(inode)}});
+  descriptors_.AddHandle(
+      std::make_unique<Descriptor>(nodes_.GetFileId(inode), writes, writes->GetFailureCount(),
+                                   is_writable, client_),
+      file);
 }
 
 void FileSystem::DetachDescriptor(const fuse_file_info& file) {
-  const std::unique_ptr<Descriptor> descriptor(GetHandle<Descriptor>(file));
+  const std::unique_ptr<Descriptor> descriptor = descriptors_.RemoveHandle(file);
   const MutexLock lock(mutex_);
   if (--open_inodes_[descriptor->file_id].descriptor_count == 0)
     open_inodes_.erase(descriptor->file_id);

@@ -2,14 +2,18 @@
 
 #include <fuse_lowlevel.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <unordered_map>
 
 #include "common/mutex.h"
+#include "fuse/directory_cursor.h"
+#include "fuse/handle_table.h"
 #include "fuse/node_table.h"
 #include "fuse/posix_mapping.h"
+#include "fuse/read_cursor.h"
 #include "fuse/replies.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
@@ -75,7 +79,16 @@ class FileSystem {
   absl::Status CompleteOperations();
 
  private:
-  struct Descriptor;
+  struct Descriptor {
+    uint64_t file_id;
+    std::shared_ptr<WriteQueue> writes;
+    uint64_t initial_failure_count;
+    bool is_writable;
+    Client& client;
+    ReadCursor reads{client, FileReference::FromId(file_id)};
+    // Set by the first read for a memory mapping, which keeps the descriptor open.
+    std::atomic<bool> is_mapped = false;
+  };
 
   FileReference GetReference(fuse_ino_t inode) const {
     return FileReference::FromId(nodes_.GetFileId(inode));
@@ -98,6 +111,8 @@ class FileSystem {
 
   Client& client_;
   NodeTable nodes_;
+  HandleTable<Descriptor> descriptors_;
+  HandleTable<DirectoryCursor> directories_;
   PendingReplies replies_;
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
@@ -111,11 +126,5 @@ class FileSystem {
   // By file id, which all nodes of a file share.
   std::unordered_map<uint64_t, OpenInode> open_inodes_ ABSL_GUARDED_BY(mutex_);
 };
-
-// Returns the object whose address an open operation stored in `file`.
-template <typename Handle>
-Handle* GetHandle(const fuse_file_info& file) {
-  return reinterpret_cast<Handle*>(file.fh);  // NOLINT(performance-no-int-to-ptr)
-}
 
 }  // namespace rackfs

@@ -6,7 +6,6 @@
 
 #include "common/constants.h"
 #include "common/status.h"
-#include "fuse/directory_cursor.h"
 #include "fuse/file_system.h"
 #include "fuse/request_loop.h"
 
@@ -154,15 +153,15 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
 
 absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t /*inode*/,
                                        fuse_file_info* file) {
-  file->fh = reinterpret_cast<uintptr_t>(new DirectoryCursor(client_));
+  directories_.AddHandle(std::make_unique<DirectoryCursor>(client_), *file);
   // The kernel sends no release for an open that it has abandoned.
-  if (fuse_reply_open(request, file) != 0) delete GetHandle<DirectoryCursor>(*file);
+  if (fuse_reply_open(request, file) != 0) directories_.RemoveHandle(*file);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, size_t size,
                                        off_t offset, fuse_file_info* file) {
-  DirectoryCursor& cursor = *GetHandle<DirectoryCursor>(*file);
+  DirectoryCursor& cursor = directories_.GetHandle(*file);
   if (offset == 0) cursor.Rewind();
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(inode));
   std::vector<char> reply(size);
@@ -186,10 +185,9 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
   return absl::OkStatus();
 }
 
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static): operations are member pointers.
 absl::Status FileSystem::ReleaseDirectory(fuse_req_t request, fuse_ino_t /*inode*/,
                                           fuse_file_info* file) {
-  delete GetHandle<DirectoryCursor>(*file);
+  directories_.RemoveHandle(*file);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
