@@ -2,10 +2,12 @@
 
 #include <netinet/in.h>
 #include <netinet/ip.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "common/status.h"
+#include "runtime/linux/resolver.h"
 
 namespace rackfs {
 
@@ -42,6 +44,21 @@ void Socket::SetTrafficClass(TrafficClass traffic_class) const {
   SetOption(IPPROTO_IPV6, IPV6_TCLASS, type_of_service);
   // AF11 has selected the band of pfifo_fast that waits for all other traffic.
   SetOption(SOL_SOCKET, SO_PRIORITY, 0);
+}
+
+void Socket::DisablePacingIfLocal() const {
+  Endpoint local;
+  Endpoint peer;
+  auto local_bytes = static_cast<socklen_t>(local.capacity());
+  auto peer_bytes = static_cast<socklen_t>(peer.capacity());
+  if (getsockname(GetHandle(), local.data(), &local_bytes) < 0 ||
+      getpeername(GetHandle(), peer.data(), &peer_bytes) < 0 ||
+      (peer.address() != local.address() && !peer.address().is_loopback())) {
+    return;
+  }
+  // The only algorithm that every kernel has and permits to every user.
+  constexpr std::string_view kAlgorithm = "reno";
+  setsockopt(GetHandle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
 Task<absl::Status> Socket::WaitUntilReady(IoDirection direction, TimePoint deadline) {

@@ -40,6 +40,10 @@ class Socket final : private Reactor::Observer {
   void SetOption(int level, int name, int value) const;
   void SetTrafficClass(TrafficClass traffic_class) const;
 
+  // If the connected peer is on this host, replaces the system's congestion control with one that
+  // does not pace. Loopback has no queue to protect, and the timers of BBR halve its throughput.
+  void DisablePacingIfLocal() const;
+
   // Waits until the socket has become ready since the previous wait, so the caller must have read
   // all input, or filled the send buffer. Readiness can be spurious. At most one wait per direction
   // may be pending. Returns Unavailable if the socket is closed, and DeadlineExceeded at

@@ -112,6 +112,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
                                                               bool use_encryption,
                                                               TimePoint deadline) {
   socket->SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
+  socket->DisablePacingIfLocal();
   const bool is_accepted = credentials.resolve_key != nullptr;
   const auto tls = std::make_shared<TlsTransport>(socket->GetDescriptor(), std::move(credentials),
                                                   use_encryption);
