@@ -196,6 +196,19 @@ TEST_F(DiskFaultTest, DiskThatWasStalledOrFailingAtStartUpIsAddedAfterRecovery) 
   }
 }
 
+TEST_F(DiskFaultTest, DiskThatFailsDuringStartUpIsNeverReportedAsFull) {
+  for (uint64_t operation_count = 1; operation_count <= 30; ++operation_count) {
+    conditions_ = {};
+    first_.disk->SetTrigger(operation_count, [this] { conditions_.error_probability = 1; });
+    RestartNode(first_);
+    world_.RunFor(10ms);
+    for (const proto::DiskHealth& disk : heartbeats_[first_.options.name].disks()) {
+      EXPECT_TRUE(disk.accepts_writes() || disk.is_unhealthy())
+          << "operation_count=" << operation_count;
+    }
+  }
+}
+
 TEST_F(DiskFaultTest, ReserveRefusesWritesBeforeTheDiskIsFull) {
   conditions_.capacity_bytes = 16 * kMiB;
   const TestChunk chunk = MakeChunk(16 * kMiB);

@@ -99,7 +99,8 @@ void DiskMonitor::ExportMetrics() const {
 }
 
 bool DiskMonitor::IsUnhealthy() const {
-  return first_probe_failure_time_ || !CheckResponsive().ok();
+  // A disk whose space could not be read must not count as full, which clients do not retry.
+  return first_probe_failure_time_ || space_.capacity_bytes == 0 || !CheckResponsive().ok();
 }
 
 uint64_t DiskMonitor::GetReserveBytes() const {
