@@ -15,8 +15,6 @@ using enum FaultKind;
 // short steps of recovery, sealing, repair and snapshots.
 constexpr double kDiskTriggerProbability = 0.4;
 
-// Leaves two of the five addresses with which the first clients have started.
-constexpr size_t kMaxReplacementCount = 3;
 // Bounds the CPU time of a simulation.
 constexpr size_t kMaxBurstCount = 3;
 
@@ -272,7 +270,9 @@ void FaultInjector::RollBackAcceptor() {
 Task<> FaultInjector::ReplaceMaster(Duration shutdown_delay) {
   ServerNode* old_master = &ChooseServer();
   while (!old_master->is_master) old_master = &ChooseServer();
-  if (record_.is_replacing_master || replacement_count_ == kMaxReplacementCount) co_return;
+  // Leaves two of the addresses with which the first clients have started.
+  if (record_.is_replacing_master || replacement_count_ + 2 == cluster_.GetOptions().master_count)
+    co_return;
   record_.is_replacing_master = true;
   ++replacement_count_;
   ServerNode& successor = cluster_.AddSuccessor(*old_master);

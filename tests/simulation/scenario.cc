@@ -77,6 +77,18 @@ Scenario DrawScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawThreeMasterScenario(uint64_t seed) {
+  using enum FaultKind;
+  Scenario scenario = DrawScenario(seed);
+  scenario.cluster.master_count = 3;
+  const bool may_lose_rack = seed % 2 == 0;
+  std::erase_if(scenario.faults.kinds, [&](FaultKind kind) {
+    return kind == kRestoreOldDisk || kind == kRollBackAcceptor ||
+           (may_lose_rack ? kind == kDamageFile || kind == kWipeDisk : kind == kLoseRack);
+  });
+  return scenario;
+}
+
 std::string FormatScenario(const Scenario& scenario) {
   SimulatedClusterOptions cluster = scenario.cluster;
   std::string text = absl::StrFormat(

@@ -40,6 +40,10 @@ struct Scenario {
 // Returns a scenario with random settings and a random subset of the fault kinds.
 Scenario DrawScenario(uint64_t seed);
 
+// Like DrawScenario(). Three masters tolerate no old disk, and either a lost rack or a damaged
+// disk.
+Scenario DrawThreeMasterScenario(uint64_t seed);
+
 std::string FormatScenario(const Scenario& scenario);
 
 }  // namespace rackfs

@@ -26,12 +26,15 @@ struct Arguments {
   uint64_t last_seed = 0;
   size_t job_count = std::thread::hardware_concurrency();
   bool is_fail_fast = false;
+  bool has_three_masters = false;
   spdlog::level::level_enum log_level = spdlog::level::critical;
 };
 
 // Prints the violation. A single seed prints all of it, and also its statistics.
 int RunSeed(uint64_t seed, const Arguments& arguments) {
-  const SimulationResult result = RunSimulation(DrawScenario(seed), arguments.log_level);
+  const SimulationResult result = RunSimulation(
+      arguments.has_three_masters ? DrawThreeMasterScenario(seed) : DrawScenario(seed),
+      arguments.log_level);
   const bool is_single_seed = arguments.first_seed == arguments.last_seed;
   const OperationCounts& counts = result.counts;
   if (is_single_seed) {
@@ -50,7 +53,7 @@ int RunSeed(uint64_t seed, const Arguments& arguments) {
 }
 
 // Waits for one child and returns true if its seed passed.
-bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid) {
+bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid, const Arguments& arguments) {
   int wait_status = 0;
   const pid_t pid = wait(&wait_status);
   RACKFS_CHECK(pid > 0);
@@ -58,7 +61,8 @@ bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid) {
   if (wait_status == 0) return true;
   if (WIFSIGNALED(wait_status))
     absl::PrintF("seed=%d violation: signal=%d\n", seed, WTERMSIG(wait_status));
-  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d --log-level info\n", seed, seed);
+  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d%s --log-level info\n", seed, seed,
+               arguments.has_three_masters ? " --three-masters" : "");
   return false;
 }
 
@@ -67,7 +71,8 @@ int RunSeeds(const Arguments& arguments) {
   uint64_t failure_count = 0;
   uint64_t seed = arguments.first_seed;
   for (; seed <= arguments.last_seed; ++seed) {
-    if (seeds_by_pid.size() >= arguments.job_count) failure_count += !WaitForSeed(seeds_by_pid);
+    if (seeds_by_pid.size() >= arguments.job_count)
+      failure_count += !WaitForSeed(seeds_by_pid, arguments);
     if (arguments.is_fail_fast && failure_count > 0) break;
     const pid_t pid = fork();
     RACKFS_CHECK(pid >= 0);
@@ -77,7 +82,7 @@ int RunSeeds(const Arguments& arguments) {
     }
     seeds_by_pid[pid] = seed;
   }
-  while (!seeds_by_pid.empty()) failure_count += !WaitForSeed(seeds_by_pid);
+  while (!seeds_by_pid.empty()) failure_count += !WaitForSeed(seeds_by_pid, arguments);
   absl::PrintF("%d of %d seeds failed\n", failure_count, seed - arguments.first_seed);
   return failure_count == 0 ? 0 : 1;
 }
@@ -106,6 +111,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       "Run the inclusive range FIRST..LAST");
   seeds->require_option(1);
   app.add_flag("--fail-fast", arguments.is_fail_fast, "Start no more seeds after a failure");
+  app.add_flag("--three-masters", arguments.has_three_masters,
+               "Use three masters, and only the faults that they tolerate");
   app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);
   app.add_option_function<std::string>(
          "--log-level",
