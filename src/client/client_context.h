@@ -55,8 +55,8 @@ struct ClientContext {
   // Streams are exempt: their windows bound their backlog.
   BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
   BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
-  // Small records share frames and commits, so each costs about as much as a mutation.
-  BacklogLimiter small_record_limiter{runtime, retry_budget, BacklogLimiter::kMetadataLimits};
+  // Small records and files share frames, so each costs about as much as a mutation.
+  BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::kMetadataLimits};
   MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};

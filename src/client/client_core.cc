@@ -8,6 +8,7 @@
 #include "client/file_stream_writer.h"
 #include "client/proto_conversion.h"
 #include "client/record_appender.h"
+#include "client/small_file_writer.h"
 #include "client/write_pipeline.h"
 
 namespace rackfs {
@@ -38,7 +39,8 @@ Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> write
 
 ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers)
     : context_(std::make_unique<ClientContext>(runtime, std::move(config), fetch_workers)),
-      record_appender_(std::make_unique<RecordAppender>(*context_)) {}
+      record_appender_(std::make_unique<RecordAppender>(*context_)),
+      small_file_writer_(std::make_unique<SmallFileWriter>(*context_)) {}
 
 ClientCore::~ClientCore() = default;
 
@@ -73,6 +75,10 @@ std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint6
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {
+  if (!data.empty() && data.size() <= kMaxSmallFileBytes) {
+    co_return co_await context_->small_write_limiter.RunOperation(
+        small_file_writer_->WriteFile(std::move(target), std::move(data)));
+  }
   co_return co_await context_->write_limiter.RunOperation(
       WriteAndClose(CreateFile(std::move(target)), std::move(data)));
 }
@@ -90,7 +96,7 @@ Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(Fil
 Task<absl::StatusOr<uint64_t>> ClientCore::AppendRecord(FileReference file, Buffer record) {
   CO_RETURN_IF_ERROR(ValidateAtomicWriteSize(record, /*minimum_bytes=*/1));
   BacklogLimiter& limiter =
-      record.size() <= kBlockBytes ? context_->small_record_limiter : context_->write_limiter;
+      record.size() <= kBlockBytes ? context_->small_write_limiter : context_->write_limiter;
   co_return co_await limiter.RunOperation(
       record_appender_->AppendRecord(std::move(file), std::move(record)));
 }

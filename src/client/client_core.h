@@ -18,6 +18,7 @@ namespace rackfs {
 struct ClientContext;
 class FetchWorkers;
 class RecordAppender;
+class SmallFileWriter;
 
 // The coroutine counterparts of FileReader, ReadStream and FileWriter.
 //
@@ -122,6 +123,7 @@ class ClientCore {
  private:
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<RecordAppender> record_appender_;
+  std::unique_ptr<SmallFileWriter> small_file_writer_;
 };
 
 }  // namespace rackfs

@@ -25,6 +25,12 @@ constexpr int kImmediateRetryCount = 3;
 // An atomic write that takes longer asks the masters to keep its chunks open.
 constexpr Duration kSlowWriteTime = 2s;
 
+uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
+  uint64_t byte_count = 0;
+  for (const Buffer& part : parts) byte_count += part.size();
+  return byte_count;
+}
+
 }  // namespace
 
 void WritePipeline::AddData(const Buffer& data) {
@@ -215,6 +221,28 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
   co_return status_;
 }
 
+Task<absl::StatusOr<proto::MutationResponse>> WritePipeline::CommitFrameRange(proto::Commit target,
+                                                                              FileRange range) {
+  CO_RETURN_IF_ERROR(status_);
+  const Frame& frame = frames_.front();
+  // All commits state the same chunk length, and none seals the chunk, so any order is valid.
+  DescribeFrames(1, target);
+  target.clear_full_chunk_ids();
+  proto::Extent& extent = *target.mutable_extents(0);
+  extent.set_chunk_offset(extent.chunk_offset() + range.offset);
+  extent.set_length(range.length);
+  extent.set_crc32c(ComputeCrc32c(frame.data.GetView().substr(range.offset, range.length)));
+  proto::MutationRequest request;
+  *request.mutable_commit() = std::move(target);
+  auto response = co_await context_.session.ApplyMutation(
+      std::move(request), {.has_effect = true, .is_continuation = true});
+  const ErrorReason reason = GetReason(response.status());
+  if (reason == ErrorReason::kOutcomeUnknown || reason == ErrorReason::kChunkSealed) {
+    frame.lease->writer->Abandon(response.status());
+  }
+  co_return response;
+}
+
 std::pair<size_t, uint64_t> WritePipeline::MeasureDurablePrefix() const {
   size_t frame_count = 0;
   uint64_t byte_count = 0;
@@ -276,10 +304,16 @@ void WritePipeline::RewriteFrames(std::optional<ChunkId> chunk_id, const absl::S
 Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& context,
                                                               std::vector<Buffer> parts,
                                                               proto::Commit target) {
-  uint64_t byte_count = 0;
-  for (const Buffer& part : parts) byte_count += part.size();
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await context.memory.writes.AcquireBytes(
-                                                          byte_count, /*is_continuation=*/false));
+  CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit permit,
+      co_await context.memory.writes.AcquireBytes(GetTotalSize(parts), /*is_continuation=*/false));
+  co_return co_await WriteReservedBytes(context, std::move(parts), std::move(target));
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& context,
+                                                                 std::vector<Buffer> parts,
+                                                                 proto::Commit target) {
+  const uint64_t byte_count = GetTotalSize(parts);
   const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
   const uint64_t slice_bytes =
       std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount));

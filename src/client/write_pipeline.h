@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "rackfs/types.h"
 
 namespace rackfs {
 
@@ -37,6 +38,12 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // placement in `target`. Every error is final, and except for kOutcomeUnknown means that this
   // call had no effect. One call may be pending.
   Task<absl::StatusOr<CommitResult>> CommitPrefix(proto::Commit target, uint64_t minimum_bytes);
+
+  // Commits `range` of the only frame to `target`, after WaitUntilDurable() for that frame. Calls
+  // may be concurrent, and Cancel() must wait for them. Errors are as for CommitPrefix(), but the
+  // caller handles ErrorReason::kChunkSealed.
+  Task<absl::StatusOr<proto::MutationResponse>> CommitFrameRange(proto::Commit target,
+                                                                 FileRange range);
 
   // Discards the uncommitted bytes, and returns the chunks to the pool.
   void Cancel() { Fail(absl::CancelledError("the write was cancelled")); }
@@ -99,5 +106,10 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& context,
                                                               std::vector<Buffer> parts,
                                                               proto::Commit target);
+
+// Like WriteAtomically(), for a caller that holds the memory of `parts`.
+Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& context,
+                                                                 std::vector<Buffer> parts,
+                                                                 proto::Commit target);
 
 }  // namespace rackfs
