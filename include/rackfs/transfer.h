@@ -30,6 +30,9 @@ struct DownloadOptions {
   // Replaces an existing local file. Otherwise that is AlreadyExists.
   bool overwrite = false;
   TransferOptions transfer;
+  // A caller that downloads many files into one directory can instead sync it once. Until then, a
+  // power cut can undo the download, but leaves no partial content under the final name.
+  bool sync_directory = true;
 };
 
 }  // namespace rackfs

@@ -15,9 +15,9 @@ ParallelJobs::~ParallelJobs() { Finish().IgnoreError(); }
 
 absl::Status ParallelJobs::AddJob(std::function<absl::Status()> job) {
   MutexLock lock(mutex_);
-  while (queue_.size() >= threads_.size()) state_change_.wait(lock);
+  while (queue_.size() >= threads_.size()) job_departure_.wait(lock);
   if (stopping_error_.ok()) queue_.push_back(std::move(job));
-  state_change_.notify_all();
+  job_arrival_.notify_one();
   return stopping_error_;
 }
 
@@ -25,7 +25,7 @@ absl::Status ParallelJobs::Finish() {
   {
     const MutexLock lock(mutex_);
     is_finishing_ = true;
-    state_change_.notify_all();
+    job_arrival_.notify_all();
   }
   threads_.clear();
   const MutexLock lock(mutex_);
@@ -37,11 +37,11 @@ absl::Status ParallelJobs::Finish() {
 void ParallelJobs::RunJobs() {
   MutexLock lock(mutex_);
   while (true) {
-    while (queue_.empty() && !is_finishing_) state_change_.wait(lock);
+    while (queue_.empty() && !is_finishing_) job_arrival_.wait(lock);
     if (queue_.empty()) return;
     const std::function<absl::Status()> job = std::move(queue_.front());
     queue_.pop_front();
-    state_change_.notify_all();
+    job_departure_.notify_one();
     lock.unlock();
     const absl::Status status = job();
     lock.lock();
@@ -55,7 +55,7 @@ void ParallelJobs::RecordResult(const absl::Status& status) {
       GetReason(status) == ErrorReason::kOutcomeUnknown) {
     stopping_error_.Update(status);
     queue_.clear();
-    state_change_.notify_all();
+    job_departure_.notify_one();
   } else if (!status.ok()) {
     ++failure_count_;
     PrintError(std::string(status.message()));

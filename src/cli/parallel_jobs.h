@@ -35,7 +35,8 @@ class ParallelJobs {
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
-  std::condition_variable state_change_;
+  std::condition_variable job_arrival_;
+  std::condition_variable job_departure_;
   std::deque<std::function<absl::Status()>> queue_ ABSL_GUARDED_BY(mutex_);
   bool is_finishing_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t completed_count_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -9,12 +9,15 @@
 #include <cstdio>
 #include <filesystem>
 
+#include <absl/functional/function_ref.h>
+
+#include "client/bulk_file_writer.h"
 #include "client/client_loop.h"
 #include "client/extent_cache.h"
 #include "client/local_file.h"
+#include "client/path_transfers.h"
 #include "client/transfer_state.h"
 #include "common/crc32c.h"
-#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
@@ -29,8 +32,8 @@ constexpr std::string_view kTrailerPrefix = "rackfs-partial 1 ";
 // On resumption, the partial file is compared with the source in units of this size.
 constexpr uint64_t kComparisonBytes = 32 * kMiB;
 
-// Writeback starts after this many bytes, which leaves little for the final sync to do.
-constexpr uint64_t kWritebackBytes = 16 * kMiB;
+// The first lookup starts to fetch this much, so a file of this size needs no second one.
+constexpr uint64_t kHeadBytes = 1 * kMiB;
 
 fs::path GetPartialPath(const fs::path& path) {
   const std::string name = path.filename().string();
@@ -49,7 +52,7 @@ std::string MakeTrailer(const FileInfo& file) {
 absl::Status CheckDestination(const std::string& path, bool overwrite) {
   struct stat attributes = {};
   if (lstat(path.c_str(), &attributes) != 0) {
-    return errno == ENOENT ? absl::OkStatus() : MakeErrnoError("stat", path);
+    return errno == ENOENT ? absl::OkStatus() : MakeLocalError("cannot stat", path);
   }
   if (S_ISDIR(attributes.st_mode)) {
     errno = EISDIR;
@@ -61,13 +64,12 @@ absl::Status CheckDestination(const std::string& path, bool overwrite) {
     return absl::FailedPreconditionError(
         absl::StrFormat("cannot replace %s, which is not a regular file", path));
   }
-  return MakeErrnoError("create", path);
+  return MakeLocalError("cannot create", path);
 }
 
 // Opens and locks the partial file, which another download may be using or may have just renamed.
 absl::StatusOr<FileDescriptor> OpenPartialFile(const fs::path& path) {
-  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
-  if (!descriptor.IsValid()) return MakeErrnoError("create", path.string());
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenLocalFile(path, O_RDWR | O_CREAT | O_NOFOLLOW));
   struct stat opened = {};
   struct stat named = {};
   if ((flock(descriptor.GetValue(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) ||
@@ -79,51 +81,46 @@ absl::StatusOr<FileDescriptor> OpenPartialFile(const fs::path& path) {
   return descriptor;
 }
 
-absl::Status RenameDurably(const fs::path& source, const fs::path& destination, bool overwrite) {
+absl::Status RenameLocalFile(const fs::path& source, const fs::path& destination, bool overwrite) {
   if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(),
                 overwrite ? 0 : RENAME_NOREPLACE) != 0) {
     // EINVAL means that the file system, such as NFS, does not support RENAME_NOREPLACE.
     if (overwrite || errno != EINVAL || link(source.c_str(), destination.c_str()) != 0) {
-      return MakeErrnoError("create", destination.string());
+      return MakeLocalError("cannot create", destination.string());
     }
     unlink(source.c_str());
-  }
-  const fs::path directory = destination.parent_path() / ".";
-  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.IsValid() || fsync(descriptor.GetValue()) != 0) {
-    return MakeErrnoError("sync", directory.string());
   }
   return absl::OkStatus();
 }
 
-// Writes `stream` to `output`, at `offset` if that is set.
-absl::Status CopyStream(const ReadStream& stream, const LocalFile& output,
-                        std::optional<uint64_t> offset, TransferState& state) {
-  uint64_t writeback_offset = offset.value_or(0);
+// Passes the `length` bytes of `stream` to `write_bytes` in order.
+absl::Status CopyStream(const ReadStream& stream, uint64_t length, TransferState& state,
+                        absl::FunctionRef<absl::Status(std::string_view)> write_bytes) {
   Future<absl::StatusOr<Buffer>> next_data = stream.ReadNext();
-  while (true) {
-    ASSIGN_OR_RETURN(const Buffer data, state.WaitForResult(std::move(next_data)));
-    if (data.empty()) return absl::OkStatus();
-    next_data = stream.ReadNext();
-    RETURN_IF_ERROR(output.WriteBytes(data.GetView(), offset));
+  while (length > 0) {
+    ASSIGN_OR_RETURN(const Buffer data,
+                     state.WaitForResult(std::exchange(next_data, stream.ReadNext())));
+    RACKFS_CHECK(!data.empty() && data.size() <= length);
+    length -= data.size();
+    RETURN_IF_ERROR(write_bytes(data.GetView()));
     RETURN_IF_ERROR(state.RecordProgress(data.size()));
-    if (!offset) continue;
-    *offset += data.size();
-    if (*offset - writeback_offset >= kWritebackBytes) {
-      // Only a hint: fsync() reports the errors.
-      sync_file_range(output.GetDescriptor(), writeback_offset, *offset - writeback_offset,
-                      SYNC_FILE_RANGE_WRITE);
-      writeback_offset = *offset;
-    }
   }
+  return absl::OkStatus();
 }
 
 // The download of one version of a file into a partial file.
 class Download {
  public:
-  // `client` and `output` must outlive the download.
-  Download(Client& client, FileInfo file, const LocalFile& output, const TransferOptions& options)
-      : client_(client), file_(std::move(file)), output_(output), state_(options, file_.size) {}
+  // `head` reads the first kHeadBytes of the file. `output` is open at `output_path`. It and
+  // `client` must outlive the download.
+  Download(Client& client, ReadStream head, const LocalFile& output, const std::string& output_path,
+           const TransferOptions& options)
+      : client_(client),
+        head_(std::move(head)),
+        file_(head_.GetFileInfo()),
+        output_(output),
+        writer_(output, output_path, file_.size),
+        state_(options, file_.size) {}
 
   // Leaves the complete content in `output`, synced.
   absl::Status FillPartialFile(bool is_resumable) {
@@ -139,7 +136,7 @@ class Download {
                                            timespec{seconds.count(), (time - seconds).count()}};
     if (ftruncate(descriptor, file_.size) != 0 || futimens(descriptor, times.data()) != 0 ||
         fsync(descriptor) != 0) {
-      return MakeErrnoError("sync", output_.GetName());
+      return MakeLocalError("cannot sync", output_.GetName());
     }
     return absl::OkStatus();
   }
@@ -160,7 +157,7 @@ class Download {
       }
     }
     if (attributes.st_size > 0 && ftruncate(output_.GetDescriptor(), 0) != 0) {
-      return MakeErrnoError("truncate", output_.GetName());
+      return MakeLocalError("cannot truncate", output_.GetName());
     }
     if (is_resumable) RETURN_IF_ERROR(output_.WriteBytes(trailer, file_.size));
     return false;
@@ -176,10 +173,19 @@ class Download {
       segment = {segment.offset + length, segment.length - length};
     }
     if (segment.length == 0) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const ReadStream stream, state_.WaitForResult(client_.OpenReadStream(
-                                                  FileReference::FromId(file_.file_id), segment)));
+    ASSIGN_OR_RETURN(const ReadStream stream, OpenSegment(segment));
+    uint64_t offset = segment.offset;
+    return CopyStream(stream, segment.length, state_, [&](std::string_view bytes) {
+      return writer_.WriteBytes(bytes, std::exchange(offset, offset + bytes.size()));
+    });
+  }
+
+  absl::StatusOr<ReadStream> OpenSegment(FileRange segment) {
+    if (segment.length == file_.size && file_.size <= kHeadBytes) return head_;
+    ASSIGN_OR_RETURN(ReadStream stream, state_.WaitForResult(client_.OpenReadStream(
+                                            FileReference::FromId(file_.file_id), segment)));
     RETURN_IF_ERROR(CheckVersion(stream.GetFileInfo()));
-    return CopyStream(stream, output_, segment.offset, state_);
+    return stream;
   }
 
   absl::StatusOr<bool> MatchesSource(FileRange range) {
@@ -207,52 +213,28 @@ class Download {
   }
 
   Client& client_;
+  const ReadStream head_;
   const FileInfo file_;
   const LocalFile& output_;
+  BulkFileWriter writer_;
   TransferState state_;
 };
-
-absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
-                                        const std::string& local_path,
-                                        const DownloadOptions& options) {
-  RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
-  // Unlike GetFileInfo(), this refuses a directory.
-  ASSIGN_OR_RETURN(
-      const ReadStream empty_stream,
-      WaitForResult(client.OpenReadStream(source, {.length = 0}), options.transfer.stop_token));
-  const FileInfo& file = empty_stream.GetFileInfo();
-  const fs::path partial_path = GetPartialPath(local_path);
-  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenPartialFile(partial_path));
-  const LocalFile output(descriptor.GetValue(), local_path, options.transfer.stop_token);
-  const bool is_resumable = file.size >= options.transfer.min_resumable_bytes;
-  absl::Status status =
-      Download(client, file, output, options.transfer).FillPartialFile(is_resumable);
-  const bool keeps_partial_file =
-      is_resumable &&
-      (IsRetryable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status));
-  if (status.ok()) status = RenameDurably(partial_path, local_path, options.overwrite);
-  if (status.ok()) return file;
-  if (!keeps_partial_file) unlink(partial_path.c_str());
-  return status;
-}
 
 absl::StatusOr<FileInfo> DownloadToDescriptor(Client& client, const FileReference& source,
                                               int descriptor, FileRange range,
                                               const TransferOptions& options) {
   ASSIGN_OR_RETURN(const ReadStream stream,
                    WaitForResult(client.OpenReadStream(source, range), options.stop_token));
-  uint64_t written_bytes = 0;
-  TransferOptions counting_options = options;
-  counting_options.report_progress = [&](const TransferProgress& progress) {
-    written_bytes = progress.completed_bytes;
-    if (options.report_progress) options.report_progress(progress);
-  };
-  TransferState state(counting_options,
-                      GetRangeEnd(range, stream.GetFileInfo().size) - range.offset);
+  const uint64_t length = GetRangeEnd(range, stream.GetFileInfo().size) - range.offset;
+  TransferState state(options, length);
   const LocalFile output(descriptor, absl::StrFormat("descriptor %d", descriptor),
                          options.stop_token);
   output.EnlargePipeBuffer();
-  absl::Status status = CopyStream(stream, output, std::nullopt, state);
+  uint64_t written_bytes = 0;
+  absl::Status status = CopyStream(stream, length, state, [&](std::string_view bytes) {
+    written_bytes += bytes.size();
+    return output.WriteBytes(bytes, std::nullopt);
+  });
   if (status.ok()) return stream.GetFileInfo();
   if (!IsRetryable(status) || written_bytes == 0) return status;
   return absl::AbortedError(absl::StrFormat("the download stopped part-way: written_bytes=%d: %s",
@@ -260,6 +242,30 @@ absl::StatusOr<FileInfo> DownloadToDescriptor(Client& client, const FileReferenc
 }
 
 }  // namespace
+
+absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
+                                        const std::string& local_path,
+                                        const DownloadOptions& options) {
+  RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
+  ASSIGN_OR_RETURN(const ReadStream head,
+                   WaitForResult(client.OpenReadStream(source, {.length = kHeadBytes}),
+                                 options.transfer.stop_token));
+  const FileInfo& file = head.GetFileInfo();
+  const fs::path partial_path = GetPartialPath(local_path);
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenPartialFile(partial_path));
+  const LocalFile output(descriptor.GetValue(), local_path, options.transfer.stop_token);
+  const bool is_resumable = file.size >= options.transfer.min_resumable_bytes;
+  absl::Status status =
+      Download(client, head, output, partial_path, options.transfer).FillPartialFile(is_resumable);
+  const bool keeps_partial_file =
+      is_resumable &&
+      (IsRetryable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status));
+  if (status.ok()) status = RenameLocalFile(partial_path, local_path, options.overwrite);
+  if (!status.ok() && !keeps_partial_file) unlink(partial_path.c_str());
+  RETURN_IF_ERROR(status);
+  if (options.sync_directory) RETURN_IF_ERROR(SyncParentDirectory(local_path));
+  return file;
+}
 
 Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, std::string local_path,
                                                       DownloadOptions options) {

@@ -4,6 +4,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -11,13 +13,18 @@
 
 #include <absl/status/statusor.h>
 
-#include "common/mutex.h"
 #include "rackfs/buffer.h"
+#include "runtime/linux/system_call.h"
+
+// Blocking operations on the local file system.
 
 namespace rackfs {
 
+inline constexpr mode_t kPrivateFileMode = 0600;
+inline constexpr mode_t kPublicFileMode = 0666;
+
 // Returns errno as an error with the corresponding code, or Internal if that code is retryable.
-absl::Status MakeErrnoError(std::string_view operation, std::string_view path);
+absl::Status MakeLocalError(std::string_view operation, std::string_view path);
 
 int64_t ToUnixTimeNs(const timespec& time);
 
@@ -32,7 +39,7 @@ absl::Status MakeStoppedError();
 class LocalFile {
  public:
   // `name` appears in errors. A stop request ends a wait for a pipe with Cancelled.
-  LocalFile(int descriptor, std::string name, std::stop_token stop_token)
+  LocalFile(int descriptor, std::string name, std::stop_token stop_token = {})
       : descriptor_(descriptor), name_(std::move(name)), stop_token_(std::move(stop_token)) {}
 
   int GetDescriptor() const { return descriptor_; }
@@ -52,8 +59,32 @@ class LocalFile {
   int descriptor_;
   std::string name_;
   std::stop_token stop_token_;
-  // The kernel serializes buffered writes to one file too, but its waiters spin.
-  mutable Mutex write_mutex_;
 };
+
+// Adds O_CLOEXEC to `flags`.
+absl::StatusOr<FileDescriptor> OpenLocalFile(const std::string& path, int flags,
+                                             mode_t mode = kPublicFileMode);
+
+// Opens a file or pipe for reading. "-" is standard input.
+absl::StatusOr<FileDescriptor> OpenLocalInput(const std::string& path);
+
+// Passes the content of OpenLocalInput(`path`) to `consume_bytes` in parts. Its error ends the
+// read.
+absl::Status ReadLocalInput(const std::string& path,
+                            const std::function<absl::Status(std::string_view)>& consume_bytes);
+
+// Writes all of `bytes`. `path` is used only in errors.
+absl::Status WriteAllBytes(int descriptor, std::string_view bytes, const std::string& path);
+
+// Makes the entries of the directory `path` durable.
+absl::Status SyncLocalDirectory(const std::string& path);
+// Makes the directory entry of `path` durable.
+absl::Status SyncParentDirectory(const std::filesystem::path& path);
+
+// Durably and atomically replaces the file `path`.
+absl::Status ReplaceLocalFile(const std::string& path, std::string_view content, mode_t mode);
+
+// Durably creates the directory `path` and its missing parents.
+absl::Status CreateLocalDirectories(const std::filesystem::path& path);
 
 }  // namespace rackfs

@@ -33,6 +33,7 @@ Task<> SmallFileWriter::WriteNextBatch() {
   if (!queue_.empty()) runtime.Spawn(WriteNextBatch());
 
   std::vector<Buffer> parts;
+  parts.reserve(batch.size());
   for (const File& file : batch) parts.push_back(file.data);
   const Buffer frame = Buffer::Concatenate(parts);
   const auto pipeline = std::make_shared<WritePipeline>(context_, /*max_chain_count=*/1);

@@ -13,9 +13,10 @@
 #include "client/client_loop.h"
 #include "client/file_stream_writer.h"
 #include "client/local_file.h"
+#include "client/path_transfers.h"
+#include "client/small_file_writer.h"
 #include "client/transfer_state.h"
 #include "common/constants.h"
-#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
@@ -81,6 +82,9 @@ class Upload {
     if (size_ && !target.modification_time_unix_ns) {
       target.modification_time_unix_ns = ToUnixTimeNs(attributes_.st_mtim);
     }
+    if (size_ && *size_ <= kMaxSmallFileBytes && staging_key.empty()) {
+      return WriteInOneCall(client, std::move(target), *size_);
+    }
     if (!size_ || (*size_ < kMinParallelBytes && staging_key.empty())) {
       return WriteSequentially(client.CreateFile(std::move(target)));
     }
@@ -117,6 +121,21 @@ class Upload {
       return std::nullopt;
     }
     return attributes_.st_size - std::min<uint64_t>(attributes_.st_size, start_offset_);
+  }
+
+  absl::StatusOr<FileInfo> WriteInOneCall(Client& client, PublishOptions target, uint64_t size) {
+    ASSIGN_OR_RETURN(Buffer data, ReadSource(0, size));
+    RETURN_IF_ERROR(state_.RecordProgress(size));
+    RETURN_IF_ERROR(CheckSourceUnchanged());
+    return state_.WaitForResult(client.WriteFile(std::move(target), std::move(data)));
+  }
+
+  // Returns fewer than `length` bytes only at the end of a source of unknown size.
+  absl::StatusOr<Buffer> ReadSource(uint64_t offset, uint64_t length) const {
+    if (!size_) return source_.ReadBytes(length, std::nullopt);
+    ASSIGN_OR_RETURN(Buffer data, source_.ReadBytes(length, start_offset_ + offset));
+    if (data.size() < length) return MakeSourceChangedError(source_, "shrank during the upload");
+    return data;
   }
 
   // Whatever has happened to the staging file, the target is untouched.
@@ -163,12 +182,7 @@ class Upload {
     std::optional<Future<absl::Status>> pending_write;
     for (uint64_t offset = 0; offset < range.length;) {
       const uint64_t length = std::min(kReadBytes, range.length - offset);
-      std::optional<uint64_t> source_offset;
-      if (size_) source_offset = start_offset_ + range.offset + offset;
-      ASSIGN_OR_RETURN(const Buffer data, source_.ReadBytes(length, source_offset));
-      if (size_ && data.size() < length) {
-        return MakeSourceChangedError(source_, "shrank during the upload");
-      }
+      ASSIGN_OR_RETURN(const Buffer data, ReadSource(range.offset + offset, length));
       if (pending_write) RETURN_IF_ERROR(state_.WaitForResult(*std::move(pending_write)));
       pending_write = writer.Write(data);
       RETURN_IF_ERROR(state_.RecordProgress(data.size()));
@@ -200,17 +214,21 @@ LocalFile WrapDescriptor(int descriptor, const TransferOptions& options) {
 
 }  // namespace
 
+absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
+                                        const PublishOptions& target,
+                                        const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenLocalFile(local_path, O_RDONLY));
+  const LocalFile source(descriptor.GetValue(), local_path, options.stop_token);
+  ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
+  const bool is_resumable = std::cmp_greater_equal(attributes.st_size, options.min_resumable_bytes);
+  return Upload(source, attributes, options)
+      .CreateFile(client, target, is_resumable ? GetStagingKey(local_path, target.path) : "");
+}
+
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(std::string local_path, PublishOptions target,
                                                     TransferOptions options) {
   return loop_->StartTransfer([=](Client& client) -> absl::StatusOr<FileInfo> {
-    const FileDescriptor descriptor(open(local_path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!descriptor.IsValid()) return MakeErrnoError("open", local_path);
-    const LocalFile source(descriptor.GetValue(), local_path, options.stop_token);
-    ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
-    const bool is_resumable =
-        std::cmp_greater_equal(attributes.st_size, options.min_resumable_bytes);
-    return Upload(source, attributes, options)
-        .CreateFile(client, target, is_resumable ? GetStagingKey(local_path, target.path) : "");
+    return UploadFromPath(client, local_path, target, options);
   });
 }
 

@@ -9,8 +9,8 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/exit_status.h"
-#include "cli/local_file.h"
 #include "cli/output.h"
+#include "client/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
 

@@ -10,8 +10,8 @@
 #include "cli/commands/tree_transfer.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
-#include "cli/local_file.h"
 #include "cli/progress_bar.h"
+#include "client/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -27,7 +27,7 @@ struct CopyFlags {
   explicit CopyFlags(Command& command)
       : is_recursive(command.AddFlag("-r,--recursive", "Copy a directory tree")),
         overwrite(command.AddFlag("--overwrite", "Replace existing files")),
-        job_count(command.AddCountOption("-j,--jobs", "Files to copy at once (default 8)")) {}
+        job_count(command.AddCountOption("-j,--jobs", "Large files to copy at once (default 8)")) {}
 
   TreeTransfer MakeTreeTransfer(const std::string& local, const std::string& remote) const {
     return {

@@ -1,21 +1,30 @@
 #include "cli/commands/tree_transfer.h"
 
+#include <algorithm>
 #include <filesystem>
+#include <semaphore>
 
 #include "cli/commands/file_comparison.h"
 #include "cli/commands/remote_path.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
-#include "cli/local_file.h"
 #include "cli/output.h"
 #include "cli/parallel_jobs.h"
 #include "cli/progress_bar.h"
+#include "client/local_file.h"
+#include "client/path_transfers.h"
+#include "common/constants.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Round trips and syncs limit the copies of files up to this size, so more of them run at once.
+constexpr uint64_t kMaxSmallJobBytes = 1 * kMiB;
+constexpr size_t kSmallJobFactor = 8;
+constexpr size_t kMaxThreadCount = 64;
 
 // Copies the files of one tree in parallel. Paths are relative to the roots of the transfer.
 class TreeCopier {
@@ -27,29 +36,45 @@ class TreeCopier {
     for (const auto& entry : fs::recursive_directory_iterator(transfer_.local_directory)) {
       const std::string path = entry.path().lexically_relative(transfer_.local_directory);
       const bool is_directory = !entry.is_symlink() && entry.is_directory();
-      RETURN_IF_ERROR(jobs_.AddJob(
-          [=, this] { return is_directory ? CreateRemoteDirectory(path) : UploadFile(path); }));
+      std::error_code error;
+      const uint64_t size = entry.is_regular_file(error) ? entry.file_size(error) : 0;
+      RETURN_IF_ERROR(AddJob(size, [=, this] {
+        return is_directory ? CreateRemoteDirectory(path) : UploadFile(path);
+      }));
     }
     return absl::OkStatus();
   }
 
   absl::Status DownloadEntries() {
-    return VisitEntries(client_, transfer_.remote_directory, /*is_recursive=*/true,
-                        [this](const std::string& path, const FileInfo& entry) {
-                          if (entry.is_directory) return CreateLocalDirectories(GetLocalPath(path));
-                          return jobs_.AddJob([=, this] { return DownloadFile(path); });
-                        });
+    local_directories_.push_back(transfer_.local_directory);
+    return VisitEntries(
+        client_, transfer_.remote_directory, /*is_recursive=*/true,
+        [this](const std::string& path, const FileInfo& entry) {
+          if (!entry.is_directory)
+            return AddJob(entry.size, [=, this] { return DownloadFile(path); });
+          return CreateLocalDirectories(local_directories_.emplace_back(GetLocalPath(path)));
+        });
   }
 
   // Waits for the files. `continuation` is the command that copies the rest after an error.
   absl::Status Finish(absl::Status traversal_status, const std::string& continuation) {
     traversal_status.Update(jobs_.Finish());
+    for (const std::string& path : local_directories_)
+      traversal_status.Update(SyncLocalDirectory(path));
     return MarkPartiallyApplied(
         traversal_status,
         absl::StrFormat("the copy is incomplete; continue it with `rackfs %s`", continuation));
   }
 
  private:
+  absl::Status AddJob(uint64_t file_size, std::function<absl::Status()> job) {
+    if (file_size <= kMaxSmallJobBytes) return jobs_.AddJob(std::move(job));
+    large_job_slots_.acquire();
+    // Released also if the job is discarded.
+    const std::shared_ptr<void> slot(nullptr, [this](void*) { large_job_slots_.release(); });
+    return jobs_.AddJob([slot, job = std::move(job)] { return job(); });
+  }
+
   std::string GetLocalPath(const std::string& path) const {
     return AppendPathComponent(transfer_.local_directory, path);
   }
@@ -76,14 +101,15 @@ class TreeCopier {
     const PublishOptions target = {
         .path = GetRemotePath(path), .overwrite = transfer_.overwrite, .create_parents = true};
     return AcceptIdenticalFile(
-        client_.UploadFile(GetLocalPath(path), target, MakeTransferOptions()).Get().status(), path);
+        UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status(), path);
   }
 
   absl::Status DownloadFile(const std::string& path) {
-    const DownloadOptions options = {transfer_.overwrite, MakeTransferOptions()};
+    const DownloadOptions options = {.overwrite = transfer_.overwrite,
+                                     .transfer = MakeTransferOptions(),
+                                     .sync_directory = false};
     return AcceptIdenticalFile(
-        client_.DownloadFile(GetRemotePath(path), GetLocalPath(path), options).Get().status(),
-        path);
+        DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status(), path);
   }
 
   absl::Status AcceptIdenticalFile(const absl::Status& transfer_status, const std::string& path) {
@@ -97,7 +123,10 @@ class TreeCopier {
   Client& client_;
   const TreeTransfer& transfer_;
   ProgressBar progress_bar_;
-  ParallelJobs jobs_{transfer_.job_count};
+  // The directories that downloads write to.
+  std::vector<std::string> local_directories_;
+  std::counting_semaphore<> large_job_slots_{static_cast<ptrdiff_t>(transfer_.job_count)};
+  ParallelJobs jobs_{std::min(kMaxThreadCount, kSmallJobFactor* transfer_.job_count)};
 };
 
 uint64_t ComputeLocalTreeSize(const std::string& directory) {

@@ -14,9 +14,9 @@
 #include "cli/local_cluster/cluster_readiness.h"
 #include "cli/local_cluster/local_gateway.h"
 #include "cli/local_cluster/node_process.h"
-#include "cli/local_file.h"
 #include "cli/node/node_runner.h"
 #include "cli/output.h"
+#include "client/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

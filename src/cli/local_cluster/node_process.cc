@@ -14,8 +14,8 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "cli/local_file.h"
 #include "cli/node/node_runner.h"
+#include "client/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

@@ -9,8 +9,8 @@
 
 #include "chunkserver/disk_identity.h"
 #include "cli/exit_status.h"
-#include "cli/local_file.h"
 #include "cli/output.h"
+#include "client/local_file.h"
 #include "common/status.h"
 #include "paxos/storage_layout.h"
 #include "runtime/linux/linux_runtime.h"

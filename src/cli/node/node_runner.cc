@@ -14,11 +14,11 @@
 
 #include "chunkserver/chunkserver.h"
 #include "cli/exit_status.h"
-#include "cli/local_file.h"
 #include "cli/node/data_directories.h"
 #include "cli/node/node_monitoring.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
+#include "client/local_file.h"
 #include "common/status.h"
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "rackfs/client.h"
+
+// Client::UploadFile() and Client::DownloadFile() for paths, on the calling thread. A thread of
+// its own would cost a small file more than its transfer does.
+
+namespace rackfs {
+
+absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
+                                        const PublishOptions& target,
+                                        const TransferOptions& options);
+
+absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
+                                        const std::string& local_path,
+                                        const DownloadOptions& options);
+
+}  // namespace rackfs
