@@ -5,6 +5,7 @@
 namespace rackfs {
 
 void ClientLoop::Stop() {
+  driver_->DisableLending();
   {
     const MutexLock lock(mutex_);
     is_stopping_ = true;
@@ -12,14 +13,14 @@ void ClientLoop::Stop() {
   // Callbacks run in order, so everything that was posted before has started by the end of this.
   FutureSource<absl::Status> source;
   Future<absl::Status> closure = source.GetFuture();
-  Runtime& runtime = thread_.GetRuntime();
+  Runtime& runtime = driver_->GetRuntime();
   runtime.Post(
       [&runtime, task = CompleteOperation(nullptr, core_.Close(), std::move(source))]() mutable {
         runtime.Spawn(std::move(task));
       });
   // A session that is not closed expires.
   closure.Get().IgnoreError();
-  thread_.Stop();
+  driver_->Stop();
   fetch_workers_.Stop();
 }
 
@@ -44,7 +45,7 @@ Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(
 void ClientLoop::PostTask(Task<> task) {
   const MutexLock lock(mutex_);
   if (is_stopping_) return;
-  Runtime& runtime = thread_.GetRuntime();
+  Runtime& runtime = driver_->GetRuntime();
   runtime.Post([&runtime, task = std::move(task)]() mutable { runtime.Spawn(std::move(task)); });
 }
 
@@ -53,7 +54,7 @@ void ClientLoop::ReleaseObject(std::shared_ptr<void> object) {
   if (is_stopping_) {
     released_objects_.push_back(std::move(object));
   } else {
-    thread_.GetRuntime().Post([object = std::move(object)]() mutable { object.reset(); });
+    driver_->GetRuntime().Post([object = std::move(object)]() mutable { object.reset(); });
   }
 }
 

@@ -7,22 +7,22 @@
 #include "client/client_core.h"
 #include "client/fetch_workers.h"
 #include "client/future_source.h"
+#include "client/loop_driver.h"
 #include "common/mutex.h"
 #include "common/status.h"
 #include "rackfs/client.h"
-#include "runtime/linux/linux_runtime.h"
 
 namespace rackfs {
 
-// Runs a ClientCore on an event loop thread, and connects the public classes to it.
+// Runs a ClientCore on an event loop, and connects the public classes to it.
 //
 // Thread ownership: thread-safe. Lifetime: shared by a Client, its readers, writers and transfers.
 // The Client calls Stop() before it drops its reference.
 class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
  public:
   explicit ClientLoop(ClientConfig config)
-      : fetch_workers_(thread_.GetRuntime(), config),
-        core_(thread_.GetRuntime(), std::move(config), &fetch_workers_) {}
+      : fetch_workers_(driver_->GetRuntime(), config),
+        core_(driver_->GetRuntime(), std::move(config), &fetch_workers_) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
 
@@ -35,7 +35,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   // Runs `task` on the loop. `owner` is kept alive until it has completed.
   template <typename T>
   Future<T> StartOperation(Task<T> task, std::shared_ptr<void> owner = nullptr) {
-    FutureSource<T> source;
+    FutureSource<T> source(driver_);
     Future<T> future = source.GetFuture();
     PostTask(CompleteOperation(std::move(owner), std::move(task), std::move(source)));
     return future;
@@ -80,7 +80,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   void PostTask(Task<> task);
   void ReleaseObject(std::shared_ptr<void> object);
 
-  RuntimeThread thread_;
+  const std::shared_ptr<LoopDriver> driver_ = std::make_shared<LoopDriver>();
   FetchWorkers fetch_workers_;
   ClientCore core_;
   Mutex mutex_;

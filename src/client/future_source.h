@@ -15,6 +15,10 @@ template <typename T>
 class FutureSource {
  public:
   FutureSource() = default;
+  // The result will be set on the loop of `executor`.
+  explicit FutureSource(std::weak_ptr<FutureExecutor> executor) {
+    state_->executor = std::move(executor);
+  }
   FutureSource(FutureSource&&) noexcept = default;
   FutureSource& operator=(FutureSource&&) = delete;
   ~FutureSource() {
