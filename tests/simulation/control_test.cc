@@ -390,6 +390,20 @@ TEST_F(ControlTest, DrainEmptiesARackInsideTheCapAndKeepsThreeRacks) {
   ExpectFullRedundancy();
 }
 
+TEST_F(ControlTest, RebalancingIgnoresAnImbalanceOfAFewChunks) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(1);
+  const Nodes rack = SelectNodes("chunkserver4-");
+  CutPower(rack);
+  ASSERT_TRUE(WaitForRepair(2));
+  // Each empty disk lacks 24 chunks, which is 4.9 standard deviations.
+  ASSERT_OK(client_.RunTask(client_.core->WriteFile(
+      {.path = "/data/second"}, Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(80 * kMiB)))));
+  StartNodes(rack);
+  GetWorld().RunFor(1min);
+  EXPECT_LE(ListReplicas(rack).size(), 1);
+}
+
 TEST_F(ControlTest, RebalancingFillsAnEmptyRackAndObeysThePolicy) {
   options_.master.control.scrub_period = 24h;
   StartCluster(1);

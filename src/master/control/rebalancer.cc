@@ -22,6 +22,10 @@ constexpr double kMaxIncomingBytes = kGiB;
 constexpr double kToleranceFraction = 0.1;
 constexpr double kToleranceDeviations = 4;
 
+// The least tolerance, in chunks. With a few chunks on each of thousands of disks,
+// random placement exceeds any number of standard deviations on some of them.
+constexpr double kMinToleranceChunkCount = 32;
+
 }  // namespace
 
 Task<> Rebalancer::Run() {
@@ -59,12 +63,18 @@ void Rebalancer::ComputeBalances() {
   double total_capacity = 0;
   double total_bytes = 0;
   double total_count = 0;
+  // The highest mean length of the sealed chunks of one disk.
+  double long_chunk_bytes = 0;
   for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
     if (!catalog.GetDisk(disk).IsInService()) continue;
     const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
     total_capacity += static_cast<double>(catalog.GetDisk(disk).capacity_bytes);
     total_bytes += static_cast<double>(inventory.sealed_bytes);
-    total_count += static_cast<double>(inventory.slots.size());
+    const auto sealed_count =
+        static_cast<double>(inventory.slots.size() - inventory.open_slots.size());
+    total_count += sealed_count;
+    long_chunk_bytes = std::max(long_chunk_bytes, static_cast<double>(inventory.sealed_bytes) /
+                                                      std::max(sealed_count, 1.0));
   }
   balances_.assign(catalog.GetDiskCount(), {});
   if (total_capacity == 0 || total_bytes == 0) return;
@@ -77,8 +87,9 @@ void Rebalancer::ComputeBalances() {
         static_cast<double>(context_.GetChunks().GetInventory(disk).sealed_bytes);
     balances_[disk] = {
         stored_bytes - share,
-        std::max(kToleranceFraction * share,
-                 kToleranceDeviations * std::sqrt(share * total_bytes / total_count))};
+        std::max({kToleranceFraction * share,
+                  kToleranceDeviations * std::sqrt(share * total_bytes / total_count),
+                  kMinToleranceChunkCount * long_chunk_bytes})};
   }
   for (const auto& [chunk_id, move] : tracker_.GetMoves()) {
     if (!context_.GetChunks().FindReplica(chunk_id, move.source)) continue;
