@@ -77,7 +77,7 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
   return placement;
 }
 
-DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks) const {
+DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count) const {
   DiskList substitutes;
   if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) {
     for (const DiskIndex disk : catalog_.GetWritableDisks()) {
@@ -88,7 +88,7 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks) const {
 
   uint64_t key = 0;
   for (const DiskIndex disk : kept_disks) key += CombineKeys(disk, 1);
-  for (size_t index = 0; index < options_.substitute_count; ++index) {
+  for (size_t index = 0; index < max_count; ++index) {
     const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, index), kept_disks);
     if (peer && catalog_.GetDisk(*peer).IsWritable() && !ContainsDisk(substitutes, *peer)) {
       substitutes.push_back(*peer);
@@ -97,7 +97,7 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks) const {
   if (!substitutes.empty()) return substitutes;
 
   DiskList disks = kept_disks;
-  AddDisksFromOtherRacks(key, {}, kept_disks.size() + options_.substitute_count, disks);
+  AddDisksFromOtherRacks(key, {}, kept_disks.size() + max_count, disks);
   return {disks.begin() + kept_disks.size(), disks.end()};
 }
 

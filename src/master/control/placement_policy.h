@@ -44,7 +44,12 @@ class PlacementPolicy {
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists.
-  DiskList FindSubstitutes(const DiskList& kept_disks) const;
+  DiskList FindSubstitutes(const DiskList& kept_disks) const {
+    return FindSubstitutes(kept_disks, options_.substitute_count);
+  }
+
+  // The same, but with up to `max_count` disks.
+  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
 
   // Returns how many of the substitutes may share `byte_count` bytes of one copyset of `source`.
   // Each one used is a new copyset, so the parts of a divided copyset are not divided again.

@@ -30,6 +30,7 @@ struct RepairGroup {
   // Cached by the scheduler for one version of the disk catalog.
   DiskList destinations;
   uint64_t catalog_version = 0;
+  bool has_tail_destinations = false;
 };
 
 // The chunks that wait for a task, grouped by request and indexed by source. It also maintains the

@@ -1,7 +1,6 @@
 #include "master/control/repair_scheduler.h"
 
 #include <algorithm>
-#include <numeric>
 #include <tuple>
 
 namespace rackfs {
@@ -18,6 +17,19 @@ constexpr double kMaxTaskSeconds = 2;
 // The range of the least rate of a task, as fractions of the capacity of its narrowest resource.
 constexpr double kLowMinRateFraction = 0.125;
 constexpr double kHighMinRateFraction = 0.75;
+
+// A task may last this many times the backlog, which excludes the running tasks, before it counts
+// as delaying the end.
+constexpr double kBacklogToleranceFactor = 1.5;
+
+// With few waiting chunks, a free source rarely has a chunk whose usual substitutes are free. Small
+// copysets then get more substitutes, which can add only as many copysets as they have chunks.
+constexpr size_t kMaxTailChunkCount = 512;
+constexpr uint64_t kMaxTailCopysetChunkCount = 8;
+constexpr size_t kTailSubstituteCount = 32;
+
+// Unlike an uplink, a host link runs its tasks one after another.
+constexpr double kHostBacklogWeight = 2;
 
 // Among otherwise equal destinations, the emptier one is chosen.
 constexpr double kUsedSpaceWeight = 0.1;
@@ -112,9 +124,14 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
     } else if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
     } else if (catalog_.GetDisk(source).is_reachable) {
-      const size_t limit = placement_.GetSubstituteLimit(source, group.total_byte_count);
-      for (size_t index = 0; index < std::min(limit, group.destinations.size()); ++index) {
-        ConsiderTask({&group, source, group.destinations[index]}, best);
+      const double max_capacity = FindMaxCapacity(group);
+      const size_t destination_count = CountUsableDestinations(group, source);
+      for (size_t index = 0; index < destination_count; ++index) {
+        ConsiderTask({.group = &group,
+                      .source = source,
+                      .destination = group.destinations[index],
+                      .max_capacity = max_capacity},
+                     best);
       }
     }
   }
@@ -124,7 +141,7 @@ void RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   const RepairRequest& request = *candidate.group->request;
   if (best.group != nullptr && best.group->request->priority < request.priority) return;
   candidate.bytes_per_second = ChooseRate(
-      *candidate.group,
+      candidate,
       budget_.ListResources(GetTaskSources(request, candidate.source), candidate.destination));
   if (candidate.bytes_per_second == 0) return;
 
@@ -150,28 +167,62 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
   if (reachable_count < (request.needs_all_sources ? std::ssize(request.sources) : 1)) return false;
   if (request.priority == RepairPriority::kTrim) return true;
 
-  if (std::exchange(group.catalog_version, catalog_.GetVersion()) != catalog_.GetVersion()) {
+  const bool is_tail =
+      queue_.GetChunkCount() <= kMaxTailChunkCount &&
+      group.total_byte_count <= kMaxTailCopysetChunkCount * group.chunks.begin()->second;
+  if (group.catalog_version != catalog_.GetVersion() || group.has_tail_destinations != is_tail) {
+    group.catalog_version = catalog_.GetVersion();
+    group.has_tail_destinations = is_tail;
     const std::optional<DiskIndex> preferred = request.preferred_destination;
     DiskList& destinations = group.destinations;
-    destinations = preferred && catalog_.GetDisk(*preferred).IsWritable()
-                       ? DiskList{*preferred}
-                       : placement_.FindSubstitutes(request.kept_disks);
+    if (preferred && catalog_.GetDisk(*preferred).IsWritable()) {
+      destinations = {*preferred};
+    } else if (is_tail) {
+      destinations = placement_.FindSubstitutes(request.kept_disks, kTailSubstituteCount);
+    } else {
+      destinations = placement_.FindSubstitutes(request.kept_disks);
+    }
     const auto* avoided = std::ranges::find(destinations, request.avoided_destination);
     if (avoided != destinations.end() && destinations.size() > 1) destinations.erase(avoided);
   }
   return !group.destinations.empty();
 }
 
-uint64_t RepairScheduler::ChooseRate(const RepairGroup& group,
+size_t RepairScheduler::CountUsableDestinations(const RepairGroup& group, DiskIndex source) const {
+  if (group.has_tail_destinations) return group.destinations.size();
+  return std::min(group.destinations.size(),
+                  placement_.GetSubstituteLimit(source, group.total_byte_count));
+}
+
+double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
+  double max_capacity = 0;
+  if (group.request->needs_all_sources) return max_capacity;
+  for (const DiskIndex source : group.request->sources) {
+    if (!catalog_.GetDisk(source).is_reachable) continue;
+    const double source_capacity = GetMinCapacity(budget_.ListOutgoingResources(source));
+    const size_t destination_count = CountUsableDestinations(group, source);
+    for (size_t index = 0; index < destination_count && max_capacity < source_capacity; ++index) {
+      max_capacity = std::max(
+          max_capacity, GetMinCapacity(budget_.ListResources({source}, group.destinations[index])));
+    }
+  }
+  return max_capacity;
+}
+
+uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
                                      const ResourceList& resources) const {
+  const RepairGroup& group = *candidate.group;
   const double fraction = GetRateFraction(group.request->priority);
   const double capacity = GetMinCapacity(resources) * fraction;
   const auto available_rate = static_cast<double>(budget_.GetAvailableRate(resources, fraction));
 
-  // Slow tasks fill the gaps of the budget, but one that outlasts the backlog delays the end.
-  const double required_rate = group.chunks.begin()->second / std::max(remaining_seconds_, 1e-3);
-  const double min_rate =
-      std::clamp(required_rate, capacity * GetMinRateFraction(), capacity * kHighMinRateFraction);
+  // Slow tasks fill the gaps of the budget, but one that outlasts the backlog delays the end. Such
+  // a chunk waits for its fastest source and destination.
+  const double required_rate =
+      group.chunks.begin()->second / std::max(kBacklogToleranceFactor * remaining_seconds_, 1e-3);
+  const double max_capacity = std::max(capacity, candidate.max_capacity * fraction);
+  const double min_rate = std::clamp(required_rate, capacity * GetMinRateFraction(),
+                                     max_capacity * kHighMinRateFraction);
   return available_rate < min_rate ? 0 : static_cast<uint64_t>(available_rate);
 }
 
@@ -182,8 +233,8 @@ double RepairScheduler::GetMinRateFraction() const {
 }
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {
-  const std::array<double, 3> seconds = queue_.GetBacklogSeconds(source);
-  return std::accumulate(seconds.begin(), seconds.end(), 0.0);
+  const auto [disk_seconds, host_seconds, rack_seconds] = queue_.GetBacklogSeconds(source);
+  return disk_seconds + kHostBacklogWeight * host_seconds + rack_seconds;
 }
 
 double RepairScheduler::GetRateFraction(RepairPriority priority) const {

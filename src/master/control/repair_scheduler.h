@@ -69,6 +69,8 @@ class RepairScheduler {
     std::optional<DiskIndex> destination;
     uint64_t bytes_per_second = 0;
     double score = 0;
+    // The rate of the group's fastest pair of a source and a destination if both were idle.
+    double max_capacity = 0;
   };
 
   // These replace `best` if they find a better task.
@@ -78,8 +80,11 @@ class RepairScheduler {
   // Returns false if `group` lacks a reachable source or a destination.
   bool RefreshDestinations(RepairGroup& group) const;
 
+  size_t CountUsableDestinations(const RepairGroup& group, DiskIndex source) const;
+  double FindMaxCapacity(const RepairGroup& group) const;
+
   // Returns zero if too little bandwidth is free.
-  uint64_t ChooseRate(const RepairGroup& group, const ResourceList& resources) const;
+  uint64_t ChooseRate(const Candidate& candidate, const ResourceList& resources) const;
   double GetMinRateFraction() const;
   double GetBacklogScore(DiskIndex source) const;
   double GetRateFraction(RepairPriority priority) const;

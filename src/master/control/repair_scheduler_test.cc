@@ -93,6 +93,19 @@ TEST_F(RepairSchedulerTest, BatchesSmallChunksAndSplitsTheLinkOfASharedHost) {
   EXPECT_THAT(tasks[0].chunk_ids, SizeIs(5));
 }
 
+TEST(RepairTailTest, FewChunksOnSharedHostsMeetTheBoundDespiteSlowDispatch) {
+  ClusterModel::Options options = {
+      .rack_sizes = std::vector<size_t>(12, 6),
+      .bandwidths = {.host_bandwidth = 6'250'000, .rack_bandwidth = 12'500'000},
+      .first_host_server_count = 2,
+      .task_latency = 75ms};
+  for (options.seed = 1; options.seed <= 20; ++options.seed) {
+    const ClusterModel::RepairResult result = ClusterModel(options).RepairLostRack(400, 1, kMiB);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.ideal_seconds);
+  }
+}
+
 struct RackLoss {
   const char* name;
   ClusterModel::Options options;

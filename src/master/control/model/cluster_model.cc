@@ -10,9 +10,6 @@ namespace {
 
 constexpr uint64_t kDefaultCapacityBytes = 16'000'000'000'000;
 
-// One log command, one round trip and one sync.
-constexpr Duration kTaskLatency = 10ms;
-
 // Returns a lower bound on the samples that the busiest source must supply: the density of a set of
 // disks that holds both sources of those samples. Repeatedly assigning each sample to its less
 // loaded source makes the disks of the densest set the most loaded ones.
@@ -60,7 +57,10 @@ ClusterModel::ClusterModel(const Options& options)
   for (RackIndex rack = 0; rack < options.rack_sizes.size(); ++rack) {
     for (size_t count = 0; count < options.rack_sizes[rack]; ++count) {
       const auto disk = static_cast<DiskIndex>(catalog_.GetDiskCount());
-      catalog_.PutDisk(disk, {.rack = rack, .server = disk});
+      const uint32_t shared_count = options.first_host_server_count;
+      catalog_.PutDisk(disk, {.rack = rack,
+                              .server = disk,
+                              .host_server_count = count < shared_count ? shared_count : 1});
       SetCapacity(disk, kDefaultCapacityBytes);
     }
   }
@@ -107,10 +107,14 @@ ClusterModel::RepairResult ClusterModel::RepairLostRack(size_t sample_count,
   RepairResult result = {.replica_count = queue_.GetChunkCount()};
   result.ideal_seconds =
       chunk_cost * static_cast<double>(result.replica_count) / static_cast<double>(total_bandwidth);
-  result.chunk_copy_seconds = chunk_cost / static_cast<double>(copy_bandwidth);
-  result.min_seconds = std::max(result.ideal_seconds,
-                                result.chunk_copy_seconds * static_cast<double>(chunks_per_sample) *
-                                    FindMaxSourceDensity(placements, catalog_.GetDiskCount()));
+  result.chunk_copy_seconds =
+      chunk_cost /
+      static_cast<double>(
+          std::min(copy_bandwidth, bandwidths.host_bandwidth / options_.first_host_server_count));
+  result.min_seconds =
+      std::max(result.ideal_seconds, chunk_cost / static_cast<double>(copy_bandwidth) *
+                                         static_cast<double>(chunks_per_sample) *
+                                         FindMaxSourceDensity(placements, catalog_.GetDiskCount()));
   RunTasks(result);
   result.unrepaired_count = queue_.GetChunkCount();
   return result;
@@ -142,7 +146,7 @@ void ClusterModel::RunTasks(RepairResult& result) {
     for (const RackIndex rack : racks) {
       while (std::optional<RepairTask> task = scheduler_.CreateTask(rack)) {
         result.peak_utilization = std::max(result.peak_utilization, ChangeRates(*task, 1));
-        running_tasks.emplace(now + kTaskLatency + task->GetNominalDuration(), *task);
+        running_tasks.emplace(now + options_.task_latency + task->GetNominalDuration(), *task);
       }
     }
     if (running_tasks.empty()) return;

@@ -9,8 +9,7 @@
 namespace rackfs {
 
 // Drives the placement and repair policies without servers, for tests and benchmarks. Each server
-// has its own host and one disk, and a task takes exactly its nominal duration plus a fixed
-// latency.
+// has one disk, and a task takes exactly its nominal duration plus a fixed latency.
 class ClusterModel {
  public:
   struct Options {
@@ -19,6 +18,10 @@ class ClusterModel {
     BandwidthSettings bandwidths;
     PlacementPolicy::Options placement;
     uint64_t seed = 1;
+    // The servers on the first host of each rack. Every other server has its own host.
+    uint32_t first_host_server_count = 1;
+    // One log command, one round trip and one sync.
+    Duration task_latency = 10ms;
   };
 
   struct RepairResult {

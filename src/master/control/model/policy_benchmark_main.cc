@@ -58,6 +58,12 @@ void MeasureSmallClusters() {
   MeasureRepair({"5x2 host 400x256MiB", {five_racks, slow_hosts}, 400, 256 * kMiB});
   MeasureRepair({"12x6 uplink 4000x1MiB", {twelve_racks, slow_uplinks}, 4000, kMiB});
   MeasureRepair({"12x6 uplink 1000x64MiB", {twelve_racks, slow_uplinks}, 1000, 64 * kMiB});
+  const ClusterModel::Options testbed = {
+      .rack_sizes = twelve_racks,
+      .bandwidths = {.host_bandwidth = 6'250'000, .rack_bandwidth = 12'500'000},
+      .first_host_server_count = 2,
+      .task_latency = 75ms};
+  MeasureRepair({"12x6 testbed 400x1MiB", testbed, 400, kMiB, 1, 1000});
   MeasureRepair({"12x6 disk 20000x8MiB", {twelve_racks}, 20000, 8 * kMiB});
 }
 
