@@ -9,11 +9,12 @@
 namespace rackfs {
 namespace {
 
-RpcServerOptions GetRpcServerOptions(const ServerContext& server) {
+RpcServerOptions GetRpcServerOptions(ServerContext& server) {
   const ChunkserverOptions& options = server.options;
   return {.address = options.listen_address.empty() ? options.address : options.listen_address,
           .use_encryption = options.use_encryption,
-          .max_bytes_in_flight = server.limits.request_bytes};
+          .max_bytes_in_flight = server.limits.request_bytes,
+          .wrap_stream = server.GetStreamWrapper()};
 }
 
 void PublishStatus(ServerContext& server) {
@@ -36,16 +37,25 @@ void PublishStatus(ServerContext& server) {
   server.exchange.PublishStatus({std::move(heartbeat), server.runtime.GetTime()});
 }
 
+void UpdateNetworkLimits(ServerContext& server) {
+  const MasterView view = server.exchange.GetMasterView();
+  const BandwidthSettings& bandwidth = server.options.bandwidth;
+  const uint64_t host_share = bandwidth.host_bandwidth / view.host_server_count;
+  const RateLimit host_cap = GetBackgroundCap(server.options.settings, host_share);
+  server.ingress_cap.SetLimit(host_cap);
+  server.egress_cap.SetLimit(host_cap);
+
+  const uint64_t rack_share = bandwidth.rack_bandwidth / view.rack_server_count;
+  server.client_traffic_limiter.SetGuaranteedRate(
+      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
+}
+
 Task<> RunPeriodicWork(ServerContext& server, FetchService& fetch_service) {
   while (true) {
     co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
     PublishStatus(server);
     fetch_service.EvictIdleWindows();
-    const RateLimit host_cap = GetBackgroundCap(
-        server.options.settings, server.options.bandwidth.host_bandwidth /
-                                     server.exchange.GetMasterView().host_server_count);
-    server.ingress_cap.SetLimit(host_cap);
-    server.egress_cap.SetLimit(host_cap);
+    UpdateNetworkLimits(server);
   }
 }
 

@@ -82,8 +82,11 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
         range, co_await ReadWithinCap(*disk, header.chunk_id(), header.offset(), header.length(),
                                       context.deadline, ReadPurpose::kRequest));
   }
+  // A retransmitted segment has crossed the host link twice.
+  const uint64_t sent_bytes =
+      range.data.size() + server_.client_traffic_limiter.TakeAssuredRetransmittedBytes();
   const auto egress_permit =
-      co_await server_.egress_cap.Acquire(EstimateWireBytes(range.data.size()), context.deadline);
+      co_await server_.egress_cap.Acquire(EstimateWireBytes(sent_bytes), context.deadline);
   CO_RETURN_IF_ERROR(egress_permit.status());
   co_return MakeReadReply(*disk, header.chunk_id(), header.offset(), std::move(range));
 }

@@ -15,6 +15,8 @@ struct MasterView {
   // The masters' Unix time minus the monotonic time of this process.
   std::optional<int64_t> clock_offset_ms;
   uint32_t host_server_count = 1;
+  uint32_t rack_server_count = 1;
+  bool is_repair_active = false;
 };
 
 struct PublishedStatus {

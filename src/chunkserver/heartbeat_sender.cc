@@ -76,6 +76,8 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
   if (reply.sequence() <= entry.sequence) return;
   entry = {.sequence = reply.sequence(),
            .host_server_count = reply.host_server_count(),
+           .rack_server_count = reply.rack_server_count(),
+           .is_repair_active = reply.is_repair_active(),
            .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()}};
   if (reply.has_time_unix_ms()) {
     entry.clock_offset_ms =
@@ -84,15 +86,18 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
   std::erase_if(replies_, [this](const auto& item) { return !IsRecent(item.second.sequence); });
 
   // Any master may have issued a token, so it expires by the earliest of their clocks.
-  std::optional<int64_t> clock_offset_ms;
-  uint32_t host_server_count = 1;
+  MasterView view;
+  std::optional<int64_t>& clock_offset_ms = view.clock_offset_ms;
   for (const auto& [name, master] : replies_) {
     if (master.clock_offset_ms && (!clock_offset_ms || master.clock_offset_ms < clock_offset_ms)) {
       clock_offset_ms = master.clock_offset_ms;
     }
-    host_server_count = std::max(host_server_count, master.host_server_count);
+    view.host_server_count = std::max(view.host_server_count, master.host_server_count);
+    view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);
+    // The last reply of a failed leader remains during the failover.
+    view.is_repair_active |= master.is_repair_active;
   }
-  exchange_.PublishMasterView({clock_offset_ms, host_server_count});
+  exchange_.PublishMasterView(view);
 }
 
 // A master does not reply to a heartbeat that it cannot authenticate.

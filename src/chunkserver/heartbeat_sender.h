@@ -32,6 +32,8 @@ class HeartbeatSender {
     uint64_t sequence = 0;
     std::optional<int64_t> clock_offset_ms;
     uint32_t host_server_count = 0;
+    uint32_t rack_server_count = 0;
+    bool is_repair_active = false;
     std::vector<Address> master_addresses;
   };
 

@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kWindow = 1s;
 
-// The depth of the token bucket, and the longest that one transfer should take at the full rate.
-constexpr Duration kBurstDuration = 50ms;
-
 }  // namespace
 
 RateLimiter::RateLimiter(Runtime& runtime, RateLimit limit)
@@ -47,9 +44,10 @@ Task<> RateLimiter::WaitUntilIdle(TimePoint deadline) {
   co_await runtime_.SleepUntil(std::min(std::max(next_start_time_, drain_time_), deadline));
 }
 
-uint64_t RateLimiter::GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes) const {
+uint64_t RateLimiter::GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes,
+                                       Duration max_duration) const {
   if (limit_.bytes_per_second == 0) return max_bytes;
-  return std::clamp(std::bit_floor(limit_.bytes_per_second / (1s / kBurstDuration)), min_bytes,
+  return std::clamp(std::bit_floor(limit_.bytes_per_second / (1s / max_duration)), min_bytes,
                     max_bytes);
 }
 

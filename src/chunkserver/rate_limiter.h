@@ -30,6 +30,9 @@ class RateLimiter {
   };
 
  public:
+  // The depth of the token bucket.
+  static constexpr Duration kBurstDuration = 50ms;
+
   // Its destruction marks the completion of the transfer.
   using Permit = std::unique_ptr<RateLimiter, Completer>;
 
@@ -46,8 +49,10 @@ class RateLimiter {
   // limiter can then take over the rate without exceeding a window that spans both.
   Task<> WaitUntilIdle(TimePoint deadline);
 
-  // Returns a transfer size that keeps pacing smooth: a power of two within the bounds.
-  uint64_t GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes) const;
+  // Returns a transfer size that keeps pacing smooth: a power of two within the bounds that takes
+  // at most `max_duration` at the limiter's rate.
+  uint64_t GetTransferBytes(uint64_t min_bytes, uint64_t max_bytes,
+                            Duration max_duration = kBurstDuration) const;
 
  private:
   struct Completion {

@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kMaxRecordBytes = 1 * kMiB;
 static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
 
+// A one-second window holds only whole pieces, so their size costs up to this much of each second.
+constexpr Duration kMaxPieceDuration = 25ms;
+
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
 
@@ -46,8 +49,9 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
       record_bytes_(std::min(
           disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
           std::clamp(std::bit_floor(request.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
-      piece_bytes_(std::min(request_limiter_.GetTransferBytes(kSectorBytes, record_bytes_),
-                            server.ingress_cap.GetTransferBytes(kSectorBytes, record_bytes_))),
+      piece_bytes_(std::min(
+          request_limiter_.GetTransferBytes(kSectorBytes, record_bytes_, kMaxPieceDuration),
+          server.ingress_cap.GetTransferBytes(kSectorBytes, record_bytes_, kMaxPieceDuration))),
       chunk_slots_(server.runtime, kChunkSlotCount),
       fetch_mutex_(server.runtime, 1) {
   for (const proto::ReplicaLocation& location : request.sources()) {

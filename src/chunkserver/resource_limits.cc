@@ -8,8 +8,9 @@ namespace {
 // Each of the two caches; together with the connections this stays below 20,000 descriptors.
 constexpr size_t kMaxOpenReplicaCount = 4096;
 
-// The rest of the cap is for the acknowledgements of traffic in the opposite direction.
-constexpr double kUsableCapFraction = 0.98;
+// The rest of the cap is for the acknowledgements of traffic in the opposite direction, which are
+// up to 2.2% of it, and for retransmissions that no limiter has seen yet.
+constexpr double kUsableCapFraction = 0.965;
 
 // TCP, IP and Ethernet headers add 4.6% at an MTU of 1,500 bytes, and TLS adds 0.2%.
 constexpr uint64_t kPayloadBytesPerOverheadByte = 20;
@@ -33,9 +34,9 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
 
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second) {
   if (!settings.enable_pacing) return {};
-  return {.bytes_per_second = bytes_per_second + bytes_per_second / kPayloadBytesPerOverheadByte,
-          .window_bytes =
-              static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor)};
+  const auto limit =
+      static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor);
+  return {.bytes_per_second = limit, .window_bytes = limit};
 }
 
 RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth) {
@@ -44,6 +45,12 @@ RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwid
                                          kBackgroundBandwidthFraction * kUsableCapFraction) +
                    1;
   return {.bytes_per_second = cap, .window_bytes = cap};
+}
+
+uint64_t GetGuaranteedClientRate(uint64_t bandwidth) {
+  // With protocol overhead and repair, this is 94% of the link, so that its queue drains.
+  constexpr double kClientFraction = 0.65;
+  return static_cast<uint64_t>(static_cast<double>(bandwidth) * kClientFraction) + 1;
 }
 
 uint64_t EstimateWireBytes(uint64_t payload_bytes) {

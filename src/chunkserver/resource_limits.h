@@ -27,6 +27,9 @@ RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes
 // Returns the limit for background traffic on a link or disk of capacity `bandwidth`.
 RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth);
 
+// Returns the payload rate of clients that fits beside repair in a share of a link of `bandwidth`.
+uint64_t GetGuaranteedClientRate(uint64_t bandwidth);
+
 // Returns an upper estimate of the bytes on the network for one transfer of `payload_bytes`.
 uint64_t EstimateWireBytes(uint64_t payload_bytes);
 

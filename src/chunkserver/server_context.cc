@@ -23,8 +23,14 @@ ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
       boot_id(runtime.GetRandom() | 1),
       ingress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
       egress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
-      rpc_client(runtime,
-                 {.key = keys.GetServerKey(), .require_encryption = options.use_encryption}) {}
+      client_traffic_limiter(runtime),
+      rpc_client(runtime, {.key = keys.GetServerKey(),
+                           .require_encryption = options.use_encryption,
+                           .wrap_stream = GetStreamWrapper()}) {}
+
+StreamWrapper ServerContext::GetStreamWrapper() {
+  return std::bind_front(&ClientTrafficLimiter::WrapStream, &client_traffic_limiter);
+}
 
 absl::StatusOr<ServedDisk*> ServerContext::FindDisk(DiskId disk_id) const {
   for (const std::unique_ptr<ServedDisk>& disk : disks) {

@@ -7,6 +7,7 @@
 #include <absl/status/statusor.h>
 #include <prometheus/counter.h>
 
+#include "chunkserver/client_traffic_limiter.h"
 #include "chunkserver/heartbeat_exchange.h"
 #include "chunkserver/served_disk.h"
 #include "rpc/credentials.h"
@@ -37,6 +38,9 @@ struct ServerContext {
   // Returns Unavailable if the server has no such disk, which says nothing about its replicas.
   absl::StatusOr<ServedDisk*> FindDisk(DiskId disk_id) const;
 
+  // Subjects a stream to `client_traffic_limiter`.
+  StreamWrapper GetStreamWrapper();
+
   Runtime& runtime;
   const ClusterKeys keys;
   const ChunkserverOptions options;
@@ -48,6 +52,7 @@ struct ServerContext {
   // This server's share of the host's background cap.
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
+  ClientTrafficLimiter client_traffic_limiter;
   TrafficCounter client_reads{"client_read"};
   TrafficCounter client_writes{"client_write"};
   TrafficCounter repair_writes{"repair"};

@@ -83,7 +83,7 @@ Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcCl
     Close(absl::IsDeadlineExceeded(error) ? absl::UnavailableError(error.message()) : error);
   }
   if (is_closed_) co_return;
-  stream_ = *std::move(stream);
+  stream_ = options.wrap_stream(*std::move(stream));
   runtime_.Spawn(RunReader(self));
 
   while (!is_closed_) {

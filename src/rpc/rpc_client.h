@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -19,6 +20,7 @@ struct RpcClientOptions {
   bool require_encryption = true;
   // Idle connections are closed, least recently used first, to stay within this bound.
   size_t max_connection_count = 1024;
+  StreamWrapper wrap_stream = std::identity();
 };
 
 struct CallOptions {

@@ -40,7 +40,7 @@ class RpcServer::ConnectionSet {
   using ConnectionList = std::list<std::shared_ptr<ServerConnection>>;
 
   Task<> AcceptConnections() {
-    while (true) AddConnection(co_await listener_->Accept());
+    while (true) AddConnection(options_.wrap_stream(co_await listener_->Accept()));
   }
 
   void AddConnection(std::shared_ptr<Stream> stream) {

@@ -28,6 +28,7 @@ struct RpcServerOptions {
   // A request that cannot be admitted within this time is refused with ErrorReason::kOverloaded.
   Duration max_queue_delay = 20ms;
   size_t max_connection_count = 8192;
+  StreamWrapper wrap_stream = std::identity();
 };
 
 // Authenticates connections, admits requests fairly between teams and runs their handlers.

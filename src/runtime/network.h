@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -27,6 +28,17 @@ struct PresharedKey {
 // Returns the secret of `identity`, or nullopt to refuse it. Must be thread-safe.
 using KeyResolver = std::function<std::optional<std::string>(const std::string& identity)>;
 
+// What the transport knows about the outgoing direction of a stream. All zero if it is closed.
+struct SendState {
+  uint64_t segment_bytes = 0;
+  // Accepted from the writer, but held back by the congestion window or the peer's window.
+  uint64_t unsent_bytes = 0;
+  uint64_t unacknowledged_segment_count = 0;
+  uint64_t retransmitted_bytes = 0;
+  // The retransmissions so far, without those that the peer has reported as duplicates.
+  uint64_t lost_segment_count = 0;
+};
+
 // A reliable byte stream whose peer has proved possession of a pre-shared key.
 //
 // At most one read and one write may be pending. Operations have no deadline: Close() completes the
@@ -48,9 +60,17 @@ class Stream {
   // which a network can reserve bandwidth. Idempotent. Other networks ignore it.
   virtual void MarkAsAssured() {}
 
+  virtual SendState GetSendState() const { return {}; }
+
+  // Limits the bytes that the peer may have in flight. Zero removes the limit.
+  virtual void LimitReceiveWindow(uint64_t /*byte_count*/) {}
+
   // The identity of the key with which the connecting side authenticated.
   virtual const std::string& GetIdentity() const = 0;
 };
+
+// Returns a stream that forwards to `stream`.
+using StreamWrapper = std::function<std::shared_ptr<Stream>(std::shared_ptr<Stream> stream)>;
 
 class Listener {
  public:
@@ -74,6 +94,9 @@ class DatagramSocket {
   // Never blocks: a datagram that cannot be sent is dropped.
   virtual void Send(const Address& destination, std::string bytes) = 0;
   virtual Task<Datagram> Receive() = 0;
+
+  // The datagrams that arrived while the receive buffer was full, modulo 2^32.
+  virtual uint32_t GetDroppedCount() const = 0;
 };
 
 // Thread ownership: the network and the objects that it returns belong to one runtime.

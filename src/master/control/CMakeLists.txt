@@ -1,2 +1,3 @@
-rackfs_add_module(control DEPENDS rackfs_cluster_state rackfs_protocol TEST_DEPENDS rackfs_control_model)
+rackfs_add_module(control DEPENDS rackfs_cluster_state rackfs_protocol
+  TEST_DEPENDS rackfs_control_model rackfs_simulated_runtime)
 add_subdirectory(model)

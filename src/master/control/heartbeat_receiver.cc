@@ -19,6 +19,9 @@ constexpr Duration kMaxTickCredit = 2 * kTickInterval;
 
 constexpr Duration kWarningInterval = 10s;
 
+// Covers the time between two repair tasks.
+constexpr Duration kRepairAnnouncementDuration = 2s;
+
 // A reply costs more than a heartbeat and its content rarely changes, so a large cluster answers
 // only one heartbeat in server_count / kServersPerReplyStride. A chunkserver keeps a reply for 64.
 constexpr uint64_t kServersPerReplyStride = 1000;
@@ -68,22 +71,35 @@ void HeartbeatReceiver::SetReplyContent(ReplyContent content) {
   reply_content_ = std::move(content);
 }
 
-void HeartbeatReceiver::SetHostServerCounts(
-    absl::flat_hash_map<std::string, uint32_t> counts_by_server_name) {
+void HeartbeatReceiver::SetServerCounts(
+    absl::flat_hash_map<std::string, ServerCounts> counts_by_server_name) {
   const MutexLock lock(mutex_);
-  host_server_counts_.swap(counts_by_server_name);
+  server_counts_.swap(counts_by_server_name);
+}
+
+void HeartbeatReceiver::AnnounceRepair() {
+  const MutexLock lock(mutex_);
+  repair_announcement_end_ = arrivals_.listening_time + kRepairAnnouncementDuration;
 }
 
 Task<> HeartbeatReceiver::ReceiveHeartbeats() {
-  while (true) HandleDatagram(co_await socket_->Receive());
+  for (;; ++received_count_) HandleDatagram(co_await socket_->Receive());
 }
 
 Task<> HeartbeatReceiver::AdvanceListeningTime() {
   while (true) {
     const TimePoint start_time = runtime_.GetTime();
+    const uint32_t initial_dropped_count = socket_->GetDroppedCount();
+    received_count_ = 0;
     co_await runtime_.Sleep(kTickInterval);
+    Duration credit = std::min<Duration>(runtime_.GetTime() - start_time, kMaxTickCredit);
+    // A timeout then covers as many received heartbeats of a live server as without the drops, and
+    // a master that is always overloaded still detects a death.
+    if (const uint32_t dropped_count = socket_->GetDroppedCount() - initial_dropped_count) {
+      credit = credit * received_count_ / (received_count_ + dropped_count);
+    }
     const MutexLock lock(mutex_);
-    arrivals_.listening_time += std::min<Duration>(runtime_.GetTime() - start_time, kMaxTickCredit);
+    arrivals_.listening_time += credit;
   }
 }
 
@@ -170,8 +186,11 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
     }
     reply.mutable_master_addresses()->Add(reply_content_.master_addresses.begin(),
                                           reply_content_.master_addresses.end());
-    const auto count = host_server_counts_.find(heartbeat.name());
-    if (count != host_server_counts_.end()) reply.set_host_server_count(count->second);
+    if (const auto entry = server_counts_.find(heartbeat.name()); entry != server_counts_.end()) {
+      reply.set_host_server_count(entry->second.host_server_count);
+      reply.set_rack_server_count(entry->second.rack_server_count);
+    }
+    reply.set_is_repair_active(arrivals_.listening_time < repair_announcement_end_);
   }
   socket_->Send(destination,
                 keys_.Sign(SignaturePurpose::kHeartbeatReply, reply.SerializeAsString()));

@@ -21,7 +21,8 @@ namespace rackfs {
 // Receives and answers heartbeats on its own runtime, so that a busy master does not miss them.
 //
 // Arrivals are dated by the listening time: the time for which that runtime has been making
-// progress. It does not advance while the process is paused.
+// progress. It does not advance while the process is paused, and it advances only in proportion to
+// the received datagrams while the socket drops others.
 //
 // Thread ownership: Start() belongs to the heartbeat runtime; the other methods are thread-safe.
 class HeartbeatReceiver {
@@ -47,6 +48,12 @@ class HeartbeatReceiver {
     std::vector<Address> master_addresses;
   };
 
+  // The chunkservers on the host and in the rack of one chunkserver, including itself.
+  struct ServerCounts {
+    uint32_t host_server_count = 0;
+    uint32_t rack_server_count = 0;
+  };
+
   HeartbeatReceiver(Runtime& heartbeat_runtime, ClusterKeys keys, std::string master_name);
 
   // Binds `address` and starts receiving.
@@ -54,7 +61,10 @@ class HeartbeatReceiver {
 
   Arrivals TakeArrivals();
   void SetReplyContent(ReplyContent content);
-  void SetHostServerCounts(absl::flat_hash_map<std::string, uint32_t> counts_by_server_name);
+  void SetServerCounts(absl::flat_hash_map<std::string, ServerCounts> counts_by_server_name);
+
+  // Sets HeartbeatReply::is_repair_active for the next seconds.
+  void AnnounceRepair();
 
  private:
   struct Sender {
@@ -85,6 +95,8 @@ class HeartbeatReceiver {
   const ClusterKeys keys_;
   const std::string master_name_;
   std::unique_ptr<DatagramSocket> socket_;
+  // The datagrams since the last advance of the listening time.
+  int64_t received_count_ = 0;
   absl::flat_hash_map<std::string, Sender> senders_;
   // Reused for each heartbeat.
   std::string state_bytes_;
@@ -94,7 +106,9 @@ class HeartbeatReceiver {
   Arrivals arrivals_ ABSL_GUARDED_BY(mutex_);
   uint64_t take_count_ ABSL_GUARDED_BY(mutex_) = 0;
   ReplyContent reply_content_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<std::string, uint32_t> host_server_counts_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, ServerCounts> server_counts_ ABSL_GUARDED_BY(mutex_);
+  // A listening time.
+  Duration repair_announcement_end_ ABSL_GUARDED_BY(mutex_){};
 };
 
 }  // namespace rackfs

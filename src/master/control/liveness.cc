@@ -13,7 +13,7 @@ constexpr Method<proto::GetLivenessViewRequest, proto::LivenessView> kGetLivenes
 
 constexpr Duration kRefreshInterval = 100ms;
 constexpr int kRefreshesPerExchange = 2;
-constexpr int kRefreshesPerHostCount = 100;
+constexpr int kRefreshesPerServerCount = 100;
 constexpr int kMaxOneWayRefreshCount = 30;
 constexpr Duration kMinReportedSilence = 500ms;
 constexpr Duration kMaxViewAge = 1s;
@@ -96,9 +96,9 @@ Task<> LivenessMonitor::RefreshPeriodically() {
     const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
     CombineViews(members);
     if (refresh_count % kRefreshesPerExchange == 0) RequestPeerViews(members);
-    if (refresh_count % kRefreshesPerHostCount == 0 ||
+    if (refresh_count % kRefreshesPerServerCount == 0 ||
         published_server_count_ != arrivals_.size()) {
-      PublishHostServerCounts();
+      PublishServerCounts();
     }
     co_await runtime_.Sleep(kRefreshInterval);
   }
@@ -140,20 +140,26 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
   }
 }
 
-void LivenessMonitor::PublishHostServerCounts() {
+void LivenessMonitor::PublishServerCounts() {
   const ServerTable& servers = context_.GetClusterState().GetServers();
   published_server_count_ = servers.GetServerCount();
   std::vector<uint32_t> counts_by_host(servers.GetHostCount());
+  std::vector<uint32_t> counts_by_rack(servers.GetRackCount());
   for (ServerIndex index = 0; index < published_server_count_; ++index) {
     const ServerRecord& server = servers.GetServer(index);
-    if (!server.is_removed) ++counts_by_host[server.host_index];
+    if (server.is_removed) continue;
+    ++counts_by_host[server.host_index];
+    ++counts_by_rack[server.rack_index];
   }
-  absl::flat_hash_map<std::string, uint32_t> counts_by_name(published_server_count_);
+  absl::flat_hash_map<std::string, HeartbeatReceiver::ServerCounts> counts_by_name(
+      published_server_count_);
   for (ServerIndex index = 0; index < published_server_count_; ++index) {
     const ServerRecord& server = servers.GetServer(index);
-    if (!server.is_removed) counts_by_name[server.name] = counts_by_host[server.host_index];
+    if (server.is_removed) continue;
+    counts_by_name[server.name] = {counts_by_host[server.host_index],
+                                   counts_by_rack[server.rack_index]};
   }
-  receiver_.SetHostServerCounts(std::move(counts_by_name));
+  receiver_.SetServerCounts(std::move(counts_by_name));
 }
 
 void LivenessMonitor::RequestPeerViews(const std::vector<MemberStatus>& members) {

@@ -61,6 +61,9 @@ class LivenessMonitor {
   // True once the clocks of a majority of the masters have been read.
   bool HasClusterTime() const { return has_cluster_time_; }
 
+  // Tells the chunkservers, for the next seconds, to keep client traffic from starving repair.
+  void AnnounceRepair() { receiver_.AnnounceRepair(); }
+
  private:
   struct PeerView {
     TimePoint request_time = TimePoint::min();
@@ -73,7 +76,7 @@ class LivenessMonitor {
   Task<> RefreshPeriodically();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
-  void PublishHostServerCounts();
+  void PublishServerCounts();
   void RequestPeerViews(const std::vector<MemberStatus>& members);
   Task<> FetchPeerView(Member member);
   void CombineViews(const std::vector<MemberStatus>& members);

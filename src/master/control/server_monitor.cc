@@ -17,6 +17,9 @@ constexpr size_t kMaxConcurrentCommands = 64;
 // The silences that the other masters report are up to this old.
 constexpr Duration kPeerViewLag = 300ms;
 
+// Repair is announced this long before a death, so that full socket buffers drain before it starts.
+constexpr Duration kRepairLeadTime = 5s;
+
 // A server is suspect after this many consecutive failed requests over at least this time.
 constexpr uint32_t kMinFailureCount = 3;
 constexpr Duration kMinFailureDuration = 5s;
@@ -103,6 +106,7 @@ Task<> ServerMonitor::RefreshAllServers() {
   }
   is_ready_ = true;
   UpdateTraffic();
+  if (!context_.GetState().GetRepairTasks().empty()) context_.liveness.AnnounceRepair();
 
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
     rollback_detector_.CheckStamp(heartbeat->name(), heartbeat->highest_stamp());
@@ -135,6 +139,7 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
 
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
+  if (IsDeathImminent(server_index)) context_.liveness.AnnounceRepair();
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
   for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
   server.is_settled =
@@ -245,6 +250,13 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
                        servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
   return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
          !IsInMaintenance(server);
+}
+
+bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
+  const Duration silence = GetConfirmedSilence(server_index);
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  return silence > Duration() && silence + kRepairLeadTime >= context_.settings.dead_timeout &&
+         !server.is_dead && !server.is_removed && !IsInMaintenance(server);
 }
 
 Task<absl::Status> ServerMonitor::DeclareDeath(ServerIndex server_index) {

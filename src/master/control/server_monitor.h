@@ -72,6 +72,7 @@ class ServerMonitor {
   bool IsFailingRequests(ServerIndex server_index);
   Duration GetConfirmedSilence(ServerIndex server_index) const;
   bool IsDeathDue(ServerIndex server_index) const;
+  bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
   void UpdateRepairHold();

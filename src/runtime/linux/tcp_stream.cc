@@ -1,7 +1,7 @@
 #include "runtime/linux/tcp_stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 
@@ -72,6 +72,31 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     if (socket_->CheckOpen().ok() && !std::exchange(is_assured_, true)) {
       socket_->SetTrafficClass(TrafficClass::kAssured);
     }
+  }
+
+  SendState GetSendState() const override {
+    tcp_info info{};
+    socklen_t length = sizeof(info);
+    if (!socket_->CheckOpen().ok() ||
+        getsockopt(socket_->GetHandle(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) {
+      return {};
+    }
+    // The timeouts of a peer that has stopped answering are not evidence of congestion.
+    const uint32_t excluded_count = info.tcpi_dsack_dups + info.tcpi_retransmits;
+    return {.segment_bytes = info.tcpi_snd_mss,
+            .unsent_bytes = info.tcpi_notsent_bytes,
+            .unacknowledged_segment_count = info.tcpi_unacked,
+            .retransmitted_bytes = info.tcpi_bytes_retrans,
+            .lost_segment_count =
+                info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, excluded_count)};
+  }
+
+  void LimitReceiveWindow(uint64_t byte_count) override {
+    constexpr uint64_t kMaxWindowBytes = 1 * kGiB;
+    if (!socket_->CheckOpen().ok()) return;
+    socket_->SetOption(IPPROTO_TCP, TCP_WINDOW_CLAMP,
+                       static_cast<int>(byte_count == 0 ? kMaxWindowBytes
+                                                        : std::min(byte_count, kMaxWindowBytes)));
   }
 
   const std::string& GetIdentity() const override { return identity_; }

@@ -1,6 +1,9 @@
 #include "runtime/linux/udp_socket.h"
 
+#include <linux/sock_diag.h>
 #include <sys/socket.h>
+
+#include <array>
 
 #include "common/constants.h"
 
@@ -37,6 +40,13 @@ void UdpSocket::Send(const Address& destination, std::string bytes) {
       return;
     }
   }
+}
+
+uint32_t UdpSocket::GetDroppedCount() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> counters = {};
+  socklen_t length = sizeof(counters);
+  getsockopt(socket_->GetHandle(), SOL_SOCKET, SO_MEMINFO, counters.data(), &length);
+  return counters[SK_MEMINFO_DROPS];
 }
 
 Task<Datagram> UdpSocket::Receive() {

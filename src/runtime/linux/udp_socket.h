@@ -16,6 +16,7 @@ class UdpSocket : public DatagramSocket {
   // Drops the datagram while the first lookup of a host name is pending.
   void Send(const Address& destination, std::string bytes) override;
   Task<Datagram> Receive() override;
+  uint32_t GetDroppedCount() const override;
 
  private:
   Runtime& runtime_;

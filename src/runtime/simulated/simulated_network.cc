@@ -140,6 +140,7 @@ class SimulatedDatagramSocket final : public DatagramSocket,
   }
 
   Task<Datagram> Receive() override { return TakeItem(); }
+  uint32_t GetDroppedCount() const override { return dropped_count_; }
 
  private:
   void TransmitDatagram(NetworkInterface& target, std::string port, std::string bytes) {
@@ -148,8 +149,11 @@ class SimulatedDatagramSocket final : public DatagramSocket,
         arrival_time, [&target, port = std::move(port),
                        datagram = Datagram{address_, std::move(bytes)}]() mutable {
           SimulatedDatagramSocket* socket = FindSocket(target.sockets_by_port, port);
-          if (socket != nullptr && socket->GetQueueLength() < kMaxQueuedDatagrams) {
+          if (socket == nullptr) return;
+          if (socket->GetQueueLength() < kMaxQueuedDatagrams) {
             socket->PushItem(std::move(datagram));
+          } else {
+            ++socket->dropped_count_;
           }
         });
   }
@@ -157,6 +161,7 @@ class SimulatedDatagramSocket final : public DatagramSocket,
   NetworkFabric& fabric_;
   NetworkInterface& interface_;
   Address address_;
+  uint32_t dropped_count_ = 0;
 };
 
 Task<absl::StatusOr<std::shared_ptr<Stream>>> SimulatedNetwork::Connect(Address address,

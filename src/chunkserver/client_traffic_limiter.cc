@@ -1,0 +1,215 @@
+#include "chunkserver/client_traffic_limiter.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "common/constants.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+// A slice takes this long at the guaranteed rate, which is also about the resulting queueing delay.
+constexpr Duration kSliceDuration = 8ms;
+constexpr uint64_t kMinSliceBytes = 8 * kKiB;
+// The kernel has no notification for acknowledgements.
+constexpr Duration kPollInterval = 1ms;
+// Smaller transfers are requests and acknowledgements, which are never delayed.
+constexpr uint64_t kMinLimitedBytes = 4 * kKiB;
+// While the limiter is enabled but not active, a write checks for loss after this many slices.
+constexpr uint64_t kSlicesPerUnlimitedWrite = 16;
+
+// A peer may delay its acknowledgement of this many segments.
+constexpr uint64_t kDelayedSegmentCount = 2;
+constexpr uint64_t kMinWindowSegmentCount = 4;
+
+// Loss is at least this many retransmissions between two samples. A tail loss probe is one.
+constexpr uint64_t kMinLostSegmentCount = 3;
+constexpr Duration kMinSampleInterval = 50ms;
+constexpr Duration kMaxSampleInterval = 1s;
+// The limit prevents the loss that activates it, so it must last much longer than its reaction
+// time.
+constexpr Duration kActiveDuration = 30s;
+
+uint64_t CountBytes(const std::vector<Buffer>& parts) {
+  uint64_t byte_count = 0;
+  for (const Buffer& part : parts) byte_count += part.size();
+  return byte_count;
+}
+
+// Removes the first `byte_count` bytes of `parts`, which must have as many, and returns them.
+std::vector<Buffer> TakePrefix(std::deque<Buffer>& parts, uint64_t byte_count) {
+  std::vector<Buffer> prefix;
+  while (byte_count > 0) {
+    const uint64_t length = std::min<uint64_t>(byte_count, parts.front().size());
+    prefix.push_back(parts.front().Slice(0, length));
+    parts.front() = parts.front().Slice(length);
+    if (parts.front().empty()) parts.pop_front();
+    byte_count -= length;
+  }
+  return prefix;
+}
+
+}  // namespace
+
+class ClientTrafficLimiter::LimitedStream : public Stream,
+                                            public std::enable_shared_from_this<LimitedStream> {
+ public:
+  LimitedStream(ClientTrafficLimiter& limiter, std::shared_ptr<Stream> stream)
+      : limiter_(limiter), stream_(std::move(stream)) {}
+
+  Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) override {
+    if (!IsLimited()) {
+      if (std::exchange(has_window_limit_, false)) stream_->LimitReceiveWindow(0);
+    } else if (minimum_bytes >= kMinLimitedBytes) {
+      return ReadWithinWindow(std::move(destination), minimum_bytes);
+    }
+    return stream_->Read(std::move(destination), minimum_bytes);
+  }
+
+  Task<absl::Status> Write(std::vector<Buffer> parts) override {
+    if (limiter_.guaranteed_bytes_per_second_ == 0) return stream_->Write(std::move(parts));
+    DetectLoss();
+    if (CountBytes(parts) >= kMinLimitedBytes) {
+      if (!is_assured_) return WriteSlices(std::move(parts));
+      if (!retransmitted_bytes_) {
+        retransmitted_bytes_ = GetSendState().retransmitted_bytes;
+        limiter_.assured_senders_.push_back(weak_from_this());
+      }
+    }
+    return stream_->Write(std::move(parts));
+  }
+
+  void Close() override { stream_->Close(); }
+
+  void MarkAsAssured() override {
+    is_assured_ = true;
+    stream_->MarkAsAssured();
+  }
+
+  SendState GetSendState() const override { return stream_->GetSendState(); }
+  void LimitReceiveWindow(uint64_t byte_count) override { stream_->LimitReceiveWindow(byte_count); }
+  const std::string& GetIdentity() const override { return stream_->GetIdentity(); }
+
+  bool IsSliceInFlight() const {
+    if (is_writing_slice_) return true;
+    const SendState state = GetSendState();
+    return state.unsent_bytes > 0 || state.unacknowledged_segment_count > kDelayedSegmentCount;
+  }
+
+  // Adds the bytes retransmitted since the last call to `byte_count`. Returns true if no more can
+  // follow before the next write.
+  bool CollectRetransmittedBytes(uint64_t& byte_count) {
+    const SendState state = GetSendState();
+    const uint64_t previous_bytes = retransmitted_bytes_.value_or(0);
+    byte_count += std::max(state.retransmitted_bytes, previous_bytes) - previous_bytes;
+    retransmitted_bytes_ = state.retransmitted_bytes;
+    if (state.unsent_bytes + state.unacknowledged_segment_count == 0) retransmitted_bytes_.reset();
+    return !retransmitted_bytes_;
+  }
+
+ private:
+  bool IsLimited() const { return !is_assured_ && limiter_.IsActive(); }
+
+  Task<absl::StatusOr<size_t>> ReadWithinWindow(Buffer destination, size_t minimum_bytes) {
+    const std::shared_ptr<LimitedStream> self = shared_from_this();
+    has_window_limit_ = true;
+    stream_->LimitReceiveWindow(std::max(limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
+                                         kMinWindowSegmentCount * GetSendState().segment_bytes));
+    absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
+    --limiter_.receiver_count_;
+    co_return result;
+  }
+
+  Task<absl::Status> WriteSlices(std::vector<Buffer> parts) {
+    const std::shared_ptr<LimitedStream> self = shared_from_this();
+    std::deque<Buffer> remaining_parts(parts.begin(), parts.end());
+    for (uint64_t remaining_bytes = CountBytes(parts); remaining_bytes > 0; DetectLoss()) {
+      const uint64_t slice_bytes = limiter_.GetSliceBytes();
+      uint64_t byte_count = std::min(remaining_bytes, kSlicesPerUnlimitedWrite * slice_bytes);
+      if (IsLimited()) {
+        // The frame header of a payload of whole slices does not get a slice of its own.
+        if (remaining_bytes >= slice_bytes + kMinLimitedBytes) byte_count = slice_bytes;
+        // A stream that cannot send now would waste the time of its slice.
+        while (IsLimited() && GetSendState().unsent_bytes > 0) {
+          co_await limiter_.runtime_.Sleep(kSliceDuration / 2);
+        }
+        co_await limiter_.AdmitSlice(self, byte_count);
+      }
+      is_writing_slice_ = true;
+      const absl::Status status = co_await stream_->Write(TakePrefix(remaining_parts, byte_count));
+      is_writing_slice_ = false;
+      CO_RETURN_IF_ERROR(status);
+      remaining_bytes -= byte_count;
+    }
+    co_return absl::OkStatus();
+  }
+
+  void DetectLoss() {
+    const TimePoint now = limiter_.runtime_.GetTime();
+    if (now < sample_time_ + kMinSampleInterval) return;
+    const SendState state = GetSendState();
+    if (now < sample_time_ + kMaxSampleInterval &&
+        state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
+      limiter_.active_until_ = now + kActiveDuration;
+    }
+    sample_time_ = now;
+    lost_segment_count_ = state.lost_segment_count;
+  }
+
+  ClientTrafficLimiter& limiter_;
+  const std::shared_ptr<Stream> stream_;
+  bool is_assured_ = false;
+  bool is_writing_slice_ = false;
+  bool has_window_limit_ = false;
+  TimePoint sample_time_ = TimePoint::min();
+  uint64_t lost_segment_count_ = 0;
+  // Set while the stream is in `assured_senders_`.
+  std::optional<uint64_t> retransmitted_bytes_;
+};
+
+void ClientTrafficLimiter::SetGuaranteedRate(uint64_t guaranteed_bytes_per_second) {
+  guaranteed_bytes_per_second_ = guaranteed_bytes_per_second;
+  // Releases the entries of closed streams on a server that is not a source of repair.
+  if (guaranteed_bytes_per_second == 0) TakeAssuredRetransmittedBytes();
+}
+
+std::shared_ptr<Stream> ClientTrafficLimiter::WrapStream(std::shared_ptr<Stream> stream) {
+  return std::make_shared<LimitedStream>(*this, std::move(stream));
+}
+
+bool ClientTrafficLimiter::IsActive() const {
+  return guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
+}
+
+uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
+  uint64_t byte_count = 0;
+  std::erase_if(assured_senders_, [&](const std::weak_ptr<LimitedStream>& sender) {
+    const std::shared_ptr<LimitedStream> stream = sender.lock();
+    return !stream || stream->CollectRetransmittedBytes(byte_count);
+  });
+  return byte_count;
+}
+
+uint64_t ClientTrafficLimiter::GetSliceBytes() const {
+  const uint64_t byte_count = guaranteed_bytes_per_second_ / (1s / kSliceDuration);
+  return std::max<uint64_t>(byte_count / kMinSliceBytes, 1) * kMinSliceBytes;
+}
+
+Task<> ClientTrafficLimiter::AdmitSlice(std::shared_ptr<LimitedStream> stream,
+                                        uint64_t byte_count) {
+  const Semaphore::Permit lock = co_await slice_mutex_.Acquire();
+  while (runtime_.GetTime() < slice_end_time_) {
+    const std::shared_ptr<LimitedStream> sender = last_sender_.lock();
+    if (!sender || !sender->IsSliceInFlight()) break;
+    co_await runtime_.SleepUntil(std::min(slice_end_time_, runtime_.GetTime() + kPollInterval));
+  }
+  if (!IsActive()) co_return;
+  last_sender_ = stream;
+  slice_end_time_ =
+      runtime_.GetTime() + FromSeconds(static_cast<double>(byte_count) /
+                                       static_cast<double>(guaranteed_bytes_per_second_));
+}
+
+}  // namespace rackfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Keeps the client traffic of a chunkserver from overflowing the FIFO queues that it shares with
+// repair. It is active only while repair runs and a stream of this server has recently lost
+// packets.
+//
+// While it is active, the streams that are not assured send one slice at a time. The next slice
+// starts when the peer has acknowledged the previous one, or when the previous one has had its time
+// at the guaranteed rate. So a server uses any idle bandwidth but adds only one slice to a queue,
+// and a slow peer cannot reduce it below the guaranteed rate. The receive windows of those streams
+// share one slice as well. journal/repair-on-fifo-links.md has the measurements.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
+class ClientTrafficLimiter {
+ public:
+  explicit ClientTrafficLimiter(Runtime& runtime) : runtime_(runtime), slice_mutex_(runtime, 1) {}
+
+  // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
+  void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);
+
+  // Returns a stream that is subject to the limit until Stream::MarkAsAssured().
+  std::shared_ptr<Stream> WrapStream(std::shared_ptr<Stream> stream);
+
+  bool IsActive() const;
+
+  // Returns the bytes that assured streams have retransmitted during repair since the last call.
+  uint64_t TakeAssuredRetransmittedBytes();
+
+ private:
+  class LimitedStream;
+
+  uint64_t GetSliceBytes() const;
+
+  // Waits until `stream` may send `byte_count` bytes.
+  Task<> AdmitSlice(std::shared_ptr<LimitedStream> stream, uint64_t byte_count);
+
+  Runtime& runtime_;
+  uint64_t guaranteed_bytes_per_second_ = 0;
+  TimePoint active_until_ = TimePoint::min();
+  Semaphore slice_mutex_;
+  // The sender of the latest slice, and the time that the slice takes at the guaranteed rate.
+  std::weak_ptr<LimitedStream> last_sender_;
+  TimePoint slice_end_time_;
+  // The streams that are waiting for the rest of a payload.
+  uint64_t receiver_count_ = 0;
+  // The assured streams that may have unacknowledged payload.
+  std::vector<std::weak_ptr<LimitedStream>> assured_senders_;
+};
+
+}  // namespace rackfs

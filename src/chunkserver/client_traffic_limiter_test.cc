@@ -1,0 +1,122 @@
+#include "chunkserver/client_traffic_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include "common/constants.h"
+#include "common/testing.h"
+#include "runtime/simulated/simulated_world.h"
+
+namespace rackfs {
+namespace {
+
+// Gives slices of 8 KiB.
+constexpr uint64_t kGuaranteedRate = kMiB;
+
+// Records what is written, and reports `state`.
+struct FakeStream : Stream {
+  Task<absl::StatusOr<size_t>> Read(Buffer /*destination*/, size_t minimum_bytes) override {
+    co_return minimum_bytes;
+  }
+  Task<absl::Status> Write(std::vector<Buffer> parts) override {
+    for (const Buffer& part : parts) written_bytes += part.GetView();
+    co_return absl::OkStatus();
+  }
+  void Close() override {}
+  SendState GetSendState() const override { return state; }
+  void LimitReceiveWindow(uint64_t byte_count) override { window_bytes = byte_count; }
+  const std::string& GetIdentity() const override { return identity; }
+
+  SendState state = {.segment_bytes = 1000, .unacknowledged_segment_count = 8};
+  std::string written_bytes;
+  uint64_t window_bytes = 0;
+  std::string identity;
+};
+
+class ClientTrafficLimiterTest : public ::testing::Test {
+ protected:
+  // Returns the duration of a write of `payload_` in two parts.
+  int64_t MeasureWriteMs(Stream& stream) {
+    const TimePoint start_time = world_.GetTime();
+    EXPECT_OK(world_.RunTask(process_, stream.Write({payload_.Slice(0, 33), payload_.Slice(33)})));
+    return ToMilliseconds(world_.GetTime() - start_time);
+  }
+
+  void LoseSegments(uint64_t segment_count) {
+    world_.RunFor(100ms);
+    EXPECT_OK(world_.RunTask(process_, stream_->Write({})));
+    fake_->state.lost_segment_count += segment_count;
+    world_.RunFor(100ms);
+    EXPECT_OK(world_.RunTask(process_, stream_->Write({})));
+  }
+
+  void ActivateLimiter() {
+    limiter_.SetGuaranteedRate(kGuaranteedRate);
+    LoseSegments(10);
+    ASSERT_TRUE(limiter_.IsActive());
+  }
+
+  SimulatedWorld world_{1};
+  SimulatedProcess& process_ = world_.StartProcess("host");
+  ClientTrafficLimiter& limiter_ =
+      process_.CreateComponent<ClientTrafficLimiter>(process_.GetRuntime());
+  const std::shared_ptr<FakeStream> fake_ = std::make_shared<FakeStream>();
+  const std::shared_ptr<Stream> stream_ = limiter_.WrapStream(fake_);
+  const Buffer payload_ = Buffer::CopyFrom(world_.GetRandom().GetBytes(kMiB));
+};
+
+TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
+  LoseSegments(10);
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  LoseSegments(1);
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+  LoseSegments(10);
+  EXPECT_GT(MeasureWriteMs(*stream_), 0);
+  world_.RunFor(30s);
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+  LoseSegments(10);
+  limiter_.SetGuaranteedRate(0);
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+}
+
+TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
+  ActivateLimiter();
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
+  EXPECT_TRUE(fake_->written_bytes == payload_.GetView());
+  fake_->state.unacknowledged_segment_count = 0;
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+}
+
+TEST_F(ClientTrafficLimiterTest, StreamsShareTheRateExceptWithOneWhosePeerDoesNotRead) {
+  ActivateLimiter();
+  const auto second_fake = std::make_shared<FakeStream>();
+  const std::shared_ptr<Stream> second_stream = limiter_.WrapStream(second_fake);
+  second_fake->state.unsent_bytes = 1;
+  const auto result = StartTask(process_.GetRuntime(), second_stream->Write({payload_}));
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
+  second_fake->state.unsent_bytes = 0;
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 2000, 40);
+  EXPECT_TRUE(world_.RunUntil([&] { return result.IsSet(); }, 20ms));
+}
+
+TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {
+  ActivateLimiter();
+  EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
+  EXPECT_EQ(fake_->window_bytes, 8 * kKiB);
+  limiter_.SetGuaranteedRate(0);
+  EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, 1)).status());
+  EXPECT_EQ(fake_->window_bytes, 0);
+}
+
+TEST_F(ClientTrafficLimiterTest, AssuredStreamIsUnlimitedAndItsRetransmissionsAreCountedOnce) {
+  ActivateLimiter();
+  stream_->MarkAsAssured();
+  fake_->state.retransmitted_bytes = 500;
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+  fake_->state.retransmitted_bytes += 3000;
+  EXPECT_EQ(limiter_.TakeAssuredRetransmittedBytes(), 3000);
+  EXPECT_EQ(limiter_.TakeAssuredRetransmittedBytes(), 0);
+}
+
+}  // namespace
+}  // namespace rackfs
