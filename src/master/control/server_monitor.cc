@@ -120,7 +120,7 @@ bool ServerMonitor::NeedsRefresh(ServerIndex server_index) {
          !context_.liveness.IsLatestHeartbeat(server_index,
                                               servers_[server_index].heartbeat.get()) ||
          context_.liveness.GetLocalSilence(server_index) >= context_.settings.GetSuspectTimeout() ||
-         context_.GetRequestFailures(server_index).count > 0;
+         context_.GetRequestFailures(server_index).count > 0 || IsDeathImminent(server_index);
 }
 
 void ServerMonitor::RefreshServer(ServerIndex server_index) {
@@ -254,9 +254,11 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
 
 bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
   const Duration silence = GetConfirmedSilence(server_index);
+  if (silence == Duration() || silence + kRepairLeadTime < context_.settings.dead_timeout) {
+    return false;
+  }
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
-  return silence > Duration() && silence + kRepairLeadTime >= context_.settings.dead_timeout &&
-         !server.is_dead && !server.is_removed && !IsInMaintenance(server);
+  return !server.is_dead && !server.is_removed && !IsInMaintenance(server);
 }
 
 Task<absl::Status> ServerMonitor::DeclareDeath(ServerIndex server_index) {
