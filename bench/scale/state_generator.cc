@@ -181,6 +181,8 @@ class SyntheticStateReader : public SnapshotReader {
                                 second_disk, third_disk}) {
       record.add_chunk_words(word);
     }
+    record.add_chunk_owners(
+        GetSyntheticTeamId(slot / (layout_.files_per_team * layout_.chunks_per_file)));
   }
 
   void AddRecordCount(uint64_t /*index*/, MetadataRecord& record) {
