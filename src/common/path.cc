@@ -67,6 +67,10 @@ std::string JoinPath(std::span<const std::string_view> components) {
 bool IsValidUtf8(std::string_view text) {
   namespace utf = boost::locale::utf;
   for (const auto* position = text.begin(); position != text.end();) {
+    if (static_cast<unsigned char>(*position) < 0x80) {
+      ++position;
+      continue;
+    }
     const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
     if (code_point == utf::illegal || code_point == utf::incomplete) return false;
   }

@@ -10,13 +10,14 @@
 #include "cli/bench/report.h"
 #include "rackfs/errors.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/system_call.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
 namespace {
 
-// Leaves half of the cores to masters on the same machine.
-constexpr size_t kCoresPerWorker = 2;
+// Leaves most cores to masters on the same machine.
+constexpr size_t kCoresPerWorker = 4;
 
 // Further arrivals of an open loop wait, and the wait counts as latency.
 constexpr size_t kMaxPendingOperations = 65536;
@@ -131,8 +132,7 @@ class MetadataLoadGenerator::Worker {
 
 MetadataLoadGenerator::MetadataLoadGenerator(size_t client_count,
                                              const ClientFactory& create_client) {
-  workers_.resize(
-      std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerWorker, 1, client_count));
+  workers_.resize(std::clamp<size_t>(GetAvailableCoreCount() / kCoresPerWorker, 1, client_count));
   for (auto& worker : workers_) worker = std::make_unique<Worker>();
   RunOnWorkers([&](Worker& worker) -> Task<> {
     for (size_t index = 0; index < client_count; ++index) {

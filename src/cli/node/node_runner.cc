@@ -15,6 +15,7 @@
 #include "chunkserver/chunkserver.h"
 #include "cli/exit_status.h"
 #include "cli/node/data_directories.h"
+#include "cli/node/huge_pages.h"
 #include "cli/node/node_monitoring.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
@@ -156,6 +157,8 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
   if (format_empty_disks) RETURN_IF_ERROR(FormatMasterDirectory(config.directories.front()));
   RETURN_IF_ERROR(CheckMasterDirectory(config.directories.front()));
   RETURN_IF_ERROR(OpenAuditLog(config.audit_log_file));
+  // The state is large and accessed at random. See journal/master-start-time.md.
+  EnableHugePagesForLargeHeap();
   return RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
 }
 
