@@ -120,7 +120,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
 
   std::optional<Promise<WriteResult>> downstream;
-  if (replica_index + 1 < grant.replicas_size()) {
+  if (replica_index + 1 < grant.replicas_size() && !request.header.is_fan_out()) {
     CallOptions options{.deadline = deadline,
                         .lane = static_cast<uint32_t>(grant.chunk_id() % kForwardingLaneCount),
                         .payload = std::move(request.payload),

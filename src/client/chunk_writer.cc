@@ -7,10 +7,10 @@
 
 #include "client/attempt_set.h"
 #include "client/client_context.h"
+#include "client/frame_delivery.h"
 #include "common/crc32c.h"
 #include "common/units.h"
 #include "protocol/block_checksums.h"
-#include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 namespace {
@@ -20,6 +20,7 @@ constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 16 * kMiB;
 
 constexpr uint64_t kMaxUnpacedBytes = 2 * kBlockBytes;
+constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 
 // Far above the stall timeout, so that a late reply still corrects the latency estimate.
 constexpr Duration kWriteCallTimeout = 30s;
@@ -108,7 +109,8 @@ Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self
 
 // Only one frame waits for the send window of the client, so that chunks take turns.
 void ChunkWriter::SendNextFrame() {
-  if (is_frame_waiting_) return;
+  // A frame on the chain could overtake one that is being fanned out.
+  if (is_frame_waiting_ || (is_last_frame_fanned_out_ && pending_call_count_ > 0)) return;
   for (const std::shared_ptr<ChunkFrame>& frame : frames_) {
     if (frame->offset < sent_length_) continue;
     if (frame->offset - durable_length_ >= window_bytes_) break;
@@ -117,11 +119,22 @@ void ChunkWriter::SendNextFrame() {
     request.set_write_token(chunk_.write_token());
     request.set_offset(frame->offset);
     request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
+    is_last_frame_fanned_out_ = ShouldFanOut(*frame);
+    request.set_is_fan_out(is_last_frame_fanned_out_);
     sent_length_ = frame->GetEnd();
     is_frame_waiting_ = true;
     context_.runtime.Spawn(SendFrame(shared_from_this(), std::move(request), frame->data));
     break;
   }
+}
+
+// Fan-out saves two hops in each direction, but triples what the client sends, so it is for a small
+// frame of an otherwise idle client. After a failure the chain is used, because the client may be
+// unable to reach a server that other servers can. See journal/replication-topology.md.
+bool ChunkWriter::ShouldFanOut(const ChunkFrame& frame) const {
+  return frame.data.size() <= kMaxFanOutBytes && frames_.size() == 1 && frame.offset > 0 &&
+         context_.pending_frame_count == 0 &&
+         !context_.write_health.HasFailedSince(chunk_.replicas(), TimePoint::min());
 }
 
 // Runs just before the first transmission, which then finds the data in the CPU cache.
@@ -146,9 +159,11 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   if (!co_await WaitForSendWindow(window_bytes)) co_return;
   const TimePoint send_time = context_.runtime.GetTime();
   const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
-  const auto reply = co_await context_.rpc.Call(
-      kWriteChunkMethod, chunk_.replicas(0).address(), std::move(request),
+  ++context_.pending_frame_count;
+  const auto reply = co_await DeliverFrame(
+      context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
       {.deadline = send_time + kWriteCallTimeout, .lane = lane, .payload = std::move(data)});
+  --context_.pending_frame_count;
   if (--pending_call_count_ == 0 && is_abandoned_for_stall_) {
     context_.write_health.AddAbandonedChains(-1);
   }
@@ -157,8 +172,7 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
     context_.send_window.RecordDelivery(byte_count);
     // If later frames have overtaken a stalled chain, its latency says nothing about the others.
     if (!is_abandoned_for_stall_ || !context_.write_health.HasCompletedSince(send_time)) {
-      context_.write_health.RecordWrite(chunk_.replicas(), send_time,
-                                        reply->header.disk_latencies_us());
+      context_.write_health.RecordWrite(chunk_.replicas(), send_time, reply->disk_latencies_us());
     }
   }
   if (!status_.ok()) co_return;

@@ -61,6 +61,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
  private:
   Task<> RunSender(std::shared_ptr<ChunkWriter> self);
   void SendNextFrame();
+  bool ShouldFanOut(const ChunkFrame& frame) const;
   void ComputeChecksums(ChunkFrame& frame);
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, proto::WriteChunkRequest request,
                    Buffer data);
@@ -90,6 +91,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   uint32_t crc32c_ = 0;
   uint64_t window_bytes_;
   bool is_frame_waiting_ = false;
+  bool is_last_frame_fanned_out_ = false;
   size_t pending_call_count_ = 0;
   // What the sent frames hold of the send window.
   uint64_t send_window_bytes_ = 0;

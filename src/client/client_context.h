@@ -61,6 +61,8 @@ struct ClientContext {
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};
   SendWindow send_window{runtime};
+  // The frames of all chunks that await their reply.
+  size_t pending_frame_count = 0;
   WriteHealth write_health{runtime};
   ReadHealth read_health{runtime, config.rack};
   ChunkPool chunk_pool{*this};

@@ -77,6 +77,16 @@ TEST_P(ReplicaFailureTest, PersistentlySlowDiskIsLeft) {
 INSTANTIATE_TEST_SUITE_P(ChainIndex, ReplicaFailureTest,
                          ::testing::Range<size_t>(0, kReplicaCount));
 
+TEST_F(WritePipelineTest, OnlyALoneSmallFrameIsFannedOut) {
+  const auto get_copy_count = [this](size_t size) {
+    const uint64_t initial_bytes = GetClientInterface().egress.transferred_bytes;
+    AppendAndFlush(size);
+    return (GetClientInterface().egress.transferred_bytes - initial_bytes) / size;
+  };
+  EXPECT_EQ(get_copy_count(kBlockBytes), kReplicaCount);
+  EXPECT_EQ(get_copy_count(kMiB + kBlockBytes), 1);
+}
+
 TEST_F(WritePipelineTest, ChunkSealedForIdlenessIsReplaced) {
   world_.RunFor(3 * cluster_.GetOptions().master.chunk_idle_timeout);
   EXPECT_LT(AppendAndFlush(kBlockBytes), 0.1);
