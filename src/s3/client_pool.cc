@@ -13,7 +13,7 @@ using std::chrono::steady_clock;
 
 constexpr Duration kSecretLifetime = 5s;
 constexpr size_t kMaxSecretCount = 10'000;
-constexpr size_t kMaxClientCount = 128;
+constexpr size_t kMaxGroupCount = 128;
 
 absl::Status MakeUnknownKeyError() {
   return MakeError("InvalidAccessKeyId",
@@ -33,7 +33,8 @@ absl::StatusOr<std::string> ClientPool::GetSecretKey(const std::string& access_k
       return entry->second.secret_key;
     }
   }
-  const absl::StatusOr<AccessKey> key = own_client_->GetAccessKey(access_key).Get();
+  const absl::StatusOr<AccessKey> key =
+      own_clients_->GetPrimaryClient().GetAccessKey(access_key).Get();
   if (absl::IsNotFound(key.status()) || absl::IsPermissionDenied(key.status())) {
     return MakeUnknownKeyError();
   }
@@ -44,33 +45,33 @@ absl::StatusOr<std::string> ClientPool::GetSecretKey(const std::string& access_k
   return key->secret_key;
 }
 
-absl::StatusOr<std::shared_ptr<Client>> ClientPool::GetClient(const std::string& access_key,
-                                                              const std::string& secret_key) {
-  if (access_key == config_.access_key) return own_client_;
+absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::GetClients(const std::string& access_key,
+                                                                    const std::string& secret_key) {
+  if (access_key == config_.access_key) return own_clients_;
   // Destroying a client can take a second, so that happens after the mutex has been released.
-  std::shared_ptr<Client> evicted_client;
+  std::shared_ptr<ClientGroup> evicted_group;
   const MutexLock lock(mutex_);
-  if (!clients_.contains(access_key)) {
-    if (clients_.size() >= kMaxClientCount) {
-      evicted_client = EvictIdleClient();
-      if (!evicted_client) return MakeError("SlowDown", "too many access keys have requests");
+  if (!groups_.contains(access_key)) {
+    if (groups_.size() >= kMaxGroupCount) {
+      evicted_group = EvictIdleGroup();
+      if (!evicted_group) return MakeError("SlowDown", "too many access keys have requests");
     }
     ClientConfig config = config_;
     config.access_key = access_key;
     config.secret_key = secret_key;
-    ASSIGN_OR_RETURN(clients_[access_key].client, Client::Create(std::move(config)));
+    ASSIGN_OR_RETURN(groups_[access_key].group, ClientGroup::Create(config));
   }
-  CachedClient& entry = clients_[access_key];
+  CachedGroup& entry = groups_[access_key];
   entry.last_use_time = steady_clock::now();
-  return entry.client;
+  return entry.group;
 }
 
-std::shared_ptr<Client> ClientPool::EvictIdleClient() {
-  const auto entry = std::ranges::min_element(clients_, {}, [](const auto& candidate) {
-    return std::pair(candidate.second.client.use_count(), candidate.second.last_use_time);
+std::shared_ptr<ClientGroup> ClientPool::EvictIdleGroup() {
+  const auto entry = std::ranges::min_element(groups_, {}, [](const auto& candidate) {
+    return std::pair(candidate.second.group.use_count(), candidate.second.last_use_time);
   });
-  if (entry->second.client.use_count() > 1) return nullptr;
-  return std::move(clients_.extract(entry).mapped().client);
+  if (entry->second.group.use_count() > 1) return nullptr;
+  return std::move(groups_.extract(entry).mapped().group);
 }
 
 }  // namespace rackfs::s3

@@ -8,7 +8,7 @@
 
 #include "common/clock.h"
 #include "common/mutex.h"
-#include "rackfs/client.h"
+#include "s3/client_group.h"
 
 namespace rackfs::s3 {
 
@@ -18,35 +18,36 @@ namespace rackfs::s3 {
 // Thread ownership: thread-safe.
 class ClientPool {
  public:
-  // `own_client` was created from `config`. Other keys are served only if it is an administrator's.
-  ClientPool(ClientConfig config, std::shared_ptr<Client> own_client)
-      : config_(std::move(config)), own_client_(std::move(own_client)) {}
+  // `own_clients` was created from `config`. Other keys are served only if it is an
+  // administrator's.
+  ClientPool(ClientConfig config, std::shared_ptr<ClientGroup> own_clients)
+      : config_(std::move(config)), own_clients_(std::move(own_clients)) {}
 
   absl::StatusOr<std::string> GetSecretKey(const std::string& access_key);
 
   // Call only after the caller has proved that it knows `secret_key`. Returns SlowDown if the pool
-  // is full and all of its clients are in use.
-  absl::StatusOr<std::shared_ptr<Client>> GetClient(const std::string& access_key,
-                                                    const std::string& secret_key);
+  // is full and all of its groups are in use.
+  absl::StatusOr<std::shared_ptr<ClientGroup>> GetClients(const std::string& access_key,
+                                                          const std::string& secret_key);
 
  private:
   struct CachedSecret {
     std::string secret_key;
     TimePoint expiry_time;
   };
-  struct CachedClient {
-    std::shared_ptr<Client> client;
+  struct CachedGroup {
+    std::shared_ptr<ClientGroup> group;
     TimePoint last_use_time;
   };
 
-  // Removes the least recently used client that no request holds, or returns null.
-  std::shared_ptr<Client> EvictIdleClient() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Removes the least recently used group that no request holds, or returns null.
+  std::shared_ptr<ClientGroup> EvictIdleGroup() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ClientConfig config_;
-  const std::shared_ptr<Client> own_client_;
+  const std::shared_ptr<ClientGroup> own_clients_;
   Mutex mutex_;
   std::map<std::string, CachedSecret> secrets_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, CachedClient> clients_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, CachedGroup> groups_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs::s3

@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "http/exchange.h"
 #include "rackfs/client.h"
+#include "s3/client_group.h"
 #include "s3/memory_limiter.h"
 #include "s3/request.h"
 #include "s3/signature.h"
@@ -24,9 +25,10 @@ struct Context {
   http::Exchange& exchange;
   Request request;
   SignatureVerifier verifier;
-  // Has the caller's access key.
-  Client& client;
+  // These clients have the caller's access key.
+  ClientGroup& clients;
   MemoryLimiter& memory_limiter;
+  Client& client = clients.GetPrimaryClient();
   std::vector<MemoryLimiter::Reservation> reservations;
 };
 

@@ -42,9 +42,9 @@ void ReportError(http::Exchange& exchange, const absl::Status& status) {
 // Thread ownership: thread-safe.
 class Gateway {
  public:
-  Gateway(const GatewayOptions& options, std::shared_ptr<Client> client)
+  Gateway(const GatewayOptions& options, std::shared_ptr<ClientGroup> own_clients)
       : domains_(options.domains),
-        clients_(options.client, std::move(client)),
+        clients_(options.client, std::move(own_clients)),
         memory_limiter_(options.memory_limit_bytes) {}
 
   absl::Status ServeRequest(http::Exchange& exchange) {
@@ -60,9 +60,9 @@ class Gateway {
     RETURN_IF_ERROR(verifier.VerifyHeader(http_request));
     RETURN_IF_ERROR(request.object.ValidateName());
     ASSIGN_OR_RETURN(const Operation operation, FindOperation(request));
-    ASSIGN_OR_RETURN(const std::shared_ptr<Client> client,
-                     clients_.GetClient(authorization.access_key, secret_key));
-    Context context{exchange, std::move(request), std::move(verifier), *client, memory_limiter_};
+    ASSIGN_OR_RETURN(const std::shared_ptr<ClientGroup> clients,
+                     clients_.GetClients(authorization.access_key, secret_key));
+    Context context{exchange, std::move(request), std::move(verifier), *clients, memory_limiter_};
     return operation(context);
   }
 
@@ -80,8 +80,8 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartGateway(GatewayOptions option
                                       FormatSize(MemoryLimiter::kMinLimitBytes));
   }
   options.client.timeout = std::min(options.client.timeout, kMaxClientTimeout);
-  ASSIGN_OR_RETURN(std::shared_ptr<Client> client, Client::Create(options.client));
-  const auto gateway = std::make_shared<Gateway>(options, std::move(client));
+  ASSIGN_OR_RETURN(std::shared_ptr<ClientGroup> clients, ClientGroup::Create(options.client));
+  const auto gateway = std::make_shared<Gateway>(options, std::move(clients));
   prometheus::Histogram& latency =
       GetLatencyHistogram("rackfs_s3_request_seconds", "Time to serve an S3 request");
   options.server.handler = [gateway, &latency](http::Exchange& exchange) {

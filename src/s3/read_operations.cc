@@ -13,6 +13,8 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr std::string_view kOverridePrefix = "response-";
+// A longer range is opened again, unless the primary client has opened it.
+constexpr uint64_t kMaxSmallRangeBytes = 4 * kMiB;
 
 struct ResponsePlan {
   int status_code = 200;
@@ -62,10 +64,12 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
 struct OpenedStream {
   ReadStream stream;
   absl::StatusOr<Buffer> first_block;
+  bool uses_primary_client = false;
 };
 
 // Wakes this thread once for both steps, which is all that a small object needs.
-absl::StatusOr<OpenedStream> OpenStream(Context& context, FileReference file, FileRange range) {
+absl::StatusOr<OpenedStream> OpenStream(Context& context, Client& client, FileReference file,
+                                        FileRange range) {
   std::promise<absl::StatusOr<OpenedStream>> promise;
   std::future<absl::StatusOr<OpenedStream>> future = promise.get_future();
   auto read_first_block = [promise =
@@ -76,15 +80,18 @@ absl::StatusOr<OpenedStream> OpenStream(Context& context, FileReference file, Fi
           promise.set_value(OpenedStream{std::move(stream), std::move(block)});
         });
   };
-  context.client.OpenReadStream(std::move(file), range).OnReady(std::move(read_first_block));
+  client.OpenReadStream(std::move(file), range).OnReady(std::move(read_first_block));
   absl::StatusOr<OpenedStream> result = future.get();
-  if (result.ok()) return result;
-  return TranslateLookupError(context.client, context.request.object, result.status());
+  if (!result.ok()) return TranslateLookupError(client, context.request.object, result.status());
+  result->uses_primary_client = &client == &context.client;
+  return result;
 }
 
 // An error before the first block gets an error response, and a later one closes the connection.
 absl::Status SendStream(Context& context, const ResponsePlan& plan, OpenedStream opened) {
-  RETURN_IF_ERROR(context.ReserveMemory(GetDownloadDemand(plan.range.length)));
+  RETURN_IF_ERROR(context.ReserveMemory(opened.uses_primary_client
+                                            ? GetDownloadDemand(plan.range.length)
+                                            : MemoryDemand{.gateway_bytes = plan.range.length}));
   ASSIGN_OR_RETURN(Buffer block, std::move(opened.first_block));
   uint64_t remaining_bytes = plan.range.length;
   for (;;) {
@@ -114,14 +121,16 @@ absl::Status GetObject(Context& context) {
   if (requested_range) {
     opened_range = requested_range->ResolveRange(kMaxFileBytes).value_or(FileRange{0, 0});
   }
-  ASSIGN_OR_RETURN(OpenedStream opened,
-                   OpenStream(context, request.object.GetPath(), opened_range));
+  ASSIGN_OR_RETURN(OpenedStream opened, OpenStream(context, *context.clients.BorrowClient(),
+                                                   request.object.GetPath(), opened_range));
   const FileInfo file = opened.stream.GetFileInfo();
   ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(request, file));
   if (plan.range.length == 0) return context.exchange.SendResponse(plan.status_code, plan.headers);
 
-  if (plan.range.offset != opened_range.offset || plan.range.length > opened_range.length) {
-    ASSIGN_OR_RETURN(opened, OpenStream(context, FileReference::FromId(file.file_id), plan.range));
+  if (plan.range.offset != opened_range.offset || plan.range.length > opened_range.length ||
+      (!opened.uses_primary_client && plan.range.length > kMaxSmallRangeBytes)) {
+    ASSIGN_OR_RETURN(opened, OpenStream(context, context.client,
+                                        FileReference::FromId(file.file_id), plan.range));
     if (opened.stream.GetFileInfo().rewrite_version != file.rewrite_version) {
       return MakeError("SlowDown", "the object changed while it was being opened");
     }
@@ -130,7 +139,8 @@ absl::Status GetObject(Context& context) {
 }
 
 absl::Status HeadObject(Context& context) {
-  ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, context.request.object));
+  ASSIGN_OR_RETURN(const FileInfo file,
+                   FindObject(*context.clients.BorrowClient(), context.request.object));
   ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(context.request, file));
   return context.exchange.StartResponse(plan.status_code, plan.headers, plan.range.length, {});
 }

@@ -62,12 +62,13 @@ absl::StatusOr<ContentDigest> PutSmallFile(Context& context, PublishOptions targ
                    }));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
   const bool has_parents = std::exchange(target.create_parents, false);
-  absl::Status status = context.client.WriteFile(target, content).Get().status();
+  const std::shared_ptr<Client> client = context.clients.BorrowClient();
+  absl::Status status = client->WriteFile(target, content).Get().status();
   if (IsMissingEntry(status))
     RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   if (absl::IsNotFound(status)) {
     target.create_parents = has_parents;
-    status = context.client.WriteFile(target, content).Get().status();
+    status = client->WriteFile(target, content).Get().status();
   }
   RETURN_IF_ERROR(status);
   return digest;

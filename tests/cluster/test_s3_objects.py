@@ -234,3 +234,15 @@ def test_batch_delete_never_deletes_a_prefix_of_the_key(gateway, s3, bucket, key
     body = f"<Delete> <Object>\n <Key>{key_markup}</Key> </Object> </Delete>".encode()
     gateway.send_request("POST", f"/{bucket}?delete", body)
     assert list_keys(s3, bucket) == expected_keys
+
+
+def test_concurrent_requests_of_one_key_get_their_own_objects(s3, bucket):
+    """The gateway spreads these over several clients, and reopens the large object."""
+    def check_object(index):
+        content = generate_bytes(5 * MIB if index % 16 == 0 else index, index)
+        s3.put_object(Bucket=bucket, Key=str(index), Body=content)
+        assert s3.head_object(Bucket=bucket, Key=str(index))["ContentLength"] == len(content)
+        assert s3.get_object(Bucket=bucket, Key=str(index))["Body"].read() == content
+
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(check_object, range(128)))
