@@ -8,6 +8,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "common/clock.h"
 #include "common/mutex.h"
 #include "fuse/directory_cursor.h"
 #include "fuse/handle_table.h"
@@ -24,15 +25,18 @@ namespace rackfs {
 // the error for the caller to reply with, or returns OK and replies to `request` itself. Frequent
 // operations reply later, from a thread of the client, which saves a thread wakeup.
 //
-// The kernel caches neither names, attributes nor data, so every call sees what other clients have
-// had acknowledged.
+// Without a `metadata_cache_timeout`, the kernel caches neither names, attributes nor data, so
+// every call sees what other clients have had acknowledged.
 //
 // Thread ownership: thread-safe; calls may block. Lifetime: `client` must outlive it.
 class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
-  FileSystem(Client& client, std::string root_path, const FileInfo& root)
-      : client_(client), nodes_(std::move(root_path), root.file_id) {}
+  FileSystem(Client& client, std::string root_path, const FileInfo& root,
+             Duration metadata_cache_timeout)
+      : client_(client),
+        cache_seconds_(ToSeconds(metadata_cache_timeout)),
+        nodes_(std::move(root_path), root.file_id) {}
 
   // Must precede the first operation. `device` is the st_dev of the mount.
   void AttachSession(fuse_session* session, dev_t device) {
@@ -110,6 +114,7 @@ class FileSystem {
   void DetachDescriptor(const fuse_file_info& file);
 
   Client& client_;
+  const double cache_seconds_;
   NodeTable nodes_;
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;

@@ -94,7 +94,7 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   if (!root.is_directory) {
     return absl::FailedPreconditionError(absl::StrFormat("not a directory: %s", options.root_path));
   }
-  FileSystem file_system(client, options.root_path, root);
+  FileSystem file_system(client, options.root_path, root, options.metadata_cache_timeout);
 
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };

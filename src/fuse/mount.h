@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "common/clock.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
@@ -12,6 +13,11 @@ struct MountOptions {
   // The directory of the cluster that appears at `mount_point`.
   std::string root_path = "/";
   bool is_read_only = false;
+  // The time for which the kernel may reuse attributes and the names of directories. That saves two
+  // of the three master requests of stat("a/b"). It is off by default because fstat() and calls on
+  // directories can then miss another client's change. Turn it on for trees that other clients do
+  // not change. journal/mount-request-path.md has the measurements.
+  Duration metadata_cache_timeout = 0s;
   // Called once the file system is mounted.
   std::function<void()> on_mounted;
 };

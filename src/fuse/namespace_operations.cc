@@ -32,15 +32,18 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
   return update;
 }
 
-void ReplyWithAttributes(fuse_req_t request, const FileInfo& file) {
+void ReplyWithAttributes(fuse_req_t request, double cache_seconds, const FileInfo& file) {
   const struct stat attributes = ConvertToStat(file);
-  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+  fuse_reply_attr(request, &attributes, cache_seconds);
 }
 
 }  // namespace
 
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
-  return {.ino = nodes_.AddLookup(file.file_id, link), .attr = ConvertToStat(file)};
+  return {.ino = nodes_.AddLookup(file.file_id, link),
+          .attr = ConvertToStat(file),
+          .attr_timeout = cache_seconds_,
+          .entry_timeout = file.is_directory ? cache_seconds_ : 0};
 }
 
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -63,7 +66,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode,
                                        fuse_file_info* /*file*/) {
   DrainWrites(inode);
   replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)),
-                    std::bind_front(ReplyWithAttributes, request));
+                    std::bind_front(ReplyWithAttributes, request, cache_seconds_));
   return absl::OkStatus();
 }
 
@@ -78,7 +81,7 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     return GetAttributes(request, inode, file);
   }
   replies_.AddReply(request, client_.UpdateFile(GetReference(inode), std::move(update)),
-                    std::bind_front(ReplyWithAttributes, request));
+                    std::bind_front(ReplyWithAttributes, request, cache_seconds_));
   return absl::OkStatus();
 }
 

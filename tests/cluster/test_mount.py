@@ -140,6 +140,20 @@ def test_large_read_sees_the_write_that_precedes_it(shared_cluster, directory, m
             assert block[:] == b"new" + content[offset + 3:offset + len(block)]
 
 
+def test_metadata_cache_hides_neither_files_nor_content(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory,
+                   "--metadata-cache=1h") as mount:
+        (mount / "parent").mkdir()
+        assert not (mount / "parent/file").exists()
+        shared_cluster.write_file(f"{directory}/parent/file", b"old")
+        with open(mount / "parent/file", "rb", buffering=0) as file:
+            assert file.read(100) == b"old"
+            shared_cluster.run_command("append", "-", f"{directory}/parent/file", stdin=b"new")
+            assert file.read(100) == b"new"
+        shared_cluster.run_command("rm", f"{directory}/parent/file")
+        assert not (mount / "parent/file").exists()
+
+
 def test_append_does_not_overwrite_another_clients_append(shared_cluster, directory, mount):
     with open(mount / "log", "ab", buffering=0) as file:
         file.write(b"first,")

@@ -12,6 +12,8 @@ void AddMountCommand(Command& root) {
   const auto& mount_point = command.AddArgument("MOUNTPOINT", "Existing local directory");
   const auto& path = command.AddOption("--path", "PATH", "Directory to mount (default /)");
   const auto& is_read_only = command.AddFlag("--read-only", "Refuse changes");
+  const auto& cache_timeout = command.AddDurationOption(
+      "--metadata-cache", "Reuse attributes and directory names for this long (default 0s)");
   const auto& metrics_address =
       command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
   SetClientAction(command, [&](Client& client) -> absl::Status {
@@ -21,7 +23,8 @@ void AddMountCommand(Command& root) {
     const auto print_instructions = [&] {
       PrintError("mounted; unmount with: fusermount3 -u " + QuoteShellWord(mount_point));
     };
-    return ServeMount(client, {mount_point, path.value_or("/"), is_read_only, print_instructions});
+    return ServeMount(client, {mount_point, path.value_or("/"), is_read_only,
+                               cache_timeout.value_or(0s), print_instructions});
   });
 }
 
