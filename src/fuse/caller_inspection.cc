@@ -1,9 +1,13 @@
 #include "fuse/caller_inspection.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <charconv>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -21,23 +25,26 @@ namespace {
 constexpr Duration kLockTimeout = 1s;
 
 // Without "task", the counters would be those of the whole process.
-std::ifstream OpenThreadFile(pid_t thread_id, const char* name) {
-  return std::ifstream(absl::StrFormat("/proc/%1$d/task/%1$d/%2$s", thread_id, name));
+std::string GetThreadFilePath(pid_t thread_id, const char* name) {
+  return absl::StrFormat("/proc/%1$d/task/%1$d/%2$s", thread_id, name);
 }
 
-std::optional<uint64_t> GetCompletedReadCount(pid_t thread_id) {
-  std::ifstream counters = OpenThreadFile(thread_id, "io");
-  std::string name;
-  for (uint64_t value = 0; counters >> name >> value;) {
-    if (name == "syscr:") return value;
-  }
-  return std::nullopt;
+std::optional<uint64_t> GetCompletedReadCount(const FileDescriptor& counters) {
+  constexpr std::string_view kLabel = "syscr: ";
+  std::array<char, 256> bytes{};
+  const ssize_t size = pread(counters.GetValue(), bytes.data(), bytes.size(), /*offset=*/0);
+  const std::string_view text(bytes.data(), std::max<ssize_t>(size, 0));
+  const size_t label_offset = text.find(kLabel);
+  if (label_offset == std::string_view::npos) return std::nullopt;
+  uint64_t count = 0;
+  std::from_chars(text.data() + label_offset + kLabel.size(), text.data() + text.size(), count);
+  return count;
 }
 
 bool SearchMappings(pid_t thread_id, dev_t device, ino_t inode) {
   const std::string columns =
       absl::StrFormat(" %02x:%02x %d ", major(device), minor(device), inode);
-  std::ifstream mappings = OpenThreadFile(thread_id, "maps");
+  std::ifstream mappings(GetThreadFilePath(thread_id, "maps"));
   for (std::string line; std::getline(mappings, line);) {
     if (absl::StrContains(line.substr(0, line.find('/')), columns)) return true;
   }
@@ -61,17 +68,19 @@ std::optional<ReadCall> FindReadCall(pid_t thread_id) {
   }();
   // Asynchronous I/O and splice() also send read requests, but are not counted.
   int call_number = 0;
-  if (!has_matching_ids || !(OpenThreadFile(thread_id, "syscall") >> call_number) ||
+  if (!has_matching_ids ||
+      !(std::ifstream(GetThreadFilePath(thread_id, "syscall")) >> call_number) ||
       (call_number != SYS_read && call_number != SYS_pread64)) {
     return std::nullopt;
   }
-  const std::optional<uint64_t> call_count = GetCompletedReadCount(thread_id);
+  FileDescriptor counters(open(GetThreadFilePath(thread_id, "io").c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<uint64_t> call_count = GetCompletedReadCount(counters);
   if (!call_count) return std::nullopt;
-  return ReadCall{thread_id, *call_count};
+  return ReadCall{thread_id, std::move(counters), *call_count};
 }
 
 bool IsInProgress(const ReadCall& call) {
-  return GetCompletedReadCount(call.thread_id) == call.completed_call_count;
+  return GetCompletedReadCount(call.counters) == call.completed_call_count;
 }
 
 }  // namespace rackfs

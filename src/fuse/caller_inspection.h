@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "runtime/linux/system_call.h"
+
 // What FUSE requests do not tell about the thread that sent them, from /proc.
 
 namespace rackfs {
@@ -19,6 +21,8 @@ bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode);
 // Identifies one call of read() or pread().
 struct ReadCall {
   pid_t thread_id = 0;
+  // The I/O counters of the thread. The open file does not follow a reused `thread_id`.
+  FileDescriptor counters;
   // Linux increments this count of the thread whenever such a call returns.
   uint64_t completed_call_count = 0;
 };

@@ -70,7 +70,10 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
     if (!stream.ok()) return std::nullopt;
     stream_ = *std::move(stream);
   }
-  confirmed_call_ = length >= kMinSplitRequestBytes ? FindReadCall(thread_id) : std::nullopt;
+  confirmed_call_.reset();
+  if (length >= kMinSplitRequestBytes) {
+    if (auto call = FindReadCall(thread_id)) confirmed_call_.emplace(*std::move(call));
+  }
   std::optional<std::vector<Buffer>> parts = TakeBytes(length);
   const absl::StatusOr<FileInfo> current = confirmation.Get();
   const FileInfo& streamed = stream_->GetFileInfo();
