@@ -21,7 +21,9 @@ endif()
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100)
-  add_test(NAME simulation_three_masters COMMAND rackfs_simulate --seeds 1..20 --three-masters)
+  foreach(variant three-masters rollback)
+    add_test(NAME simulation_${variant} COMMAND rackfs_simulate --seeds 1..20 --variant ${variant})
+  endforeach()
 
   # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
   foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654)

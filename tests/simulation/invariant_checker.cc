@@ -7,6 +7,7 @@
 #include "chunkserver/disk_audit.h"
 #include "common/crc32c.h"
 #include "common/status.h"
+#include "metadata/state_driver.h"
 
 namespace rackfs {
 namespace {
@@ -84,6 +85,20 @@ absl::Status InvariantChecker::CheckFullRedundancy() {
   if (state == nullptr) return absl::InternalError("no master has the newest state");
   return AddContext(AuditChunks(*state, ListChunkIds(state->GetChunks()), /*requires_repair=*/true),
                     "redundancy is not restored");
+}
+
+void InvariantChecker::SaveCurrentState() {
+  MetadataState& state =
+      *std::ranges::max(cluster_.GetRunningMasters(), {}, GetAppliedIndex)->master->GetState();
+  RACKFS_CHECK(
+      metadata::LoadRecords(metadata::ReadRecords(*state.CreateSnapshotReader()), saved_state_)
+          .ok());
+}
+
+absl::Status InvariantChecker::CheckSavedStateIsIntact() {
+  const ClusterState& state = saved_state_.GetClusterState();
+  return AddContext(AuditChunks(state, ListChunkIds(state.GetChunks()), /*requires_repair=*/true),
+                    "rolled-back masters have destroyed newer data");
 }
 
 absl::Status InvariantChecker::CheckMastersCaughtUp() {

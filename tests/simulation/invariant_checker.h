@@ -33,6 +33,11 @@ class InvariantChecker {
   // Checks that every chunk has intact, synced replicas in three racks, outside the lost servers.
   absl::Status CheckFullRedundancy();
 
+  // Copies the newest state, which must exist, for CheckSavedStateIsIntact().
+  void SaveCurrentState();
+  // Like CheckFullRedundancy(), for the chunks and locations of the saved state.
+  absl::Status CheckSavedStateIsIntact();
+
   // Checks that every master that is not lost has applied the leader's log as of the last call.
   absl::Status CheckMastersCaughtUp();
 
@@ -50,6 +55,7 @@ class InvariantChecker {
 
   SimulatedCluster& cluster_;
   const FaultRecord& faults_;
+  MetadataState saved_state_;
   LogIndex highest_applied_index_ = 0;
   LogIndex catch_up_index_ = 0;
   std::map<LogIndex, uint32_t> digests_;

@@ -89,6 +89,13 @@ Scenario DrawThreeMasterScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawRollbackScenario(uint64_t seed) {
+  Scenario scenario = DrawScenario(seed);
+  scenario.ends_with_rollback = true;
+  std::erase(scenario.faults.kinds, FaultKind::kReplaceMaster);
+  return scenario;
+}
+
 std::string FormatScenario(const Scenario& scenario) {
   SimulatedClusterOptions cluster = scenario.cluster;
   std::string text = absl::StrFormat(

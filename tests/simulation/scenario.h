@@ -35,6 +35,10 @@ struct Scenario {
   // The workers and faults run for `duration`, and then until this many mutations are acknowledged.
   Duration duration = 20s;
   uint64_t min_acknowledged_count = 0;
+
+  // Instead of the final purge, all masters restart with their disks of a random instant of the
+  // load.
+  bool ends_with_rollback = false;
 };
 
 // Returns a scenario with random settings and a random subset of the fault kinds.
@@ -43,6 +47,9 @@ Scenario DrawScenario(uint64_t seed);
 // Like DrawScenario(). Three masters tolerate no old disk, and either a lost rack or a damaged
 // disk.
 Scenario DrawThreeMasterScenario(uint64_t seed);
+
+// Like DrawScenario(), with `ends_with_rollback` and constant members.
+Scenario DrawRollbackScenario(uint64_t seed);
 
 std::string FormatScenario(const Scenario& scenario);
 

@@ -21,20 +21,24 @@ namespace {
 // Ends a simulation that loops without advancing its clock.
 constexpr unsigned kSeedTimeoutSeconds = 600;
 
+const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
+    {"default", DrawScenario},
+    {"three-masters", DrawThreeMasterScenario},
+    {"rollback", DrawRollbackScenario}};
+
 struct Arguments {
   uint64_t first_seed = 0;
   uint64_t last_seed = 0;
   size_t job_count = std::thread::hardware_concurrency();
   bool is_fail_fast = false;
-  bool has_three_masters = false;
+  std::string variant = "default";
   spdlog::level::level_enum log_level = spdlog::level::critical;
 };
 
 // Prints the violation. A single seed prints all of it, and also its statistics.
 int RunSeed(uint64_t seed, const Arguments& arguments) {
-  const SimulationResult result = RunSimulation(
-      arguments.has_three_masters ? DrawThreeMasterScenario(seed) : DrawScenario(seed),
-      arguments.log_level);
+  const SimulationResult result =
+      RunSimulation(kVariants.at(arguments.variant)(seed), arguments.log_level);
   const bool is_single_seed = arguments.first_seed == arguments.last_seed;
   const OperationCounts& counts = result.counts;
   if (is_single_seed) {
@@ -61,8 +65,8 @@ bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid, const Arguments& argum
   if (wait_status == 0) return true;
   if (WIFSIGNALED(wait_status))
     absl::PrintF("seed=%d violation: signal=%d\n", seed, WTERMSIG(wait_status));
-  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d%s --log-level info\n", seed, seed,
-               arguments.has_three_masters ? " --three-masters" : "");
+  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d --variant %s --log-level info\n",
+               seed, seed, arguments.variant);
   return false;
 }
 
@@ -111,8 +115,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       "Run the inclusive range FIRST..LAST");
   seeds->require_option(1);
   app.add_flag("--fail-fast", arguments.is_fail_fast, "Start no more seeds after a failure");
-  app.add_flag("--three-masters", arguments.has_three_masters,
-               "Use three masters, and only the faults that they tolerate");
+  app.add_option("--variant", arguments.variant, "Kind of scenario")
+      ->check(CLI::IsMember(rackfs::kVariants));
   app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);
   app.add_option_function<std::string>(
          "--log-level",

@@ -52,7 +52,8 @@ class Simulation {
     ScheduleMasterCheck();
     for (const auto phase :
          {&Simulation::CreateFiles, &Simulation::RunLoad, &Simulation::VerifyFiles,
-          &Simulation::WaitForRepair, &Simulation::PurgeFiles}) {
+          &Simulation::WaitForRepair,
+          scenario_.ends_with_rollback ? &Simulation::RollBackMasters : &Simulation::PurgeFiles}) {
       if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
     }
     return {context_.GetViolation(), world_.GetTraceHash(),
@@ -80,6 +81,7 @@ class Simulation {
     is_load_running_ = true;
     for (size_t index = 0; index < clients_.size(); ++index) StartWorkers(index);
     injector_.StartFaults();
+    if (scenario_.ends_with_rollback) ScheduleSavingOfMasterDisks();
     const TimePoint end_time = world_.GetTime() + scenario_.duration;
     const auto is_complete = [&] {
       return world_.GetTime() >= end_time &&
@@ -121,6 +123,32 @@ class Simulation {
     RETURN_IF_ERROR(RunStep(client, PurgeAllFiles(*client.core), "purge failed"));
     RETURN_IF_ERROR(CloseClient(client));
     return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty);
+  }
+
+  void ScheduleSavingOfMasterDisks() {
+    world_.GetEvents().ScheduleAfter(
+        world_.GetRandom().GetDuration(0s, scenario_.duration), [this] {
+          for (ServerNode& node : cluster_.GetNodes()) {
+            if (node.is_master) master_images_.emplace_back(&node, node.disks.front()->SaveImage());
+          }
+        });
+  }
+
+  // Until an operator accepts it, an old state must not change any replica of the newest one.
+  absl::Status RollBackMasters() {
+    is_history_replaced_ = true;
+    checker_.SaveCurrentState();
+    SeededRandom& random = world_.GetRandom();
+    const bool cuts_cluster_power = random.DrawBernoulli(0.5);
+    for (ServerNode& node : cluster_.GetNodes()) {
+      if (!node.is_master && !cuts_cluster_power) continue;
+      node.host->CutPower();
+      world_.GetEvents().ScheduleAfter(random.GetDuration(0s, 10s),
+                                       [this, &node] { cluster_.StartNode(node); });
+    }
+    for (const auto& [node, image] : master_images_) node->disks.front()->RestoreImage(image);
+    world_.RunFor(1min);
+    return checker_.CheckSavedStateIsIntact();
   }
 
   // Retries for a minute, because the timeout of `client` may be shorter than the recovery, and the
@@ -210,6 +238,7 @@ class Simulation {
 
   void ScheduleMasterCheck() {
     world_.GetEvents().ScheduleAfter(kCheckInterval, [this] {
+      if (is_history_replaced_) return;
       context_.ReportViolation(checker_.CheckMasters());
       ScheduleMasterCheck();
     });
@@ -250,6 +279,8 @@ class Simulation {
   std::vector<Workload*> weighted_workloads_;
   // The records, whose check needs no search through the orders of concurrent operations.
   Workload* burst_workload_ = nullptr;
+  std::vector<std::pair<ServerNode*, SimulatedDisk::Image>> master_images_;
+  bool is_history_replaced_ = false;
   bool is_load_running_ = false;
   size_t running_worker_count_ = 0;
   uint64_t next_audit_count_ = 0;
