@@ -47,7 +47,7 @@ FaultOptions DrawFaultOptions(SeededRandom& random) {
 // Code takes no simulated time, so overload needs limits far below those of a real cluster.
 void AddOverload(SeededRandom& random, Scenario& scenario) {
   scenario.faults.kinds.push_back(FaultKind::kOverload);
-  scenario.burst_size = random.GetInRange(8, 48);
+  scenario.burst_size = random.GetInRange(16, 96);
   scenario.record_weight = std::max<size_t>(scenario.record_weight, 1);
   scenario.cluster.master.paxos.max_pending_bytes = random.ChooseValue({2, 4, 16}) * kKiB;
   scenario.cluster.chunkserver.memory_limit_bytes = random.ChooseValue({16, 64}) * kMiB;

@@ -22,7 +22,7 @@ struct Scenario {
   uint64_t max_data_bytes = 100'000;
   uint64_t max_record_bytes = 10'000;
   size_t record_file_count = 1;
-  // The record operations that each client starts at once for FaultKind::kOverload.
+  // The operations that each client starts at once for FaultKind::kOverload. Requires records.
   size_t burst_size = 0;
 
   // The relative frequencies of the workloads.

@@ -39,7 +39,10 @@ class Simulation {
     AddWorkload(
         CreateRecordWorkload(context_, scenario.record_file_count, scenario.max_record_bytes),
         scenario.record_weight);
-    if (scenario.record_weight > 0) burst_workload_ = workloads_.back().get();
+    if (scenario.burst_size > 0) {
+      burst_workloads_ = {workloads_.back().get()};
+      burst_workloads_.push_back(workloads_.emplace_back(CreateSmallFileWorkload(context_)).get());
+    }
     AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
   }
@@ -197,7 +200,7 @@ class Simulation {
 
   void StartBurst(size_t client_index) {
     const ClientNode& client = clients_[client_index];
-    if (burst_workload_ == nullptr || !is_load_running_) return;
+    if (!is_load_running_) return;
     for (size_t index = 0; index < scenario_.burst_size; ++index) {
       client.process->GetRuntime().Spawn(RunBurstOperation(client));
     }
@@ -206,7 +209,7 @@ class Simulation {
   Task<> RunBurstOperation(ClientNode client) {
     ++running_worker_count_;
     const absl::Cleanup decrement_count = [this] { --running_worker_count_; };
-    co_await burst_workload_->RunOperation(*client.core);
+    co_await world_.GetRandom().ChooseElement(burst_workloads_)->RunOperation(*client.core);
   }
 
   Task<> RunWorker(ClientNode client) {
@@ -277,8 +280,8 @@ class Simulation {
   InvariantChecker checker_{cluster_, fault_record_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Workload*> weighted_workloads_;
-  // The records, whose check needs no search through the orders of concurrent operations.
-  Workload* burst_workload_ = nullptr;
+  // Records and small files, whose checks need no search through the orders of operations.
+  std::vector<Workload*> burst_workloads_;
   std::vector<std::pair<ServerNode*, SimulatedDisk::Image>> master_images_;
   bool is_history_replaced_ = false;
   bool is_load_running_ = false;

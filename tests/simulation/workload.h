@@ -92,6 +92,10 @@ std::unique_ptr<Workload> CreateSequentialWorkload(WorkloadContext& context);
 std::unique_ptr<Workload> CreateRecordWorkload(WorkloadContext& context, size_t file_count,
                                                uint64_t max_record_bytes);
 
+// Creations of distinct small files, each read back at once. Concurrent ones share frames and
+// batches.
+std::unique_ptr<Workload> CreateSmallFileWorkload(WorkloadContext& context);
+
 // Streaming appends by one writer for each file, and concurrent reads of the growing files.
 std::unique_ptr<Workload> CreateAppendWorkload(WorkloadContext& context);
 

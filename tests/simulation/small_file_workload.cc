@@ -1,0 +1,70 @@
+#include <deque>
+
+#include "common/constants.h"
+#include "common/status.h"
+#include "simulation/workload.h"
+
+namespace rackfs {
+namespace {
+
+constexpr char kDirectory[] = "/small";
+
+class SmallFileWorkload final : public Workload {
+ public:
+  explicit SmallFileWorkload(WorkloadContext& context) : context_(context) {}
+
+  Task<absl::Status> CreateFiles(ClientCore& client) override {
+    co_return (co_await client.CreateDirectory(kDirectory)).status();
+  }
+
+  Task<> RunOperation(ClientCore& client) override {
+    SeededRandom& random = context_.GetRandom();
+    const std::string path = absl::StrFormat("%s/%d", kDirectory, files_.size());
+    File& file =
+        files_.emplace_back(path, DataPool::DrawRange(random, random.GetLogUniform(kBlockBytes)));
+    const absl::Status status =
+        (co_await client.WriteFile({.path = path}, context_.GetPool().GetBytes(file.content)))
+            .status();
+    file.outcome = context_.RecordMutation(status, "write " + path);
+    if (!status.ok()) co_return;
+    const absl::StatusOr<Buffer> bytes = co_await client.ReadFile(path);
+    context_.RecordRead(bytes.status(), "read " + path);
+    if (bytes.ok()) context_.ReportViolation(VerifyContent(file, *bytes));
+  }
+
+  Task<absl::Status> VerifyFiles(ClientCore& client) override {
+    for (const File& file : files_) {
+      const absl::StatusOr<Buffer> bytes = co_await client.ReadFile(file.path);
+      if (absl::IsNotFound(bytes.status()) && file.outcome != Outcome::kApplied) continue;
+      CO_RETURN_IF_ERROR(bytes.status());
+      CO_RETURN_IF_ERROR(VerifyContent(file, *bytes));
+    }
+    co_return absl::OkStatus();
+  }
+
+ private:
+  struct File {
+    std::string path;
+    ContentRange content;
+    Outcome outcome = Outcome::kUnknown;
+  };
+
+  absl::Status VerifyContent(const File& file, const Buffer& bytes) const {
+    if (file.outcome == Outcome::kNoEffect)
+      return absl::InternalError("refused file exists: path=" + file.path);
+    if (bytes.GetView() == context_.GetPool().GetBytes(file.content).GetView())
+      return absl::OkStatus();
+    return absl::InternalError("file has wrong bytes: path=" + file.path);
+  }
+
+  WorkloadContext& context_;
+  std::deque<File> files_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateSmallFileWorkload(WorkloadContext& context) {
+  return std::make_unique<SmallFileWorkload>(context);
+}
+
+}  // namespace rackfs
