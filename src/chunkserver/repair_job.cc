@@ -13,11 +13,15 @@ namespace {
 constexpr uint64_t kMaxRecordBytes = 1 * kMiB;
 static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
 
-// A one-second window holds only whole pieces, so their size costs up to this much of each second.
-constexpr Duration kMaxPieceDuration = 25ms;
-
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
+
+// A one-second window holds only whole pieces, so a piece should be short. Below 16 KiB, the
+// overhead of a fetch costs more than that.
+uint64_t ChoosePieceBytes(const RateLimiter& limiter) {
+  const uint64_t min_bytes = limiter.GetTransferBytes(kSectorBytes, 16 * kKiB, 100ms);
+  return limiter.GetTransferBytes(min_bytes, kMaxRecordBytes, 25ms);
+}
 
 Task<absl::StatusOr<Buffer>> ReadPiece(RepairSources& sources, uint64_t offset, uint64_t length,
                                        RateLimiter::Permit request_permit) {
@@ -49,9 +53,8 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
       record_bytes_(std::min(
           disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
           std::clamp(std::bit_floor(request.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
-      piece_bytes_(std::min(
-          request_limiter_.GetTransferBytes(kSectorBytes, record_bytes_, kMaxPieceDuration),
-          server.ingress_cap.GetTransferBytes(kSectorBytes, record_bytes_, kMaxPieceDuration))),
+      piece_bytes_(std::min({record_bytes_, ChoosePieceBytes(request_limiter_),
+                             ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
       fetch_mutex_(server.runtime, 1) {
   for (const proto::ReplicaLocation& location : request.sources()) {

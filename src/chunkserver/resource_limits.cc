@@ -54,8 +54,9 @@ uint64_t GetGuaranteedClientRate(uint64_t bandwidth) {
 }
 
 uint64_t EstimateWireBytes(uint64_t payload_bytes) {
-  constexpr uint64_t kMessageHeaderBytes = 256;
-  return payload_bytes + payload_bytes / kPayloadBytesPerOverheadByte + kMessageHeaderBytes;
+  // The request, the headers of the reply, its last partial segment, and their acknowledgements.
+  constexpr uint64_t kFetchOverheadBytes = 640;
+  return payload_bytes + payload_bytes / kPayloadBytesPerOverheadByte + kFetchOverheadBytes;
 }
 
 uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length) {
