@@ -133,3 +133,46 @@ on an input that set a sector's payload length to 0 **and its checksum to the ma
 comparisons, and had copied the expected CRC into the input. That sector is a valid encoding of an empty record, so the
 parser was right. The fuzzer now accepts a different record only if a changed sector has a correct checksum, which it
 computes without the parser. With the parser's checksum comparison removed, it still fails within a second.
+
+## Third review: clocks, quotas, defaults and the speed changes
+
+Model-labelled, by a model that wrote none of the reviewed code. The machine was shared.
+
+| Bug | Fix | Test |
+|---|---|---|
+| The median of only some clocks can be a wrong one. With two of three or four of five known, slow clocks backdated a deletion, so its trash expired early. With three of five, two fast ones ended a retention lock | A command carries the earliest and the latest time that a majority of the clocks allows. Lifetimes start at the latest and end by the earliest | `WrongClockTest`; each case fails with the median |
+| A master signed tokens by its own clock, and a chunkserver checked them by its own, until they knew better | Both give a retryable refusal. The registration carries the time, so a new chunk never meets that refusal | `MasterThatKnowsOnlyItsOwnClockSignsNoToken`, `IsNotCheckedAgainstTheLocalClockAfterARestart` |
+| Open chunks and overwritten ranges counted against no quota | Each chunk records its team, for 4 bytes. A team gets no chunk once those bytes reach twice its quota plus `quota.overhead_allowance` | `OverheadTest` |
+| `team list` omitted the trash | Shown | `test_full_quota_refuses_writes_and_damages_nothing` |
+| `rackfs s3` served other hosts in clear text by default | That needs `--allow-http` | `test_gateway_refuses_to_serve_other_hosts_without_tls` |
+| A disk that began to fail during a start was reported as full, so clients got "no space" instead of a retryable refusal. Found by the simulation with three masters | A disk of unknown size is unhealthy | `DiskThatFailsDuringStartUpIsNeverReportedAsFull` |
+| The mount identified a validated `read` by its thread id, which a new thread can reuse | It keeps the thread's `/proc` file open | None; found by reading |
+
+`run.py --check` was reported to forget `--expect-outage`. It does not, because the run records that option as an event;
+`test_saved_record_remembers_an_expected_outage` now shows it.
+
+**Rejected for the quota.** Compacting the sparse chunks of files that keep changing bounds nothing while a file is locked,
+compaction is paused or a backup holds the chunks. It also failed two compaction tests, one by storing more bytes than before.
+A per-file count of overwritten bytes misses small files that share a chunk.
+
+### Independent checks
+
+| Subject | Method | Result |
+|---|---|---|
+| A leader that nobody can call steps down (`1efd7a3`) | Reading, and simulations that replace masters, whose learner nobody calls | Sound. A master that answers a call resets its own count, so not all can be unreachable at once. A firewall that blocks only clients is not detected |
+| The audit's pruned search (`1053536`) | Comparison with an exhaustive search on 500,000 random histories of up to nine operations, 296,431 of them linearizable | No difference. The two share the model of one operation. 5,000 histories are now a test |
+| The changed log fuzzer | The failing sector's CRC32C, recomputed bit by bit, is `c254c7fa`, which is what the input stores | The test was wrong, not the parser. The replacement exempts only inputs with such a sector |
+| fsync(2), open(2), epoll(7), S3's conditional and range reads | Reading | No mismatch in the servers. A large download mixes direct and buffered writes, which open(2) discourages, but never within one page |
+
+### Simulation
+
+The random scenarios now also replace masters and add bursts against small limits. Two variants use three masters, and roll all
+masters back to a random instant. That check fails in 31 of 40 seeds if both the masters' detector and the chunkservers'
+fence are disabled, and in none of 120 without the detector alone. Quotas and the `restore` command remain in directed tests.
+
+Judged and left:
+
+- **Tokens follow the median of the known clocks.** If a master has been down since the others started and one of the remaining
+  two clocks is slow, expired tokens are valid again. Refusing all tokens instead would stop reads for one wrong clock.
+- **Replicas that wait for `gc.deletion_delay`** count against no quota; the write rate times that delay bounds them.
+- **Three masters do not tolerate an old disk.** Waiting for all three after a power cut would, but then a lost rack stops them.
