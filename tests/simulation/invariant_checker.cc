@@ -126,6 +126,12 @@ absl::Status InvariantChecker::CheckDisksAreEmpty() {
         "chunk remains after purge: chunk_id=%016x is_sealed=%d referenced_bytes=%d", chunk_id,
         +chunk.is_sealed, chunk.referenced_bytes));
   }
+  if (const ChunkOverhead overhead = state->GetChunks().GetOverhead(kAdministratorTeamId);
+      overhead != ChunkOverhead()) {
+    return absl::InternalError(absl::StrFormat(
+        "quota overhead remains after purge: open_chunk_count=%d unreferenced_bytes=%d",
+        overhead.open_chunk_count, overhead.unreferenced_bytes));
+  }
   for (const ServerNode& node : cluster_.GetNodes()) {
     for (const SimulatedDisk* disk : node.disks) {
       for (const std::string& path : disk->ListFiles()) {
