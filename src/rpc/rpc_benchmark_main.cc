@@ -30,6 +30,7 @@ struct BenchmarkOptions {
   size_t request_bytes = 0;
   size_t reply_bytes = 0;
   bool use_encryption = false;
+  bool should_reconnect = false;
   double duration_seconds = 2;
 };
 
@@ -63,13 +64,14 @@ class BenchmarkServer {
 
 // Calls `address` until `end` and returns the number of calls.
 Task<uint64_t> RunCaller(Runtime& runtime, RpcClient& client, Address address, CallOptions options,
-                         size_t reply_bytes, TimePoint end) {
+                         size_t reply_bytes, uint32_t lane_step, TimePoint end) {
   Range range;
   range.set_length(reply_bytes);
   for (; runtime.GetTime() < end; range.set_offset(range.offset() + 1)) {
     const auto reply = co_await client.Call(kTransfer, address, range, options);
     RACKFS_CHECK(reply.ok() && reply->header.offset() == range.offset() &&
                  reply->payload.size() == reply_bytes);
+    options.lane += lane_step;
   }
   co_return range.offset();
 }
@@ -86,7 +88,8 @@ uint64_t RunClient(const BenchmarkOptions& options, const std::deque<BenchmarkSe
         .lane = static_cast<uint32_t>(index / servers.size() % options.lane_count),
         .payload = data.Slice(0, options.request_bytes)};
     callers.push_back(RunCaller(runtime, client, servers[index % servers.size()].GetAddress(),
-                                call_options, options.reply_bytes, end));
+                                call_options, options.reply_bytes,
+                                options.should_reconnect ? options.lane_count : 0, end));
   }
   const std::vector<uint64_t> call_counts =
       runtime.RunUntilComplete(WaitForAll(runtime, std::move(callers)));
@@ -138,6 +141,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--request-bytes", options.request_bytes)->check(payload_range);
   app.add_option("--reply-bytes", options.reply_bytes)->check(payload_range);
   app.add_option("--seconds", options.duration_seconds)->check(CLI::PositiveNumber);
+  app.add_flag("--reconnect", options.should_reconnect, "Open a connection for each call");
   app.add_flag("--tls", options.use_encryption);
   CLI11_PARSE(app, argc, argv);
   rackfs::RunBenchmark(options);

@@ -47,6 +47,21 @@ int FindServerKey(SSL* ssl, const unsigned char* identity, size_t identity_bytes
   return 1;
 }
 
+// Returns the wire format of one entry of a protocol list.
+std::string EncodeProtocol(std::string_view protocol) {
+  return static_cast<char>(protocol.size()) + std::string(protocol);
+}
+
+int SelectProtocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_bytes,
+                   const unsigned char* offered, unsigned int offered_bytes, void* /*argument*/) {
+  const std::string supported = EncodeProtocol(GetCredentials(ssl).protocol);
+  // The result points into the first list, which outlives this call.
+  const int result = SSL_select_next_proto(
+      const_cast<unsigned char**>(selected), selected_bytes, offered, offered_bytes,
+      reinterpret_cast<const unsigned char*>(supported.data()), supported.size());
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
 SSL_CTX* CreateContext() {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   RACKFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
@@ -59,6 +74,12 @@ SSL_CTX* CreateContext() {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_psk_use_session_callback(context, OfferClientKey);
   SSL_CTX_set_psk_find_session_callback(context, FindServerKey);
+  const std::string protocols =
+      EncodeProtocol(kEncryptedProtocol) + EncodeProtocol(kPlaintextProtocol);
+  RACKFS_CHECK(SSL_CTX_set_alpn_protos(context,
+                                       reinterpret_cast<const unsigned char*>(protocols.data()),
+                                       protocols.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, SelectProtocol, nullptr);
   return context;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string_view>
 
 #include <openssl/ssl.h>
 
@@ -10,11 +11,17 @@ namespace rackfs {
 
 using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
 
+// The application protocols (RFC 7301). With the second, both sides continue without TLS.
+inline constexpr std::string_view kEncryptedProtocol = "rackfs/1";
+inline constexpr std::string_view kPlaintextProtocol = "rackfs/1-plaintext";
+
 // The keys of one handshake. A server sets `resolve_key`, and the handshake sets `key.identity` to
 // the identity that the client offered last. A client sets `key`.
 struct TlsCredentials {
   PresharedKey key;
   KeyResolver resolve_key;
+  // The application protocol that a server selects. A client offers both.
+  std::string_view protocol = kEncryptedProtocol;
 };
 
 // Returns a TLS 1.3 connection that authenticates only with external pre-shared keys, with an

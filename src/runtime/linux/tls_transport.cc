@@ -1,7 +1,6 @@
 #include "runtime/linux/tls_transport.h"
 
 #include <algorithm>
-#include <array>
 
 #include <openssl/err.h>
 
@@ -17,11 +16,6 @@ constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kRecordOverheadAllowanceBytes = 1 * kKiB;
 // RFC 8446 section 5.5 allows about 2^24.5 full records (360 GiB) under one AES-GCM key.
 constexpr uint64_t kKeyUpdateIntervalBytes = 64 * kGiB;
-
-// The first application data of a server: a protocol version, and whether TLS continues.
-using StreamMode = std::array<char, 2>;
-constexpr StreamMode kEncryptedMode = {1, 1};
-constexpr StreamMode kPlaintextMode = {1, 0};
 
 // Consumes the error queue of this thread.
 absl::Status TakeTlsError(std::string_view operation) {
@@ -59,8 +53,8 @@ TlsTransport::TlsTransport(SharedDescriptor descriptor, TlsCredentials credentia
                            bool use_encryption)
     : socket_(std::move(descriptor)),
       credentials_(std::move(credentials)),
-      use_encryption_(use_encryption),
       ssl_(CreateTlsConnection(credentials_)) {
+  credentials_.protocol = use_encryption ? kEncryptedProtocol : kPlaintextProtocol;
   BIO* bio = CreateBio(*this);
   SSL_set_bio(ssl_.get(), bio, bio);
 }
@@ -91,23 +85,14 @@ absl::StatusOr<bool> TlsTransport::RunHandshakeStep() {
   if (SSL_session_reused(ssl_.get()) != 1) {
     return absl::UnauthenticatedError("the peer did not authenticate with the pre-shared key");
   }
-  return ExchangeStreamMode();
-}
-
-absl::StatusOr<bool> TlsTransport::ExchangeStreamMode() {
-  StreamMode mode = use_encryption_ ? kEncryptedMode : kPlaintextMode;
-  if (SSL_is_server(ssl_.get()) == 1) {
-    if (SSL_write(ssl_.get(), mode.data(), mode.size()) <= 0) return TakeTlsError("write");
-    return true;
+  const unsigned char* name = nullptr;
+  unsigned int name_bytes = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &name, &name_bytes);
+  const std::string_view protocol(reinterpret_cast<const char*>(name), name_bytes);
+  if (protocol != kEncryptedProtocol && protocol != kPlaintextProtocol) {
+    return absl::UnavailableError("the peer did not negotiate a known application protocol");
   }
-  const int result = SSL_read(ssl_.get(), mode.data(), mode.size());
-  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
-  if (result <= 0) return TakeTlsError("read");
-  if (result != mode.size() || (mode != kEncryptedMode && mode != kPlaintextMode)) {
-    return absl::UnavailableError(
-        absl::StrFormat("unknown stream protocol: version=%d mode=%d", mode[0], mode[1]));
-  }
-  use_encryption_ = mode == kEncryptedMode;
+  use_encryption_ = protocol == kEncryptedProtocol;
   return true;
 }
 

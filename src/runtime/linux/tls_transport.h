@@ -35,7 +35,6 @@ class TlsTransport : public Transport {
 
   // Returns true if the handshake is complete, and false if it needs input.
   absl::StatusOr<bool> RunHandshakeStep();
-  absl::StatusOr<bool> ExchangeStreamMode() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   // Returns false if the socket has no input.
   absl::StatusOr<bool> ReceiveCiphertext(size_t max_bytes);
@@ -47,7 +46,7 @@ class TlsTransport : public Transport {
 
   PlaintextTransport socket_;
   TlsCredentials credentials_;
-  bool use_encryption_;
+  bool use_encryption_ = true;
   bool is_handshake_complete_ = false;
 
   Mutex mutex_;
