@@ -2,9 +2,14 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
+#include "common/status.h"
+
 namespace rackfs {
 namespace {
 
+constexpr size_t kMaxInlineHandshakeCount = 4;
 constexpr size_t kMaxHandshakeThreadCount = 2;
 constexpr size_t kMaxTransferThreadCount = 8;
 
@@ -27,6 +32,24 @@ StreamWorkers::StreamWorkers(const EventLoop& loop)
 StreamWorkers::~StreamWorkers() {
   handshake_pool_.JoinThreads();
   transfer_pool_.JoinThreads();
+}
+
+Task<absl::Status> StreamWorkers::RunHandshake(std::shared_ptr<Socket> socket,
+                                               std::shared_ptr<TlsTransport> tls,
+                                               TimePoint deadline) {
+  ++pending_handshake_count_;
+  const absl::Cleanup decrement_count = [this] { --pending_handshake_count_; };
+  const auto run_step = [tls] { return tls->ContinueHandshake(); };
+  while (true) {
+    absl::StatusOr<std::optional<IoDirection>> direction;
+    if (pending_handshake_count_ <= kMaxInlineHandshakeCount) {
+      direction = run_step();
+    } else {
+      direction = co_await handshake_pool_.Run(run_step);
+    }
+    if (!direction.ok() || !*direction) co_return direction.status();
+    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(**direction, deadline));
+  }
 }
 
 bool StreamWorkers::ShouldOffloadTransfer(uint64_t stream_id) {

@@ -6,6 +6,7 @@
 #include "common/constants.h"
 #include "runtime/linux/connection_threads.h"
 #include "runtime/linux/thread_pool.h"
+#include "runtime/linux/tls_transport.h"
 
 namespace rackfs {
 
@@ -17,8 +18,10 @@ class StreamWorkers {
   explicit StreamWorkers(const EventLoop& loop);
   ~StreamWorkers();
 
-  // Keeps the key exchanges of a mass reconnection from delaying the requests on the loop.
-  ThreadPool& GetHandshakePool() { return handshake_pool_; }
+  // Completes the handshake of `tls` on `socket`. Its steps leave the loop only while several
+  // handshakes are pending, so that a mass reconnection does not delay the requests on the loop.
+  Task<absl::Status> RunHandshake(std::shared_ptr<Socket> socket, std::shared_ptr<TlsTransport> tls,
+                                  TimePoint deadline);
 
   // Runs the non-blocking `transfer` of about `length` bytes for the stream `stream_id`. A handoff
   // costs CPU time and latency, so it runs on another thread only while the transfers of several
@@ -58,6 +61,7 @@ class StreamWorkers {
   Runtime& runtime_;
   Reactor& reactor_;
   uint64_t last_stream_id_ = 0;
+  size_t pending_handshake_count_ = 0;
   bool is_offloading_ = false;
 
   // The large transfers of the current measurement window.

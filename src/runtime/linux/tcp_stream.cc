@@ -141,13 +141,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
   const bool is_accepted = credentials.resolve_key != nullptr;
   const auto tls = std::make_shared<TlsTransport>(socket->GetDescriptor(), std::move(credentials),
                                                   use_encryption);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<IoDirection> direction,
-        co_await workers.GetHandshakePool().Run([tls] { return tls->ContinueHandshake(); }));
-    if (!direction) break;
-    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(*direction, deadline));
-  }
+  CO_RETURN_IF_ERROR(co_await workers.RunHandshake(socket, tls, deadline));
   socket->SetTrafficClass(TrafficClass::kDefault);
   std::shared_ptr<Transport> transport = tls;
   if (!tls->IsEncryptionEnabled()) {
