@@ -6,11 +6,10 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kMaxPollingDuration = 200us;
-// A score rises if more than two thirds of its waits are short.
-constexpr int kShortWaitReward = 1;
-constexpr int kLongWaitPenalty = 2;
-constexpr int kMaxScore = 7;
-constexpr int kMinPollingScore = 4;
+constexpr Duration kMaxMeanWait = 150us;
+// Keeps one long pause from disabling polling for long.
+constexpr Duration kMaxRecordedWait = 4 * kMaxMeanWait;
+constexpr int kAveragedWaitCount = 8;
 // A poll that takes longer has lost the core to a CPU-bound thread, which a wakeup would preempt.
 constexpr Duration kMaxPollLatency = 250us;
 // Limits such losses to 1/kSuspensionFactor of the time.
@@ -21,10 +20,11 @@ constexpr size_t kMinCoreCount = 4;
 }  // namespace
 
 AdaptivePolling::AdaptivePolling()
-    : suspension_end_(GetAvailableCoreCount() >= kMinCoreCount ? TimePoint::min() : kNoDeadline) {}
+    : suspension_end_(GetAvailableCoreCount() >= kMinCoreCount ? TimePoint::min() : kNoDeadline),
+      mean_wait_(kMaxRecordedWait) {}
 
 Duration AdaptivePolling::GetPollingDuration() const {
-  return scores_[history_] >= kMinPollingScore ? kMaxPollingDuration : Duration::zero();
+  return mean_wait_ <= kMaxMeanWait ? kMaxPollingDuration : Duration::zero();
 }
 
 void AdaptivePolling::RecordPoll(TimePoint start, TimePoint end) {
@@ -34,10 +34,7 @@ void AdaptivePolling::RecordPoll(TimePoint start, TimePoint end) {
 
 void AdaptivePolling::RecordWait(Duration duration) {
   total_wait_time_ += duration;
-  const bool is_short = duration < kMaxPollingDuration;
-  uint8_t& score = scores_[history_];
-  score = std::clamp(score + (is_short ? kShortWaitReward : -kLongWaitPenalty), 0, kMaxScore);
-  history_ = (2 * history_ + (is_short ? 1 : 0)) % scores_.size();
+  mean_wait_ += (std::min(duration, kMaxRecordedWait) - mean_wait_) / kAveragedWaitCount;
 }
 
 }  // namespace rackfs

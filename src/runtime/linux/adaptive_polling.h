@@ -3,8 +3,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <array>
-#include <cstdint>
 #include <utility>
 
 #include "common/clock.h"
@@ -12,8 +10,8 @@
 namespace rackfs {
 
 // Lets a thread poll for work before it sleeps, because a sleep and its wakeup cost tens of
-// microseconds of latency and of CPU time. It polls only if it predicts a short wait and no
-// other thread has needed its core. journal/event-loop.md has the measurements.
+// microseconds of latency and of CPU time. It polls only while most recent waits were short and no
+// other thread needed its core. journal/event-loop.md has the measurements.
 //
 // Thread ownership: one thread at a time.
 class AdaptivePolling {
@@ -56,10 +54,8 @@ class AdaptivePolling {
   void RecordWait(Duration duration);
 
   TimePoint suspension_end_;
-  // Predicts waits as a processor predicts branches. Each bit of the history tells whether one of
-  // the last waits was short, and the score of a history whether a short wait has followed it.
-  size_t history_ = 0;
-  std::array<uint8_t, 64> scores_{};
+  // Moving average of the duration of waits.
+  Duration mean_wait_;
   Duration total_wait_time_{};
 };
 
