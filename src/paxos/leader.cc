@@ -12,6 +12,10 @@ constexpr uint64_t kQuorumTimeoutTicks = 2 * kElectionTimeoutTicks;
 constexpr size_t kMaxAcceptBytes = 1 * kMiB;
 constexpr size_t kMaxPendingAppendCount = 4;
 
+// While an append to a peer is pending, a smaller one waits for it. The peer writes one record at a
+// time, so the wait costs a round trip at most, and saves most messages of a busy leader.
+constexpr uint64_t kMinPipelinedBytes = 256 * kKiB;
+
 // A learner that lags by more entries would delay commits if it became a member.
 constexpr LogIndex kMaxLearnerLag = 16'384;
 
@@ -196,7 +200,9 @@ void Leader::AddPeerRequests(Peer& peer, bool announces_commit_index,
     outbox.push_back(MakeAccept(peer, 0));
   }
   while (!peer.is_probing && peer.sent_index < log.GetLastIndex() &&
-         peer.pending_append_count < kMaxPendingAppendCount) {
+         (peer.pending_append_count == 0 ||
+          (peer.pending_append_count < kMaxPendingAppendCount &&
+           log.CountBytesAfter(peer.sent_index) >= kMinPipelinedBytes))) {
     ++peer.pending_append_count;
     outbox.push_back(MakeAccept(peer, kMaxAcceptBytes));
   }

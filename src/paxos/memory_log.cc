@@ -69,6 +69,10 @@ const LogEntry& MemoryLog::GetEntry(LogIndex index) const {
   return entries_[index - base_index_ - 1];
 }
 
+uint64_t MemoryLog::CountBytesAfter(LogIndex index) const {
+  return end_offsets_.back() - end_offsets_[index - base_index_];
+}
+
 bool MemoryLog::Contains(LogPosition position) const {
   return position.index >= base_index_ && position.index <= GetLastIndex() &&
          GetPosition(position.index) == position;
@@ -83,6 +87,7 @@ LogIndex MemoryLog::Append(LogEntry entry) {
     if (control.has_membership()) memberships_[index] = Decode(control.membership());
   }
   memory_bytes_ += entry.GetMemoryBytes();
+  end_offsets_.push_back(end_offsets_.back() + kPrefixBytes + entry.bytes.size());
   entries_.push_back(std::move(entry));
   return index;
 }
@@ -90,6 +95,7 @@ LogIndex MemoryLog::Append(LogEntry entry) {
 LogIndex MemoryLog::ReadSpan(LogIndex previous_index, size_t max_bytes, wire::LogSpan& span) const {
   *span.mutable_previous() = Encode(GetPosition(previous_index));
   std::string& bytes = *span.mutable_entries();
+  bytes.reserve(std::min<uint64_t>(CountBytesAfter(previous_index), max_bytes));
   LogIndex index = previous_index;
   while (index < GetLastIndex() && bytes.size() < max_bytes) {
     const LogEntry& entry = GetEntry(++index);
@@ -121,6 +127,7 @@ std::optional<MemoryLog::MergeResult> MemoryLog::Merge(const wire::LogSpan& span
 void MemoryLog::Reset(LogPosition base, Membership membership) {
   base_index_ = base.index;
   entries_.clear();
+  end_offsets_ = {0};
   memory_bytes_ = 0;
   ballots_ = {{base.index, base.ballot}};
   memberships_ = {{base.index, std::move(membership)}};
@@ -130,6 +137,7 @@ void MemoryLog::PopFront() {
   memory_bytes_ -= entries_.front().GetMemoryBytes();
   const bool is_control = entries_.front().is_control;
   entries_.pop_front();
+  end_offsets_.pop_front();
   ++base_index_;
   if (!is_control) return;
   ballots_.erase(ballots_.begin(), FindLatest(ballots_, base_index_));
@@ -150,6 +158,7 @@ void MemoryLog::TruncateAfter(LogIndex index) {
   while (GetLastIndex() > index) {
     memory_bytes_ -= entries_.back().GetMemoryBytes();
     entries_.pop_back();
+    end_offsets_.pop_back();
   }
   ballots_.erase(ballots_.upper_bound(index), ballots_.end());
   memberships_.erase(memberships_.upper_bound(index), memberships_.end());

@@ -45,6 +45,9 @@ class MemoryLog {
   LogIndex GetLastBallotIndex() const { return ballots_.rbegin()->first; }
   LogIndex GetLastMembershipIndex() const { return memberships_.rbegin()->first; }
 
+  // Returns the size of the entries after `index` in a LogSpan. `index` is as for GetPosition().
+  uint64_t CountBytesAfter(LogIndex index) const;
+
   bool Contains(LogPosition position) const;
 
   LogIndex Append(LogEntry entry);
@@ -78,6 +81,8 @@ class MemoryLog {
 
   LogIndex base_index_ = 0;
   std::deque<LogEntry> entries_;
+  // For the base and each entry: the size in a LogSpan of the entries up to it, plus a constant.
+  std::deque<uint64_t> end_offsets_;
   uint64_t memory_bytes_ = 0;
   // Both have a key at or before `base_index_`.
   std::map<LogIndex, Ballot> ballots_;
