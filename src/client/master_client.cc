@@ -27,9 +27,10 @@ constexpr RequestBudget::Limits kProbeLimits = {.capacity = 16, .tokens_per_seco
 constexpr Duration kMinPostponement = 50ms;
 constexpr Duration kMaxPostponement = 250ms;
 
-// The weight of a request that is pending at the leader. A follower's reply includes a round trip
-// to the leader, so equal weights would send most queries to the master that is already busiest.
-constexpr size_t kLeaderCost = 32;
+// Queries move to another master, which may need a new connection, for this many pending calls.
+constexpr size_t kPendingCallsPerCost = 2;
+// The leader executes every mutation and takes part in every quorum check.
+constexpr size_t kLeaderCost = 16;
 
 // A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
 constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
@@ -177,10 +178,12 @@ size_t MasterClient::ChooseQueryMaster() {
   const TimePoint now = runtime_.GetTime();
   const auto get_cost = [&](size_t index) {
     return std::tuple(masters_[index].avoided_until > now,
-                      masters_[index].pending_count * (index == leader_index_ ? kLeaderCost : 1));
+                      masters_[index].pending_count / kPendingCallsPerCost +
+                          (index == leader_index_ ? kLeaderCost : 0));
   };
-  const size_t first_index = query_index_;
-  for (size_t step = 1; step < masters_.size(); ++step) {
+  // A fixed order would send the clients that leave one master to the same other one.
+  const size_t first_index = runtime_.GetRandomBelow(masters_.size());
+  for (size_t step = 0; step < masters_.size(); ++step) {
     const size_t index = (first_index + step) % masters_.size();
     if (get_cost(index) < get_cost(query_index_)) query_index_ = index;
   }
