@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kRecordBytes = 4 * kMiB;
 
+constexpr uint32_t kCommitsPerSpareChunk = 4;
+
 // A prime above any file count, which spreads the popular files over the directories.
 constexpr uint64_t kRankMultiplier = 2'654'435'761;
 
@@ -35,7 +37,9 @@ Task<absl::Status> TeamClient::SendMutation() {
   const std::string path = GetPath(ChooseFile());
   while (true) {
     CO_RETURN_IF_ERROR(co_await WaitForIdleChunk());
+    ++pending_commit_count_;
     const absl::Status status = co_await CommitRecord(path);
+    --pending_commit_count_;
     if (GetReason(status) != ErrorReason::kChunkSealed) co_return status;
   }
 }
@@ -92,7 +96,8 @@ Task<absl::Status> TeamClient::WaitForIdleChunk() {
   ++waiting_commit_count_;
   const Semaphore::Permit lock = co_await allocation_mutex_.Acquire();
   proto::MutationRequest request;
-  request.mutable_allocate_chunks()->set_count(waiting_commit_count_--);
+  request.mutable_allocate_chunks()->set_count(waiting_commit_count_-- +
+                                               pending_commit_count_ / kCommitsPerSpareChunk);
   if (!idle_chunks_.empty()) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(
       const proto::MutationResponse response,

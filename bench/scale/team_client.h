@@ -40,9 +40,11 @@ class TeamClient : public MetadataLoadClient {
   uint64_t expected_team_bytes_ = 0;
   // The open chunks that have no commit in flight.
   std::vector<proto::ChunkSummary> idle_chunks_;
-  // As in the client library, one allocation serves all commits that are waiting.
+  // As in the client library, one allocation serves all commits that are waiting, and a busy
+  // client allocates spare chunks.
   Semaphore allocation_mutex_{context_.runtime, 1};
   uint32_t waiting_commit_count_ = 0;
+  uint32_t pending_commit_count_ = 0;
 };
 
 }  // namespace rackfs::scale
