@@ -27,6 +27,11 @@ constexpr Duration kRepairAnnouncementDuration = 2s;
 constexpr uint64_t kServersPerReplyStride = 1000;
 constexpr uint64_t kMaxReplyStride = 8;
 
+// In a large cluster heartbeats accumulate in the socket, which saves a wakeup or polling for each.
+constexpr size_t kMinCoalescingServerCount = 1000;
+constexpr Duration kCoalescingDelay = 1ms;
+constexpr Duration kMinEmptyReceiveTime = 10us;
+
 // The previous boot of a name, which a clone leaves running, is ignored for this long after the
 // first heartbeat of a new one. Otherwise it could hide the new one from every refresh.
 constexpr Duration kNewBootExposureTime = 250ms;
@@ -83,7 +88,16 @@ void HeartbeatReceiver::AnnounceRepair() {
 }
 
 Task<> HeartbeatReceiver::ReceiveHeartbeats() {
-  for (;; ++received_count_) HandleDatagram(co_await socket_->Receive());
+  while (true) {
+    const TimePoint start_time = runtime_.GetTime();
+    const Datagram datagram = co_await socket_->Receive();
+    const bool was_socket_empty = runtime_.GetTime() - start_time >= kMinEmptyReceiveTime;
+    HandleDatagram(datagram);
+    ++received_count_;
+    if (was_socket_empty && senders_.size() >= kMinCoalescingServerCount) {
+      co_await runtime_.Sleep(kCoalescingDelay);
+    }
+  }
 }
 
 Task<> HeartbeatReceiver::AdvanceListeningTime() {
