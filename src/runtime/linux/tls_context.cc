@@ -54,11 +54,13 @@ std::string EncodeProtocol(std::string_view protocol) {
 
 int SelectProtocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_bytes,
                    const unsigned char* offered, unsigned int offered_bytes, void* /*argument*/) {
-  const std::string supported = EncodeProtocol(GetCredentials(ssl).protocol);
-  // The result points into the first list, which outlives this call.
+  const std::string_view protocol = GetCredentials(ssl).protocol;
+  const std::string supported = EncodeProtocol(protocol);
   const int result = SSL_select_next_proto(
       const_cast<unsigned char**>(selected), selected_bytes, offered, offered_bytes,
       reinterpret_cast<const unsigned char*>(supported.data()), supported.size());
+  // The result may point into either list, and `supported` does not outlive this call.
+  *selected = reinterpret_cast<const unsigned char*>(protocol.data());
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
