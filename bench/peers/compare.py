@@ -22,6 +22,7 @@ from systems import SYSTEMS, MooseFs, System, run_program  # noqa: E402
 
 WORKLOADS = ["single", "parallel", "append", "range", "small", "empty"]
 UNSUPPORTED_WORKLOADS = {("rackfs-s3", "append"), ("seaweedfs-blob", "empty")}
+SIZE_FACTORS = {"parallel": 2, "range": 0.25}
 MAX_REPAIR_SECONDS = 120
 
 # The interface, the name of the figure and its value.
@@ -40,22 +41,22 @@ def extract_samples(interface: str, report: dict[str, Any]) -> Iterator[Sample]:
             yield interface, f"{phase} per s", result["operations_per_second"]
 
 
-def measure_roofline(parent_directory: str) -> Iterator[Sample]:
+def measure_roofline(arguments: argparse.Namespace) -> Iterator[Sample]:
     """Direct I/O on new files. A replicated write can reach a third of the device's rate."""
-    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         for direction, copy_count in (("write", 3), ("read", 1)):
             report = json.loads(run_program(
                 "fio", "--name=roofline", f"--directory={directory}", f"--rw={direction}",
-                "--bs=4M", "--direct=1", "--numjobs=16", "--size=256M", "--fallocate=none",
-                "--end_fsync=1", "--group_reporting", "--output-format=json"))
+                "--bs=4M", "--direct=1", "--numjobs=16", f"--size={arguments.size_mib // 4}M",
+                "--fallocate=none", "--end_fsync=1", "--group_reporting", "--output-format=json"))
             rate = report["jobs"][0][direction]["bw_bytes"] / copy_count
             yield "roofline", f"{direction} MB/s", round(rate / 1e6)
 
 
 @contextlib.contextmanager
-def run_system(name: str, parent_directory: str, rack_count: int) -> Iterator[System]:
-    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
-        system = SYSTEMS[name](Path(directory, "data"), rack_count)
+def run_system(name: str, arguments: argparse.Namespace, rack_count: int) -> Iterator[System]:
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+        system = SYSTEMS[name](Path(directory, "data"), rack_count, arguments.size_mib)
         system.directory.mkdir()
         try:
             system.start_cluster()
@@ -65,14 +66,14 @@ def run_system(name: str, parent_directory: str, rack_count: int) -> Iterator[Sy
 
 
 def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
-    with run_system(name, arguments.directory, rack_count=3) as system:
+    with run_system(name, arguments, rack_count=3) as system:
         command = system.interfaces[name]
         for workload in arguments.workloads:
             if (name, workload) in UNSUPPORTED_WORKLOADS:
                 continue
             # One stream gets more objects in flight from the peers that stripe files.
             is_striped = workload == "single" and {"rados", "blob"} & set(command)
-            size = {"parallel": "2GiB", "range": "256MiB"}.get(workload, "1GiB")
+            size = f"{arguments.size_mib * SIZE_FACTORS.get(workload, 1):.0f}MiB"
             yield from extract_samples(name, json.loads(run_program(
                 *command, "--json", f"--workload={workload}", f"--size={size}",
                 f"--duration={arguments.duration}", *(["--depth=16"] if is_striped else []))))
@@ -80,9 +81,9 @@ def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Samp
 
 def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
     """Runs the mixed load from the loss of one of four racks until full redundancy."""
-    with run_system(name, arguments.directory, rack_count=4) as system:
+    with run_system(name, arguments, rack_count=4) as system:
         command = [*map(str, system.interfaces[name]), "--json", "--workload=mixed",
-                   "--duration=1h"]
+                   f"--size={arguments.size_mib}MiB", "--duration=1h"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
             assert load.stderr is not None
             try:
@@ -101,7 +102,7 @@ def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Samp
 
 
 def measure_round(arguments: argparse.Namespace) -> Iterator[Sample]:
-    yield from measure_roofline(arguments.directory)
+    yield from measure_roofline(arguments)
     measure_system = measure_rack_loss if arguments.rack_loss else measure_workloads
     for name in arguments.systems or (["rackfs", "ceph"] if arguments.rack_loss else SYSTEMS):
         yield from measure_system(name, arguments)
@@ -114,12 +115,24 @@ def enter_private_namespaces() -> None:
                               sys.executable, *sys.argv])
     run_program("ip", "link", "set", "lo", "up")
     run_program("ip", "address", "add", MooseFs.NETWORK, "dev", "lo")
+    # rackfs selects Reno for connections within a host, so the peers get it too.
+    Path("/proc/sys/net/ipv4/tcp_congestion_control").write_text("reno")
+
+
+def print_table(results: dict[tuple[str, str], list[float]]) -> None:
+    """Prints a row for each figure and a column for each interface, separated by tabs."""
+    interfaces = list(dict.fromkeys(interface for _, interface in results))
+    print("figure", *interfaces, sep="\t")
+    for figure in dict.fromkeys(figure for figure, _ in results):
+        print(figure, *(",".join(map(str, results.get((figure, interface), []))) or "-"
+                        for interface in interfaces), sep="\t")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", default="/var/tmp", help="on ext4 or tmpfs; needs 30 GB")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--size-mib", type=int, default=1024, help="of the file of one stream")
     parser.add_argument("--duration", default="1s", help="of each phase with small operations")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
@@ -133,8 +146,7 @@ def main() -> None:
         for interface, figure, value in measure_round(arguments):
             print(interface, figure, value, sep="\t", file=sys.stderr)
             results[figure, interface].append(value)
-    for (figure, interface), values in sorted(results.items()):
-        print(f"{figure:22}{interface:18}", *values)
+    print_table(results)
 
 
 if __name__ == "__main__":

@@ -40,11 +40,13 @@ def write_settings(path: Path, header: str = "", /, **settings: object) -> Path:
 
 
 class System:
-    """A cluster in `directory`. `interfaces` maps names to commands that run the workloads."""
+    """A cluster in `directory`. `interfaces` maps names to commands that run the workloads.
+    `size_mib` is the scale of those workloads."""
 
-    def __init__(self, directory: Path, rack_count: int) -> None:
+    def __init__(self, directory: Path, rack_count: int, size_mib: int) -> None:
         self.directory = directory
         self.rack_count = rack_count
+        self.server_capacity_mib = max(3 * size_mib, 640)
         self.server_count = 2 * rack_count
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
@@ -130,7 +132,6 @@ class Ceph(System):
     a rack is down, as is its default."""
 
     GROUP_COUNT = 128
-    OSD_MIB = 3072
 
     def run_ceph(self, *arguments: object) -> Any:
         output = run_program("/usr/bin/python3", "/usr/bin/ceph", "--conf", self.config_file,
@@ -144,7 +145,8 @@ class Ceph(System):
             mon_host="v2:127.0.0.1:3300", public_addr="127.0.0.1", cluster_addr="127.0.0.1",
             ms_bind_msgr1="false", mgr_initial_modules="iostat", log_file="/dev/null",
             mon_cluster_log_file="/dev/null", run_dir=self.directory, crash_dir=self.directory,
-            osd_pool_default_pg_autoscale_mode="off", bluestore_block_size=self.OSD_MIB << 20,
+            osd_pool_default_pg_autoscale_mode="off",
+            bluestore_block_size=self.server_capacity_mib << 20,
             bluestore_debug_enforce_settings="ssd", osd_op_num_shards=8,
             osd_op_num_threads_per_shard=2,
             **{f"{role}_data": self.directory / "$name" for role in ("mon", "mgr", "osd")},
@@ -177,7 +179,8 @@ class Ceph(System):
         osd = f"ceph-osd --conf={self.config_file} --id={index}"
         self.start_process(f"server{index}", "sh", "-ec", f"""
             mkdir osd.{index}
-            dd if=/dev/zero of=osd.{index}/block bs=1M count={self.OSD_MIB} oflag=direct conv=fsync
+            dd if=/dev/zero of=osd.{index}/block bs=1M count={self.server_capacity_mib} \
+                oflag=direct conv=fsync
             {osd} --mkfs --osd-uuid={osd_id}
             exec {osd} --foreground --crush-location 'root=default rack=r{index // 2} host=h{index}'
             """)
