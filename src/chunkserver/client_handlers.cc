@@ -69,25 +69,27 @@ absl::Status WithFailedDisk(absl::Status status, DiskId disk_id) {
   return WithDetail(std::move(status), ErrorDetail::kDiskId, disk_id);
 }
 
-// Verifies the frame and queues it. Does not suspend, so frames are queued in their arrival order.
-absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
+// Verifies the frame and queues it. Frames are queued in their arrival order.
+// `context` and `request` must outlive the task.
+Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
     ServerContext& server, const RequestContext& context, DiskId disk_id, ChunkId chunk_id,
     const Message<proto::WriteChunkRequest>& request) {
   const uint64_t offset = request.header.offset();
-  ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(disk_id));
-  ASSIGN_OR_RETURN(
-      BufferTicket ticket,
-      disk->AdmitClientRequest(server, context, std::max(request.payload.size(), kSectorBytes)));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(disk_id));
+  CO_ASSIGN_OR_RETURN(BufferTicket ticket,
+                      co_await disk->AdmitClientRequest(
+                          server, context, std::max(request.payload.size(), kSectorBytes)));
   const std::vector<uint32_t> checksums = ComputeBlockChecksums(offset, request.payload.GetView());
   if (!std::ranges::equal(checksums, request.header.block_crc32cs())) {
-    return absl::DataLossError(
+    co_return absl::DataLossError(
         absl::StrFormat("frame does not match its checksums: chunk_id=%016x offset=%d length=%d",
                         chunk_id, offset, request.payload.size()));
   }
-  RETURN_IF_ERROR(disk->monitor.ReserveSpace(request.payload.size() + kSectorBytes));
-  ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer, disk->store.GetWriter(chunk_id, offset));
-  RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
-  return writer;
+  CO_RETURN_IF_ERROR(disk->monitor.ReserveSpace(request.payload.size() + kSectorBytes));
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer,
+                      disk->store.GetWriter(chunk_id, offset));
+  CO_RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
+  co_return writer;
 }
 
 Task<WriteResult> ForwardFrame(ServerContext& server, proto::ReplicaLocation next_replica,
@@ -116,7 +118,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   }
   const auto replica_index = static_cast<int>(request.header.replica_index());
   const DiskId disk_id = grant.replicas(replica_index).disk_id();
-  const auto writer = QueueFrame(server, context, disk_id, grant.chunk_id(), request);
+  const auto writer = co_await QueueFrame(server, context, disk_id, grant.chunk_id(), request);
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
 
   std::optional<Promise<WriteResult>> downstream;
@@ -152,17 +154,19 @@ struct AdmittedRead {
   BufferTicket buffer_ticket;
 };
 
+// `context` and `request` must outlive the task.
 template <typename Request>
-absl::StatusOr<AdmittedRead> AdmitRead(ServerContext& server, const RequestContext& context,
-                                       const Request& request, uint64_t max_length,
-                                       uint64_t buffer_bytes) {
-  RETURN_IF_ERROR(ValidateRange(request.offset(), request.length(), max_length));
-  ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
-                   CheckToken(server, request.read_token(), proto::ChunkGrant::OPERATION_READ,
-                              request.offset(), request.length()));
-  ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
-  ASSIGN_OR_RETURN(BufferTicket ticket, disk->AdmitClientRequest(server, context, buffer_bytes));
-  return AdmittedRead{disk, grant.chunk_id(), std::move(ticket)};
+Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const RequestContext& context,
+                                             const Request& request, uint64_t max_length,
+                                             uint64_t buffer_bytes) {
+  CO_RETURN_IF_ERROR(ValidateRange(request.offset(), request.length(), max_length));
+  CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
+                      CheckToken(server, request.read_token(), proto::ChunkGrant::OPERATION_READ,
+                                 request.offset(), request.length()));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
+  CO_ASSIGN_OR_RETURN(BufferTicket ticket,
+                      co_await disk->AdmitClientRequest(server, context, buffer_bytes));
+  co_return AdmittedRead{disk, grant.chunk_id(), std::move(ticket)};
 }
 
 uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
@@ -176,8 +180,9 @@ uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
     ServerContext& server, RequestContext context, Message<proto::ReadChunkRequest> request) {
   const proto::ReadChunkRequest& header = request.header;
-  CO_ASSIGN_OR_RETURN(const AdmittedRead read, AdmitRead(server, context, header, kMaxFrameBytes,
-                                                         EstimateReadBytes(header)));
+  CO_ASSIGN_OR_RETURN(
+      const AdmittedRead read,
+      co_await AdmitRead(server, context, header, kMaxFrameBytes, EstimateReadBytes(header)));
   CO_ASSIGN_OR_RETURN(BlockRange range,
                       co_await read.disk->store.ReadRange(read.chunk_id, header.offset(),
                                                           header.length(), IoPriority::kClient));
@@ -188,8 +193,9 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
 Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
     ServerContext& server, RequestContext context, Message<proto::CheckRangeRequest> request) {
   const proto::CheckRangeRequest& header = request.header;
-  CO_ASSIGN_OR_RETURN(const AdmittedRead read, AdmitRead(server, context, header, kMaxChunkBytes,
-                                                         EstimateCheckBytes(header)));
+  CO_ASSIGN_OR_RETURN(
+      const AdmittedRead read,
+      co_await AdmitRead(server, context, header, kMaxChunkBytes, EstimateCheckBytes(header)));
   ReplicaStore& store = read.disk->store;
   CO_ASSIGN_OR_RETURN(const auto replica, co_await store.GetReplica(read.chunk_id));
   Message<proto::CheckRangeResponse> reply;

@@ -7,6 +7,14 @@
 namespace rackfs {
 namespace {
 
+// The cost is the size of a request, and at least one block.
+constexpr FairQueue::Limits kQueueLimits = {.base_cost = 4 * kMiB, .target_delay = 100ms};
+
+struct ClientAdmission {
+  AdmissionController::Ticket ticket;
+  FairQueue::Permit permit;
+};
+
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
@@ -32,6 +40,7 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       device(server.runtime, *disk),
       client_buffers(server.runtime,
                      {.max_running_count = server.limits.request_bytes / kSectorBytes}),
+      client_queue(server.runtime, kQueueLimits),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
       background_cap(server.runtime, GetBackgroundCap(server.options.settings,
@@ -52,20 +61,25 @@ void ServedDisk::StartBackgroundTasks() {
   device.GetRuntime().Spawn(store.RetryRemovals());
 }
 
-absl::StatusOr<BufferTicket> ServedDisk::AdmitClientRequest(const ServerContext& server,
-                                                            const RequestContext& context,
-                                                            uint64_t bytes) {
-  RETURN_IF_ERROR(monitor.CheckResponsive());
+Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,
+                                                                  RequestContext context,
+                                                                  uint64_t bytes) {
+  CO_RETURN_IF_ERROR(monitor.CheckResponsive());
   client_buffers.SetMaxBytes(ComputeClientBufferLimit(server, *this));
-  auto ticket = std::make_shared<AdmissionController::Ticket>();
-  if (client_buffers
-          .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server, *ticket)
-          .ok()) {
-    return ticket;
+  auto admission = std::make_shared<ClientAdmission>();
+  if (!client_buffers
+           .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server,
+                    admission->ticket)
+           .ok()) {
+    co_return MakeOverloadedError(
+        absl::StrFormat("disk is overloaded: path=%s queued_bytes=%d", path,
+                        client_buffers.GetBytesInFlight()),
+        std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
   }
-  return MakeOverloadedError(absl::StrFormat("disk is overloaded: path=%s queued_bytes=%d", path,
-                                             client_buffers.GetBytesInFlight()),
-                             std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
+  CO_ASSIGN_OR_RETURN(admission->permit,
+                      co_await client_queue.Acquire(context.team_id, std::max(bytes, kBlockBytes),
+                                                    context.deadline));
+  co_return admission;
 }
 
 Task<absl::StatusOr<RateLimiter::Permit>> ServedDisk::AdmitRepairIo(uint64_t bytes,

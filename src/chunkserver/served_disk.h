@@ -9,6 +9,7 @@
 #include "chunkserver/replica_store.h"
 #include "chunkserver/replica_writer.h"
 #include "chunkserver/resource_limits.h"
+#include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace rackfs {
@@ -29,8 +30,9 @@ struct ServedDisk {
   void StartBackgroundTasks();
 
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
-  absl::StatusOr<BufferTicket> AdmitClientRequest(const ServerContext& server,
-                                                  const RequestContext& context, uint64_t bytes);
+  // Then waits in `client_queue`. The calls of one team return in order.
+  Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
+                                                        RequestContext context, uint64_t bytes);
 
   // Waits until a repair may read or write `bytes` within the background cap of the disk.
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
@@ -40,6 +42,7 @@ struct ServedDisk {
   const std::shared_ptr<Disk> disk;
   Device device;
   AdmissionController client_buffers;
+  FairQueue client_queue;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;

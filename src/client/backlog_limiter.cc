@@ -15,10 +15,11 @@ constexpr double kFastLatencyFactor = 0.25;
 constexpr double kIntervalFactor = 0.25;
 constexpr double kSmoothingFactor = 3;
 // The time without a success that is an outage, and not a gap between batches of replies.
-constexpr double kStallFactor = 6;
+constexpr double kStallFactor = 2.8;
 
-// The first refusal needs a longer queue, so that clients beside a flood see none.
-constexpr double kFirstRefusalFactor = 4;
+// The first refusal needs a longer queue, so that clients beside a flood see none. It exceeds
+// kStallFactor, so that an outage is recognized before it causes a refusal.
+constexpr double kFirstRefusalFactor = 3;
 
 // A refusal by a server multiplies the limit by the first, and each interval by the second.
 constexpr double kDecreaseFactor = 0.5;
@@ -52,17 +53,25 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
     return false;
   }
   ++pending_count_;
-  if (IsInBurst(now)) burst_count_ = pending_count_;
+  if (IsInBurst(now)) {
+    tolerated_count_ = pending_count_;
+  } else if (delay_limit_ == kUnlimited) {
+    tolerated_count_ = std::max(tolerated_count_, pending_count_);
+  }
   return true;
 }
 
 double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
   const auto base_count = static_cast<double>(limits_.base_count);
-  const double factor = IsRefusing(now) ? 1 : kFirstRefusalFactor;
-  if (delay_limit_ != kUnlimited) return factor * (base_count + delay_limit_);
+  const auto tolerated_count = static_cast<double>(tolerated_count_);
+  if (delay_limit_ != kUnlimited) {
+    const double limit = base_count + delay_limit_;
+    return IsRefusing(now) ? limit : std::max(tolerated_count, kFirstRefusalFactor * limit);
+  }
   if (IsInBurst(now)) return kUnlimited;
   // A flood can delay the first replies for long. Unlike an outage, it raises the arrival rate.
-  return std::max(static_cast<double>(burst_count_),
+  const double factor = IsRefusing(now) ? 1 : kFirstRefusalFactor;
+  return std::max(tolerated_count,
                   factor * (base_count + previous_rate_ * ToSeconds(now - backlog_start_time_)));
 }
 

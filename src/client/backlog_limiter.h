@@ -6,6 +6,7 @@
 #include <absl/status/status.h>
 
 #include "client/retry.h"
+#include "common/decaying_sum.h"
 #include "common/status.h"
 #include "runtime/runtime.h"
 
@@ -26,8 +27,8 @@ class BacklogLimiter {
     Duration target_delay;
     uint64_t base_count;
   };
-  static constexpr Limits kMetadataLimits = {.target_delay = 100ms, .base_count = 256};
-  static constexpr Limits kDataLimits = {.target_delay = 200ms, .base_count = 16};
+  static constexpr Limits kMetadataLimits = {.target_delay = 150ms, .base_count = 384};
+  static constexpr Limits kDataLimits = {.target_delay = 300ms, .base_count = 16};
 
   BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Limits limits);
 
@@ -70,8 +71,8 @@ class BacklogLimiter {
   // When the pending operations last reached base_count, and the successes per second until then.
   TimePoint backlog_start_time_;
   double previous_rate_ = 0;
-  // The pending operations shortly after that time.
-  uint64_t burst_count_ = 0;
+  // The peak of the pending operations in a burst or an outage since then, which may drain.
+  uint64_t tolerated_count_ = 0;
   DecayingSum recent_successes_;
   TimePoint last_success_time_;
   TimePoint interval_start_time_;

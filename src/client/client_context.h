@@ -48,8 +48,8 @@ struct ClientContext {
   // May be null.
   FetchWorkers* const fetch_workers;
   RpcClient rpc{runtime, MakeRpcOptions(config)};
-  RequestBudget retry_budget{
-      runtime, {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 20}};
+  RequestBudget retry_budget{runtime,
+                             {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2}};
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
   // Streams are exempt: their windows bound their backlog.

@@ -14,7 +14,7 @@ namespace {
 // How long a request waits for one master before it is also sent to the next.
 constexpr Duration kLeaderFailoverDelay = 250ms;
 constexpr Duration kMinQueryFailoverDelay = 50ms;
-constexpr Duration kMaxQueryFailoverDelay = 1s;
+constexpr Duration kMaxFailoverDelay = 1s;
 
 // Doubles after each attempt that expires.
 constexpr Duration kInitialAttemptTimeout = 2s;
@@ -31,6 +31,12 @@ constexpr Duration kMaxPostponement = 250ms;
 constexpr size_t kPendingCallsPerCost = 2;
 // The leader executes every mutation and takes part in every quorum check.
 constexpr size_t kLeaderCost = 16;
+// A master that was passed over but has answered since still serves a client with a long backlog.
+constexpr size_t kSlowMasterCost = 4;
+
+// The cost of a call or a batch is 1.
+constexpr FairQueue::Limits kCallWindowLimits = {
+    .base_cost = 64, .target_delay = 250ms, .limits_single_flow = true};
 
 // A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
 constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
@@ -177,9 +183,13 @@ absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response
 size_t MasterClient::ChooseQueryMaster() {
   const TimePoint now = runtime_.GetTime();
   const auto get_cost = [&](size_t index) {
-    return std::tuple(masters_[index].avoided_until > now,
-                      masters_[index].pending_count / kPendingCallsPerCost +
-                          (index == leader_index_ ? kLeaderCost : 0));
+    const Master& master = masters_[index];
+    const bool is_avoided = master.avoided_until > now;
+    const bool is_silent =
+        is_avoided && master.answer_time + kQueryAvoidanceTime <= master.avoided_until;
+    return std::tuple(is_silent, master.pending_count / kPendingCallsPerCost +
+                                     (index == leader_index_ ? kLeaderCost : 0) +
+                                     (is_avoided ? kSlowMasterCost : 0));
   };
   // A fixed order would send the clients that leave one master to the same other one.
   const size_t first_index = runtime_.GetRandomBelow(masters_.size());
@@ -200,7 +210,8 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
   }
 }
 
-MasterClient::Route::Route(Runtime& runtime) : probe_budget(runtime, kProbeLimits) {}
+MasterClient::Route::Route(Runtime& runtime)
+    : probe_budget(runtime, kProbeLimits), call_window(runtime, kCallWindowLimits) {}
 
 MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options)
     : client_(client),
@@ -208,7 +219,7 @@ MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCa
       route_(needs_leader ? client.leader_route_ : client.query_route_),
       options_(options),
       start_time_(client.runtime_.GetTime()),
-      deadline_(options.deadline.value_or(start_time_ + client.timeout_)),
+      deadline_(*options.deadline),
       target_index_(needs_leader ? client.leader_index_ : client.ChooseQueryMaster()),
       attempt_time_(start_time_),
       attempt_timeout_(kInitialAttemptTimeout) {}
@@ -221,13 +232,27 @@ bool MasterClient::Call::IsAttemptDue() const {
   return !IsExhausted() && client_.runtime_.GetTime() >= attempt_time_;
 }
 
+Duration MasterClient::Call::GetFailoverDelay() const {
+  return std::clamp(2 * route_.latency.GetUpperBound(),
+                    needs_leader_ ? kLeaderFailoverDelay : kMinQueryFailoverDelay,
+                    kMaxFailoverDelay);
+}
+
+bool MasterClient::Call::IsQueuedAtMaster(TimePoint now) const {
+  if (!awaited_index_) return false;
+  const TimePoint start_time = start_times_[*awaited_index_];
+  const TimePoint answer_time = client_.masters_[*awaited_index_].answer_time;
+  // The delay can have grown since the attempt.
+  if (answer_time <= start_time) return now < start_time + GetFailoverDelay();
+  return now < answer_time + std::max(GetFailoverDelay(), kLeaderFailoverDelay);
+}
+
 bool MasterClient::Call::AdmitAttempt() {
   const TimePoint now = client_.runtime_.GetTime();
-  // A master that is still answering has this request in its queue, and a copy would only add load.
-  const bool is_queued =
-      awaited_index_ && client_.masters_[*awaited_index_].answer_time >
-                            std::max(start_times_[*awaited_index_], now - kLeaderFailoverDelay);
-  if (!is_queued && known_success_count_ != route_.success_count) {
+  const bool is_queued = IsQueuedAtMaster(now);
+  const bool has_alternative = known_success_count_ != route_.success_count &&
+                               awaited_index_ != route_.successful_master_index;
+  if (!is_queued && has_alternative) {
     if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
     return true;
   }
@@ -256,10 +281,7 @@ TimePoint MasterClient::Call::RecordAttempt() {
   start_times_[target_index_] = now;
   awaited_index_ = target_index_;
   target_index_ = (target_index_ + 1) % client_.masters_.size();
-  attempt_time_ =
-      now + (needs_leader_ ? kLeaderFailoverDelay
-                           : std::clamp(2 * client_.query_latency_.GetUpperBound(),
-                                        kMinQueryFailoverDelay, kMaxQueryFailoverDelay));
+  attempt_time_ = now + GetFailoverDelay();
   return std::min(deadline_, now + attempt_timeout_);
 }
 
@@ -271,12 +293,9 @@ void MasterClient::Call::SkipTarget() {
 void MasterClient::Call::RecordSuccess(size_t master_index) {
   ++route_.success_count;
   route_.successful_master_index = master_index;
-  if (needs_leader_) {
-    client_.leader_index_ = master_index;
-  } else {
-    // The late reply of a master that was passed over does not count.
-    client_.query_latency_.RecordLatency(client_.runtime_.GetTime() - start_times_[master_index]);
-  }
+  if (needs_leader_) client_.leader_index_ = master_index;
+  // The late reply of a master that was passed over does not count.
+  route_.latency.RecordLatency(client_.runtime_.GetTime() - start_times_[master_index]);
 }
 
 void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& error) {

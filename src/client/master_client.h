@@ -14,6 +14,7 @@
 #include "client/retry.h"
 #include "protocol/master_methods.h"
 #include "rackfs/client_config.h"
+#include "rpc/fair_queue.h"
 #include "rpc/rpc_client.h"
 
 namespace rackfs {
@@ -65,6 +66,9 @@ class MasterClient {
     explicit Route(Runtime& runtime);
 
     RequestBudget probe_budget;
+    // Keeps a backlog in the client, where it costs the masters nothing. Each method is a flow.
+    FairQueue call_window;
+    LatencyEstimator latency{50ms};
     uint64_t success_count = 0;
     size_t successful_master_index = 0;
   };
@@ -95,6 +99,9 @@ class MasterClient {
     absl::Status GetError() const;
 
    private:
+    Duration GetFailoverDelay() const;
+    // True if the awaited master is probably busy and not lost, so that a copy would only add load.
+    bool IsQueuedAtMaster(TimePoint now) const;
     void ChooseNextTarget(size_t master_index, const absl::Status& error);
 
     MasterClient& client_;
@@ -127,6 +134,11 @@ class MasterClient {
   Task<absl::StatusOr<Response>> CallMasters(Method<Request, Response> method, Request request,
                                              bool needs_leader, MasterCallOptions options) {
     CO_RETURN_IF_ERROR(ValidateStrings(request));
+    options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
+    Route& route = needs_leader ? leader_route_ : query_route_;
+    // After an error the deadline has passed, so the call is exhausted.
+    FairQueue::Permit permit =
+        (co_await route.call_window.Acquire(method.id, 1, *options.deadline)).value_or(nullptr);
     Call call(*this, needs_leader, options);
     AttemptSet<absl::StatusOr<Response>> attempts(runtime_);
     while (!call.IsExhausted() || (attempts.GetPendingCount() > 0 && call.NeedsPendingResults())) {
@@ -144,6 +156,9 @@ class MasterClient {
         call.RecordSuccess(completion->target_index);
         co_return std::move(completion->result);
       }
+      // A call that fails for a reason of its own must not block the others.
+      if (attempts.GetPendingCount() == 0 && !IsOverloaded(completion->result.status()))
+        permit.reset();
       call.RecordFailure(completion->target_index, completion->result.status());
     }
     co_return call.GetError();
@@ -184,7 +199,6 @@ class MasterClient {
   Route query_route_{runtime_};
   size_t leader_index_ = 0;
   size_t query_index_ = 0;
-  LatencyEstimator query_latency_{50ms};
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};

@@ -12,10 +12,16 @@ constexpr size_t kMaxBatchBytes = 32 * kKiB;
 // A request can fail this long before its own deadline, because its batch has the earliest one.
 constexpr Duration kMaxDeadlineDifference = 50ms;
 
-// Each pending batch beyond this count adds kDelayPerPendingBatch to the wait of the next one.
+// The wait of a batch doubles with each pending batch beyond kMaxUndelayedPendingCount.
 constexpr size_t kMaxUndelayedPendingCount = 1;
-constexpr Duration kDelayPerPendingBatch = 250us;
-constexpr Duration kMaxDelay = 20ms;
+constexpr Duration kMinDelay = 125us;
+constexpr size_t kMaxDoublingCount = 9;
+
+Duration ComputeDelay(size_t pending_count) {
+  if (pending_count <= kMaxUndelayedPendingCount) return 0s;
+  return kMinDelay *
+         (1 << std::min(pending_count - kMaxUndelayedPendingCount - 1, kMaxDoublingCount));
+}
 
 }  // namespace
 
@@ -40,10 +46,12 @@ std::shared_ptr<RequestBatcher::Batch> RequestBatcher::SelectBatch(
 }
 
 Task<> RequestBatcher::SendBatch(std::shared_ptr<Batch> batch) {
-  if (batch == open_batch_ && pending_batch_count_ > kMaxUndelayedPendingCount) {
-    const auto excess_count = static_cast<int>(pending_batch_count_ - kMaxUndelayedPendingCount);
-    co_await change_.Wait(runtime_.GetTime() +
-                          std::min(excess_count * kDelayPerPendingBatch, kMaxDelay));
+  const TimePoint start_time = runtime_.GetTime();
+  while (batch == open_batch_) {
+    const TimePoint send_time =
+        std::min(start_time + ComputeDelay(pending_batch_count_), *batch->options.deadline);
+    if (runtime_.GetTime() >= send_time) break;
+    co_await change_.Wait(send_time);
   }
   if (batch == open_batch_) open_batch_.reset();
   ++pending_batch_count_;

@@ -1,13 +1,14 @@
 #include "client/retry.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "common/status.h"
 #include "common/units.h"
 
 namespace rackfs {
 namespace {
+
+constexpr double kShortageTokenCount = 4;
 
 constexpr Duration kMinDelay = 10ms;
 
@@ -26,7 +27,7 @@ RequestBudget::RequestBudget(Runtime& runtime, Limits limits)
 bool RequestBudget::TryConsumeToken() {
   const TimePoint now = runtime_.GetTime();
   AddTokens(ToSeconds(now - std::exchange(refill_time_, now)) * limits_.tokens_per_second);
-  if (token_count_ < limits_.capacity * 15 / 16) ++shortage_count_;
+  if (token_count_ < limits_.capacity - kShortageTokenCount) ++shortage_count_;
   if (token_count_ < 1) return false;
   --token_count_;
   return true;
@@ -34,15 +35,6 @@ bool RequestBudget::TryConsumeToken() {
 
 void RequestBudget::AddTokens(double count) {
   token_count_ = std::min(limits_.capacity, token_count_ + count);
-}
-
-void DecayingSum::AddAmount(TimePoint now, double amount) {
-  value_ = GetValue(now) + amount;
-  update_time_ = now;
-}
-
-double DecayingSum::GetValue(TimePoint now) const {
-  return value_ * std::exp(-ToSeconds(now - update_time_));
 }
 
 Duration Backoff::GetNextDelay(Runtime& runtime, const absl::Status& error) {

@@ -22,7 +22,7 @@ class RequestBudget {
   void RecordSuccess() { AddTokens(limits_.tokens_per_success); }
   bool TryConsumeToken();
 
-  // Counts the requests for a token that found a sixteenth of the capacity used.
+  // Counts the requests for a token that found the budget draining.
   uint64_t GetShortageCount() const { return shortage_count_; }
 
  private:
@@ -33,17 +33,6 @@ class RequestBudget {
   double token_count_;
   TimePoint refill_time_;
   uint64_t shortage_count_ = 0;
-};
-
-// A sum that decays with a time constant of one second, and so approximates a rate per second.
-class DecayingSum {
- public:
-  void AddAmount(TimePoint now, double amount);
-  double GetValue(TimePoint now) const;
-
- private:
-  double value_ = 0;
-  TimePoint update_time_;
 };
 
 // Jittered exponential delays between the attempts of one operation.

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "client/retry.h"
+#include "common/decaying_sum.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {

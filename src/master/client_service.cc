@@ -18,6 +18,10 @@ constexpr uint32_t kMaxAllocationCount = 256;
 // Leaves room for the command's envelope below the limit of the log.
 constexpr size_t kMaxMutationBytes = 3 * kMiB;
 
+// The cost is the number of operations. The window is shorter than the backlog limit of one client,
+// which can therefore claim the share of its team.
+constexpr FairQueue::Limits kQueueLimits = {.base_cost = 256, .target_delay = 50ms};
+
 uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
   if (request.has_get_file_info()) return kKiB;
   return request.has_lookup_extents() ? 8 * kKiB : 128 * kKiB;
@@ -28,7 +32,7 @@ constexpr size_t kMaxBatchReplyBytes = 256 * kKiB;
 
 uint64_t EstimateBatchReplyBytes(const proto::BatchRequest& request) {
   const auto requests = SplitBatch(request.requests());
-  return std::min<uint64_t>(requests.ok() ? requests->size() * 8 * kKiB : 0, kMaxBatchReplyBytes);
+  return std::min<uint64_t>(requests.ok() ? requests->size() * kKiB : 0, kMaxBatchReplyBytes);
 }
 
 // True from the election of a restored leader until its FreezeCluster command is applied.
@@ -55,15 +59,17 @@ proto::ClientCommand CreateClientCommand(const Principal& principal) {
 
 }  // namespace
 
-ClientService::ClientService(RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
-                             ClusterController& controller, ChunkLocator& locator,
+ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys,
+                             CommandLog& log, ClusterController& controller, ChunkLocator& locator,
                              ExpiryManager& expiry_manager, TeamLoadTracker& team_load)
     : keys_(keys),
       log_(log),
       controller_(controller),
       locator_(locator),
       expiry_manager_(expiry_manager),
-      team_load_(team_load) {
+      team_load_(team_load),
+      mutation_queue_(runtime, kQueueLimits),
+      query_queue_(runtime, kQueueLimits) {
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
                              EstimateQueryReplyBytes);
@@ -80,6 +86,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     RequestContext context, Message<proto::MutationRequest> request) {
   proto::MutationRequest& mutation = request.header;
   const Principal& principal = context.principal;
+  CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
+                      co_await mutation_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
@@ -112,6 +120,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
 
 Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
     RequestContext context, Message<proto::QueryRequest> request) {
+  CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
+                      co_await query_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
   Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
@@ -122,10 +132,13 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
 
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutationBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
-  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
   CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(request.header.requests()));
   const size_t mutation_count = mutations.size();
+  CO_ASSIGN_OR_RETURN(
+      const FairQueue::Permit permit,
+      co_await mutation_queue_.Acquire(context.team_id, mutation_count, context.deadline));
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
   proto::ClientCommand command = CreateClientCommand(context.principal);
   command.set_batch(std::move(*request.header.mutable_requests()));
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
@@ -138,6 +151,9 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_ASSIGN_OR_RETURN(const auto queries, SplitBatch(request.header.requests()));
+  CO_ASSIGN_OR_RETURN(
+      const FairQueue::Permit permit,
+      co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
   co_return Message<proto::BatchResponse>{AnswerQueries(context.principal, queries)};
 }

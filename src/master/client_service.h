@@ -9,6 +9,7 @@
 #include "master/expiry_manager.h"
 #include "master/team_load_tracker.h"
 #include "proto/master.pb.h"
+#include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace rackfs {
@@ -19,7 +20,7 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class ClientService {
  public:
-  ClientService(RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
+  ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
                 ClusterController& controller, ChunkLocator& locator, ExpiryManager& expiry_manager,
                 TeamLoadTracker& team_load);
 
@@ -54,6 +55,9 @@ class ClientService {
   ChunkLocator& locator_;
   ExpiryManager& expiry_manager_;
   TeamLoadTracker& team_load_;
+  // Separate, so that a slow log does not delay queries.
+  FairQueue mutation_queue_;
+  FairQueue query_queue_;
 };
 
 }  // namespace rackfs

@@ -53,7 +53,8 @@ struct Master::Components {
         expiry_manager(runtime, log, options.settings),
         compactor(runtime, log, controller, expiry_manager, options.settings),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
-        client_service(rpc_server, keys, log, controller, locator, expiry_manager, team_load),
+        client_service(runtime, rpc_server, keys, log, controller, locator, expiry_manager,
+                       team_load),
         administration_service(rpc_server, log, controller, team_load) {}
 
   MetadataState state;

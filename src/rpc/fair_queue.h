@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include <absl/container/node_hash_map.h>
+#include <absl/status/statusor.h>
+#include <boost/intrusive/set.hpp>
+
+#include "common/decaying_sum.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Divides the throughput of a first-come, first-served resource equally between the flows that have
+// a backlog. At a server a flow is a team, however many clients it has.
+//
+// Only a window of work runs on the resource. The rest waits here and starts in the order of
+// start-time fair queueing. The caller bounds the waiting requests. See journal/team-fair-queue.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown() and permits.
+class FairQueue {
+  struct Flow {
+    uint64_t running_cost = 0;
+    // Includes the requests that have a permit but have not resumed yet.
+    uint64_t waiting_count = 0;
+    // The virtual time at which the last queued request ends.
+    uint64_t finish_tag = 0;
+  };
+
+  struct Releaser {
+    void operator()(FairQueue* queue) const { queue->ReleaseCost(*flow, cost); }
+    Flow* flow;
+    uint64_t cost;
+  };
+
+ public:
+  // The window is `base_cost` plus the cost that completes within `target_delay`.
+  struct Limits {
+    uint64_t base_cost;
+    Duration target_delay;
+    // If false, the window applies only while several flows use the resource.
+    bool limits_single_flow = false;
+  };
+
+  // Counts its request as running until it is destroyed.
+  using Permit = std::unique_ptr<FairQueue, Releaser>;
+
+  FairQueue(Runtime& runtime, Limits limits) : runtime_(runtime), limits_(limits) {}
+
+  // Waits until a request of `cost` may start, or returns an error with kOverloaded at
+  // `deadline`. The calls of one flow return in order. An idle flow never waits.
+  Task<absl::StatusOr<Permit>> Acquire(uint32_t flow_id, uint64_t cost, TimePoint deadline);
+
+ private:
+  struct Request : boost::intrusive::set_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Request(Runtime& runtime, Flow& owner, uint64_t request_cost, uint64_t tag)
+        : flow(owner), cost(request_cost), start_tag(tag), grant(runtime) {}
+
+    bool operator<(const Request& other) const { return start_tag < other.start_tag; }
+
+    Flow& flow;
+    uint64_t cost;
+    uint64_t start_tag;
+    ConditionVariable grant;
+    Permit permit;
+  };
+
+  bool IsWindowOpen(TimePoint now) const;
+  Permit CreatePermit(Flow& flow, uint64_t cost);
+  void ReleaseCost(Flow& flow, uint64_t cost);
+  void StartWaitingRequests(TimePoint now);
+
+  Runtime& runtime_;
+  const Limits limits_;
+  absl::node_hash_map<uint32_t, Flow> flows_;
+  const Flow* last_flow_ = nullptr;
+  // The window applies until then.
+  TimePoint contention_end_ = TimePoint::min();
+  uint64_t running_cost_ = 0;
+  DecayingSum completion_rate_;
+  uint64_t virtual_time_ = 0;
+  boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> requests_;
+};
+
+}  // namespace rackfs
