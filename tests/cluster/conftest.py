@@ -48,6 +48,13 @@ def cluster(tmp_path):
 
 
 @pytest.fixture
+def second_cluster(tmp_path):
+    new_cluster = LocalCluster(tmp_path / "second_cluster")
+    yield new_cluster
+    remove_cluster(new_cluster)
+
+
+@pytest.fixture
 def deployed_cluster(tmp_path):
     """A running, encrypted cluster of three masters and four racks from `rackfs init`."""
     new_cluster = DeployedCluster(tmp_path / "cluster")

@@ -1,5 +1,6 @@
-"""Limits on the CPU time and disk bandwidth of one process, with cgroup v1 or v2."""
+"""Limits on the CPU time and disk bandwidth of processes, with cgroup v1 or v2."""
 
+import contextlib
 import os
 import uuid
 from pathlib import Path
@@ -22,18 +23,22 @@ class ControlGroups:
     def __init__(self):
         self.directories = []
 
-    def create_group(self, controller, pid, values):
+    def create_group(self, controller, pids, values):
         parent = CGROUP_ROOT if IS_VERSION_2 else CGROUP_ROOT / controller
         directory = parent / f"rackfs-test-{uuid.uuid4().hex}"
         directory.mkdir()
         self.directories.append(directory)
-        for name, value in {**values, "cgroup.procs": pid}.items():
+        for name, value in [*values.items(), *(("cgroup.procs", pid) for pid in pids)]:
             (directory / name).write_text(str(value))
 
-    def limit_cpu(self, pid, core_fraction):
-        """Also gives the process a high weight, so that it gets its quota on a busy machine."""
+    def limit_cpu(self, pids, core_fraction, cores):
+        """Confines the processes to `cores` and to one quota, which a high weight guarantees."""
+        for pid in pids:
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
         quota = round(core_fraction * CPU_PERIOD_MICROSECONDS)
-        self.create_group("cpu", pid, {
+        self.create_group("cpu", pids, {
             "cpu.max": f"{quota} {CPU_PERIOD_MICROSECONDS}", "cpu.weight": 10_000
         } if IS_VERSION_2 else {
             "cpu.cfs_period_us": CPU_PERIOD_MICROSECONDS, "cpu.cfs_quota_us": quota,
@@ -43,7 +48,7 @@ class ControlGroups:
         """Limits reads and writes of the block device that holds `directory`."""
         device_number = os.stat(directory).st_dev
         device = f"{os.major(device_number)}:{os.minor(device_number)}"
-        self.create_group("blkio", pid, {
+        self.create_group("blkio", [pid], {
             "io.max": f"{device} rbps={bytes_per_second} wbps={bytes_per_second}"
         } if IS_VERSION_2 else {
             f"blkio.throttle.{direction}_bps_device": f"{device} {bytes_per_second}"

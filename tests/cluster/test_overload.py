@@ -1,9 +1,11 @@
 """Ten times the capacity of servers that a control group confines."""
 
 import json
+import os
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -14,27 +16,43 @@ from local_cluster import GIB, KIB, MIB
 pytestmark = [pytest.mark.root, pytest.mark.timed,
               pytest.mark.skipif(not can_create_groups(), reason="needs writable cgroups")]
 
-MASTER_CORE_FRACTIONS = {"stat": 0.05, "update": 0.1}
+# The masters share a quota on one core, and the load generator has the other cores.
+MASTER_CORE, *GENERATOR_CORES = sorted(os.sched_getaffinity(0), reverse=True)
+MASTER_CORE_FRACTIONS = {"stat": 0.1, "update": 0.2}
 DISK_BYTES_PER_SECOND = 40 * MIB
 CHUNKSERVER_MEMORY_LIMIT = 64 * MIB
 MAX_MEMORY_GROWTH = 96 * MIB
 MAX_REFUSAL_MS = 50
-# An operation must end before the flood and the recovery have.
-MAX_LATENCY_MS = 11_000
+MAX_LATENCY_MS = 8000
+# Two teams flood, through 16 clients and through 2. The fair share is a half.
+MIN_CONTENDED_SHARE = 0.35
+FLOOD_PHASES = ["overload", "contention"]
 TEAMS = ["flooding", "steady"]
 
 
-@pytest.fixture
-def control_groups(cluster, create_file_system):
+def start_cluster(cluster, create_file_system):
     """Starts `cluster` on block devices in memory, whose speed other processes do not affect."""
     for number in range(1, 4):
         create_file_system(cluster.directory / f"rack{number}", 2 * GIB)
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=4MiB", settings={
         "chunkserver.memory_limit": CHUNKSERVER_MEMORY_LIMIT})
+
+
+@pytest.fixture
+def control_groups(cluster, create_file_system):
+    start_cluster(cluster, create_file_system)
     groups = ControlGroups()
     yield groups
     cluster.stop_nodes()
     groups.remove_groups()
+
+
+@pytest.fixture
+def reference_cluster(second_cluster, create_file_system, control_groups):
+    """An equal cluster, which stops before `control_groups` are removed."""
+    start_cluster(second_cluster, create_file_system)
+    yield second_cluster
+    second_cluster.stop_nodes()
 
 
 def get_peak_memory_bytes(node):
@@ -50,34 +68,44 @@ def time_commands(cluster, benchmark):
         cluster.run_command("put", "--overwrite", "-", "/file", "--timeout=5s", stdin=content)
         assert cluster.run_command("cat", "/file", "--timeout=5s") == content
         durations.append(time.monotonic() - start_time)
-        time.sleep(0.5)
+        time.sleep(max(0, 1 - durations[-1]))
     return max(durations)
 
 
-def check_overload(cluster, control_groups, operation):
+def check_overload(cluster, control_groups, operation, reference_cluster=None):
+    options = ["--reference-config", reference_cluster.config_file] if reference_cluster else []
     nodes = cluster.get_nodes()
     initial_memory = [get_peak_memory_bytes(node) for node in nodes]
-    with cluster.start_command("bench", "overload", operation, "--json",
+    with cluster.start_command("bench", "overload", operation, *options, "--json",
                                stdout=subprocess.PIPE) as benchmark:
-        control_groups.limit_cpu(benchmark.pid, core_fraction=4)
-        command_seconds = time_commands(cluster, benchmark)
+        control_groups.limit_cpu([benchmark.pid], len(GENERATOR_CORES), GENERATOR_CORES)
+        with ThreadPoolExecutor() as executor:
+            # The commands use part of the capacity, so the reference cluster runs them too.
+            command_seconds, *_ = executor.map(lambda target: time_commands(target, benchmark),
+                                               filter(None, [cluster, reference_cluster]))
         report = json.loads(benchmark.stdout.read())
     memory_growth = max(get_peak_memory_bytes(node) - initial_bytes
                         for node, initial_bytes in zip(nodes, initial_memory))
-    capacities = [report["capacity_per_second"], report.get("final_capacity_per_second")]
+    capacities = [report["capacity_per_second"],
+                  *(report[phase]["capacity_per_second"] for phase in FLOOD_PHASES)]
     print(f"capacities={capacities} memory_growth_mib={memory_growth // MIB} "
           f"command_seconds={command_seconds:.2f}")
-    for phase in ["before", "overload", "recovery", "after"]:
+    for phase in ["before", *FLOOD_PHASES, "recovery", "after"]:
         for team in TEAMS:
             print(phase, team, report[phase][team])
 
     assert benchmark.returncode == 0
-    flooding, steady = (report["overload"][team] for team in TEAMS)
-    assert flooding["refusals"]["p99_ms"] < MAX_REFUSAL_MS
-    assert max(team[outcome]["max_ms"] or 0 for team in [flooding, steady]
-               for outcome in ["successes", "refusals"]) < MAX_LATENCY_MS
-    assert flooding["goodput_per_second"] + steady["goodput_per_second"] > 0.9 * min(capacities)
+    for phase in FLOOD_PHASES:
+        teams = [report[phase][team] for team in TEAMS]
+        assert all((team["refusals"]["p99_ms"] or 0) < MAX_REFUSAL_MS for team in teams)
+        assert max(team[outcome]["max_ms"] or 0 for team in teams
+                   for outcome in ["successes", "refusals"]) < MAX_LATENCY_MS
+        goodput = sum(team["goodput_per_second"] for team in teams)
+        assert goodput > 0.9 * report[phase]["capacity_per_second"]
+    steady = report["overload"]["steady"]
     assert steady["refusals"]["count"] <= 0.01 * steady["successes"]["count"]
+    goodputs = [report["contention"][team]["goodput_per_second"] for team in TEAMS]
+    assert min(goodputs) > MIN_CONTENDED_SHARE * sum(goodputs)
     for team in TEAMS:
         before, after = report["before"][team], report["after"][team]
         assert after["refusals"]["count"] == 0
@@ -88,10 +116,13 @@ def check_overload(cluster, control_groups, operation):
 
 @pytest.mark.marginal
 @pytest.mark.parametrize("operation", MASTER_CORE_FRACTIONS)
-def test_masters_refuse_quickly_and_keep_goodput(cluster, control_groups, operation):
-    for node in cluster.get_nodes(role="master"):
-        control_groups.limit_cpu(node.pid, MASTER_CORE_FRACTIONS[operation])
-    check_overload(cluster, control_groups, operation)
+def test_masters_refuse_quickly_and_keep_goodput(cluster, reference_cluster, control_groups,
+                                                 operation):
+    """The speed of a core drifts, so equal masters on that core measure the capacity meanwhile."""
+    for confined_cluster in [cluster, reference_cluster]:
+        control_groups.limit_cpu([node.pid for node in confined_cluster.get_nodes(role="master")],
+                                 MASTER_CORE_FRACTIONS[operation], [MASTER_CORE])
+    check_overload(cluster, control_groups, operation, reference_cluster)
 
 
 @pytest.mark.parametrize("operation", ["read", "write"])

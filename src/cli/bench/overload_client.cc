@@ -12,12 +12,7 @@ namespace {
 
 constexpr uint64_t kTransferBytes = 256 * kKiB;
 
-// The pending operations in a closed loop.
-constexpr int kMetadataQueueDepth = 512;
-constexpr int kDataQueueDepth = 16;
-
-// Without it, a closed loop sends its requests in large batches, which an open loop cannot.
-constexpr Duration kThinkTime = 10ms;
+constexpr Duration kRefusalDelay = 10ms;
 
 // Further arrivals of an open loop wait, and the wait counts as latency.
 constexpr size_t kMaxPendingOperations = 1 << 18;
@@ -35,10 +30,9 @@ OverloadClient::OverloadClient(const ClientConfig& config, std::string path, Buf
       content_(std::move(content)),
       client_(GetRuntime(), config) {}
 
-Task<> OverloadClient::RunClosedLoop(TimePoint end_time) {
+Task<> OverloadClient::RunClosedLoop(uint64_t queue_depth, TimePoint end_time) {
   TaskGroup group(GetRuntime());
-  const int queue_depth = TransfersData(operation_) ? kDataQueueDepth : kMetadataQueueDepth;
-  for (int count = 0; count < queue_depth; ++count) group.Spawn(RepeatOperation(end_time));
+  for (uint64_t count = 0; count < queue_depth; ++count) group.Spawn(RepeatOperation(end_time));
   co_await group.Join();
 }
 
@@ -49,14 +43,16 @@ Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
   TimePoint time = runtime.GetTime();
   uint64_t arrival_count = 0;
   for (const ArrivalInterval& interval : intervals) {
-    std::exponential_distribution<double> gap_seconds(interval.operations_per_second);
-    for (; time < interval.end_time && !stop_token_.stop_requested();
-         time += FromSeconds(gap_seconds(random))) {
+    std::exponential_distribution<double> gap;
+    while (interval.operations_per_second > 0 && !stop_token_.stop_requested() &&
+           (time += FromSeconds(gap(random) / interval.operations_per_second)) <
+               interval.end_time) {
       if (time > runtime.GetTime()) co_await runtime.SleepUntil(time);
       if (++arrival_count % kArrivalsPerYield == 0) co_await runtime.Yield();
       co_await group.WaitForCapacity(kMaxPendingOperations);
       group.Spawn(RecordOperation(time));
     }
+    time = interval.end_time;
   }
   co_await group.Join();
 }
@@ -64,7 +60,9 @@ Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
 Task<> OverloadClient::RepeatOperation(TimePoint end_time) {
   while (status_.ok() && GetRuntime().GetTime() < end_time && !stop_token_.stop_requested()) {
     co_await RecordOperation(GetRuntime().GetTime());
-    co_await GetRuntime().Sleep(GetRuntime().AddJitter(kThinkTime));
+    // A local refusal does not suspend.
+    if (records_.back().result == OperationRecord::Result::kRefusal)
+      co_await GetRuntime().Sleep(kRefusalDelay);
   }
 }
 

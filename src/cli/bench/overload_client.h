@@ -25,7 +25,7 @@ struct OperationRecord {
   Result result;
 };
 
-// The Poisson arrivals that follow the previous interval.
+// The Poisson arrivals that follow the previous interval. The rate may be zero.
 struct ArrivalInterval {
   TimePoint end_time;
   double operations_per_second;
@@ -45,8 +45,7 @@ class OverloadClient {
 
   Task<> CloseSession() { (co_await client_.Close()).IgnoreError(); }
 
-  // Keeps enough operations pending to saturate a small cluster.
-  Task<> RunClosedLoop(TimePoint end_time);
+  Task<> RunClosedLoop(uint64_t queue_depth, TimePoint end_time);
   Task<> RunOpenLoop(std::vector<ArrivalInterval> intervals);
 
   std::vector<OperationRecord> TakeRecords() { return std::exchange(records_, {}); }
