@@ -125,7 +125,7 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
 Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, LogIndex task_id) {
   proto::RepairReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(*task.destination));
-  request.set_placement_log_index(task_id);
+  request.set_placement_log_index(context_.AddEpochToIndex(task_id));
   request.set_bytes_per_second(task.bytes_per_second);
   const auto& logged_tasks = context_.GetState().GetRepairTasks();
   if (const auto logged_task = logged_tasks.find(task_id); logged_task != logged_tasks.end()) {

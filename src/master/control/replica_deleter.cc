@@ -84,7 +84,7 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     if (entry->second.log_index > due_log_index_ || IsChunkAtRisk(entry->first)) continue;
     proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();
     deletion.set_chunk_id(entry->first);
-    deletion.set_deletion_log_index(entry->second.log_index);
+    deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
   }
   if (entry == deletions.end()) {
     cursors_.erase(disk);
