@@ -168,7 +168,7 @@ A per-file count of overwritten bytes misses small files that share a chunk.
 
 The random scenarios now also replace masters and add bursts against small limits. Two variants use three masters, and roll all
 masters back to a random instant. That check fails in 31 of 40 seeds if both the masters' detector and the chunkservers'
-fence are disabled, and in none of 120 without the detector alone. Quotas and the `restore` command remain in directed tests.
+fence are disabled, and in none of 120 without the detector alone. The bursts exhaust a quota. The `restore` command remains in directed tests.
 
 Judged and left:
 

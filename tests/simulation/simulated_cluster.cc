@@ -72,8 +72,13 @@ void SimulatedCluster::RetireMaster(ServerNode& master) {
 }
 
 ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration timeout) {
+  return StartClient(host_name, timeout,
+                     keys_.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId));
+}
+
+ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration timeout,
+                                         const PresharedKey& key) {
   SimulatedProcess& process = world_.AddHost(host_name, "clients").StartProcess();
-  const PresharedKey key = keys_.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId);
   const ClientConfig config{.masters = GetMasterAddresses(),
                             .access_key = key.identity,
                             .secret_key = key.secret,

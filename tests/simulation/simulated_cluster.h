@@ -92,6 +92,7 @@ class SimulatedCluster {
 
   // Starts a client process with the administrator's key on the host `host_name`.
   ClientNode StartClient(const std::string& host_name, Duration timeout = 60s);
+  ClientNode StartClient(const std::string& host_name, Duration timeout, const PresharedKey& key);
 
   // Returns the started masters, paused ones included.
   std::vector<ServerNode*> GetRunningMasters();

@@ -40,8 +40,8 @@ class Simulation {
         CreateRecordWorkload(context_, scenario.record_file_count, scenario.max_record_bytes),
         scenario.record_weight);
     if (scenario.burst_size > 0) {
-      burst_workloads_ = {workloads_.back().get()};
-      burst_workloads_.push_back(workloads_.emplace_back(CreateSmallFileWorkload(context_)).get());
+      record_workload_ = workloads_.back().get();
+      small_file_workload_ = workloads_.emplace_back(CreateSmallFileWorkload(context_)).get();
     }
     AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
@@ -73,6 +73,8 @@ class Simulation {
 
   absl::Status CreateFiles() {
     const ClientNode client = cluster_.StartClient("setup");
+    if (small_file_workload_ != nullptr)
+      RETURN_IF_ERROR(RunStep(client, StartTeamClient(*client.core), "setup failed"));
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(RunStep(client, workload->CreateFiles(*client.core), "setup failed"));
     }
@@ -107,6 +109,7 @@ class Simulation {
       RETURN_IF_ERROR(RunStep(client, WriteProbeFile(client), "service did not return"));
       RETURN_IF_ERROR(CloseClient(client));
     }
+    if (team_client_.core != nullptr) RETURN_IF_ERROR(CloseClient(team_client_));
     const ClientNode client = cluster_.StartClient("verifier");
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(RunStep(client, workload->VerifyFiles(*client.core), "verification failed"));
@@ -172,11 +175,20 @@ class Simulation {
     }
   }
 
-  static Task<absl::Status> PurgeAllFiles(ClientCore& client) {
-    CO_ASSIGN_OR_RETURN(const ListPage page, co_await client.ListDirectory("/"));
+  // The directory of a team cannot be removed.
+  static Task<absl::Status> RemoveEntries(ClientCore& client, std::string directory) {
+    CO_ASSIGN_OR_RETURN(const ListPage page, co_await client.ListDirectory(directory));
     for (const FileInfo& entry : page.entries) {
-      CO_RETURN_IF_ERROR(co_await client.Remove("/" + entry.name, {.recursive = true}));
+      const std::string path = directory + entry.name;
+      auto removal = entry.name == kSmallFileTeam ? RemoveEntries(client, path + "/")
+                                                  : client.Remove(path, {.recursive = true});
+      CO_RETURN_IF_ERROR(co_await removal);
     }
+    co_return absl::OkStatus();
+  }
+
+  static Task<absl::Status> PurgeAllFiles(ClientCore& client) {
+    CO_RETURN_IF_ERROR(co_await RemoveEntries(client, "/"));
     co_return (co_await client.PurgeTrash("/")).status();
   }
 
@@ -198,18 +210,27 @@ class Simulation {
     }
   }
 
+  // Two teams take part, so that the servers queue their requests separately.
   void StartBurst(size_t client_index) {
-    const ClientNode& client = clients_[client_index];
-    if (!is_load_running_) return;
-    for (size_t index = 0; index < scenario_.burst_size; ++index) {
-      client.process->GetRuntime().Spawn(RunBurstOperation(client));
+    for (size_t index = 0; index < scenario_.burst_size && is_load_running_; ++index) {
+      const bool is_record = world_.GetRandom().DrawBernoulli(0.5);
+      const ClientNode& client = is_record ? clients_[client_index] : team_client_;
+      client.process->GetRuntime().Spawn(
+          RunBurstOperation(client, is_record ? record_workload_ : small_file_workload_));
     }
   }
 
-  Task<> RunBurstOperation(ClientNode client) {
+  Task<> RunBurstOperation(ClientNode client, Workload* workload) {
     ++running_worker_count_;
     const absl::Cleanup decrement_count = [this] { --running_worker_count_; };
-    co_await world_.GetRandom().ChooseElement(burst_workloads_)->RunOperation(*client.core);
+    co_await workload->RunOperation(*client.core);
+  }
+
+  Task<absl::Status> StartTeamClient(ClientCore& administrator) {
+    CO_ASSIGN_OR_RETURN(const AccessKey key, co_await administrator.CreateTeam(kSmallFileTeam));
+    team_client_ = cluster_.StartClient("team-client", scenario_.client_timeout,
+                                        {key.access_key, key.secret_key});
+    co_return absl::OkStatus();
   }
 
   Task<> RunWorker(ClientNode client) {
@@ -280,8 +301,10 @@ class Simulation {
   InvariantChecker checker_{cluster_, fault_record_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Workload*> weighted_workloads_;
-  // Records and small files, whose checks need no search through the orders of operations.
-  std::vector<Workload*> burst_workloads_;
+  // For bursts. Their checks need no search through the orders of operations.
+  Workload* record_workload_ = nullptr;
+  Workload* small_file_workload_ = nullptr;
+  ClientNode team_client_;
   std::vector<std::pair<ServerNode*, SimulatedDisk::Image>> master_images_;
   bool is_history_replaced_ = false;
   bool is_load_running_ = false;

@@ -7,24 +7,29 @@
 namespace rackfs {
 namespace {
 
-constexpr char kDirectory[] = "/small";
+constexpr uint64_t kMaxFileCount = 150;
 
 class SmallFileWorkload final : public Workload {
  public:
   explicit SmallFileWorkload(WorkloadContext& context) : context_(context) {}
 
   Task<absl::Status> CreateFiles(ClientCore& client) override {
-    co_return (co_await client.CreateDirectory(kDirectory)).status();
+    return client.SetQuota(kSmallFileTeam, {.max_files = kMaxFileCount});
   }
 
   Task<> RunOperation(ClientCore& client) override {
     SeededRandom& random = context_.GetRandom();
-    const std::string path = absl::StrFormat("%s/%d", kDirectory, files_.size());
+    const std::string path = absl::StrFormat("/%s/%d", kSmallFileTeam, files_.size());
     File& file =
         files_.emplace_back(path, DataPool::DrawRange(random, random.GetLogUniform(kBlockBytes)));
     const absl::Status status =
         (co_await client.WriteFile({.path = path}, context_.GetPool().GetBytes(file.content)))
             .status();
+    if (GetReason(status) == ErrorReason::kQuotaExceeded) {
+      file.outcome = Outcome::kNoEffect;
+      has_reached_quota_ = true;
+      co_return;
+    }
     file.outcome = context_.RecordMutation(status, "write " + path);
     if (!status.ok()) co_return;
     const absl::StatusOr<Buffer> bytes = co_await client.ReadFile(path);
@@ -33,13 +38,18 @@ class SmallFileWorkload final : public Workload {
   }
 
   Task<absl::Status> VerifyFiles(ClientCore& client) override {
+    uint64_t file_count = 0;
     for (const File& file : files_) {
       const absl::StatusOr<Buffer> bytes = co_await client.ReadFile(file.path);
       if (absl::IsNotFound(bytes.status()) && file.outcome != Outcome::kApplied) continue;
       CO_RETURN_IF_ERROR(bytes.status());
       CO_RETURN_IF_ERROR(VerifyContent(file, *bytes));
+      ++file_count;
     }
-    co_return absl::OkStatus();
+    if (has_reached_quota_ ? file_count == kMaxFileCount : file_count <= kMaxFileCount)
+      co_return absl::OkStatus();
+    co_return absl::InternalError(absl::StrFormat(
+        "quota is not exact: file_count=%d max_file_count=%d", file_count, kMaxFileCount));
   }
 
  private:
@@ -59,6 +69,7 @@ class SmallFileWorkload final : public Workload {
 
   WorkloadContext& context_;
   std::deque<File> files_;
+  bool has_reached_quota_ = false;
 };
 
 }  // namespace

@@ -94,6 +94,8 @@ std::unique_ptr<Workload> CreateRecordWorkload(WorkloadContext& context, size_t 
 
 // Creations of distinct small files, each read back at once. Concurrent ones share frames and
 // batches.
+// They exhaust the quota of the existing team kSmallFileTeam.
+inline constexpr char kSmallFileTeam[] = "small";
 std::unique_ptr<Workload> CreateSmallFileWorkload(WorkloadContext& context);
 
 // Streaming appends by one writer for each file, and concurrent reads of the growing files.
