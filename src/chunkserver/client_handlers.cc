@@ -70,10 +70,11 @@ absl::Status WithFailedDisk(absl::Status status, DiskId disk_id) {
 }
 
 // Verifies the frame and queues it. Frames are queued in their arrival order.
-// `context` and `request` must outlive the task.
+// The arguments must outlive the task.
 Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
-    ServerContext& server, const RequestContext& context, DiskId disk_id, ChunkId chunk_id,
-    const Message<proto::WriteChunkRequest>& request) {
+    ServerContext& server, const RequestContext& context, DiskId disk_id,
+    const proto::ChunkGrant& grant, const Message<proto::WriteChunkRequest>& request) {
+  const ChunkId chunk_id = grant.chunk_id();
   const uint64_t offset = request.header.offset();
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(disk_id));
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,
@@ -89,6 +90,7 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
   CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer,
                       disk->store.GetWriter(chunk_id, offset));
   CO_RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
+  if (offset + request.payload.size() == grant.offset() + grant.length()) writer->AppendIndex();
   co_return writer;
 }
 
@@ -118,7 +120,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   }
   const auto replica_index = static_cast<int>(request.header.replica_index());
   const DiskId disk_id = grant.replicas(replica_index).disk_id();
-  const auto writer = co_await QueueFrame(server, context, disk_id, grant.chunk_id(), request);
+  const auto writer = co_await QueueFrame(server, context, disk_id, grant, request);
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
 
   std::optional<Promise<WriteResult>> downstream;

@@ -11,6 +11,9 @@
 
 namespace rackfs {
 
+// What a writer has put after the last record of its file.
+enum class Trailer { kNone, kZeros, kIndex };
+
 // An open replica file and its index. The bytes below `length` never change, so a holder may keep
 // reading while the replica is appended to, sealed, replaced or deleted.
 struct ReplicaFile {
@@ -23,6 +26,7 @@ struct ReplicaFile {
   uint64_t length = 0;
   // True if this process wrote and synced every byte below `length` through `file`.
   bool is_synced = false;
+  Trailer trailer = Trailer::kNone;
   bool has_damaged_index = false;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;

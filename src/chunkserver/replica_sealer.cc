@@ -56,6 +56,10 @@ Task<absl::Status> CheckStoredChecksums(const ReplicaFile& replica,
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {
   Device& device = replica.device;
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
+  // The index was written together with the last record, which is durable if it is committed.
+  if (replica.trailer == Trailer::kIndex && committed.length() == replica.index.GetChunkEnd()) {
+    co_return absl::OkStatus();
+  }
   std::shared_ptr<File> file = replica.file;
   if (!replica.is_synced) {
     const ReplicaName name{.chunk_id = replica.chunk_id};
@@ -68,9 +72,11 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
       replica.length == 0
           ? 0
           : replica.index.GetRecords()[replica.index.FindRecord(replica.length - 1)].GetFileEnd();
-  if (!replica.is_synced || replica.index.GetFileEnd() > file_end) {
+  if (!replica.is_synced || replica.trailer != Trailer::kNone ||
+      replica.index.GetFileEnd() > file_end) {
     CO_RETURN_IF_ERROR(co_await device.Run(file->Truncate(file_end)));
     replica.index.Truncate(replica.length);
+    replica.trailer = Trailer::kNone;
   }
   CO_RETURN_IF_ERROR(co_await AppendIndex(replica, *file));
   co_return co_await device.Run(file->Sync());

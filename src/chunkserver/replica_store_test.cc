@@ -14,6 +14,7 @@ using InventoryTest = ChunkserverTest;
 
 // For tests that need a new world for each of many seeds.
 struct SeededFixture : ChunkserverFixture {
+  using ChunkserverFixture::chunk_capacity_;
   using ChunkserverFixture::ChunkserverFixture;
   using ChunkserverFixture::runtime_;
   using ChunkserverFixture::stamp_;
@@ -51,9 +52,11 @@ class EventSweep : public SeededFixture {
 };
 
 TEST(PowerCutTest, AcknowledgedAppendsSurviveACutAtEveryStep) {
-  for (const uint64_t frame_bytes : {1000, 70'000}) {
+  // Frames of 20,000 bytes cause a zero fill, and the last of 100,000 bytes carries the index.
+  for (const uint64_t frame_bytes : {1000, 20'000, 70'000, 100'000}) {
     EventSweep::RunScenario([&](EventSweep& sweep) {
-      const TestChunk chunk = sweep.MakeChunk(4 * frame_bytes);
+      sweep.chunk_capacity_ = 400'000;
+      const TestChunk chunk = sweep.MakeChunk((frame_bytes == 20'000 ? 8 : 4) * frame_bytes);
       uint64_t acknowledged_length = 0;
       const auto append_frames = [&]() -> Task<bool> {
         for (uint64_t offset = 0; offset < chunk.data.size(); offset += 2 * frame_bytes) {
@@ -180,6 +183,49 @@ TEST_F(SealTest, DiscardsUncommittedRecordsAndRefusesLaterWrites) {
   EXPECT_LT(first_.disk->GetUsedBytes(), 256 * kKiB);
   EXPECT_EQ(Await(Read(first_, chunk.id, 0, kMiB)).value().size(), committed.data.size());
   EXPECT_EQ(GetReason(Await(WriteFrame({&first_}, chunk, 0, 100'000))), ErrorReason::kChunkSealed);
+}
+
+TEST_F(SealTest, RemovesTheZerosThatSmallAppendsWroteAhead) {
+  const uint64_t initial_bytes = first_.disk->GetUsedBytes();
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(100'000), 1000);
+  EXPECT_GT(first_.disk->GetUsedBytes() - initial_bytes, 101 * 4096);
+  EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
+  EXPECT_EQ(first_.disk->GetUsedBytes() - initial_bytes, 101 * 4096);
+  CyclePower(first_);
+  EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
+  EXPECT_THAT(GetFindings(first_), IsEmpty());
+}
+
+TEST_F(SealTest, FullChunkNeedsNoFurtherWrite) {
+  chunk_capacity_ = kMiB;
+  WriteSealedChunk({&first_}, 10);
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(kMiB));
+  const DiskCounters before = first_.disk->GetCounters();
+  EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
+  EXPECT_EQ(first_.disk->GetCounters().written_bytes, before.written_bytes);
+  first_.disk->GetConditions().survival_probability = 0;
+  CyclePower(first_);
+  EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
+  EXPECT_THAT(GetFindings(first_), IsEmpty());
+}
+
+TEST_F(SealTest, FullChunkCanBeSealedAtAShorterLength) {
+  chunk_capacity_ = kMiB;
+  for (const uint64_t length : {kMiB - 1, kMiB / 2}) {
+    const TestChunk committed = WriteChunk({&first_}, MakeChunk(kMiB)).GetPrefix(length);
+    EXPECT_EQ(Await(Seal(first_, committed)), kOk);
+    CyclePower(first_);
+    EXPECT_EQ(Await(Verify(first_, committed)), kOk);
+  }
+  EXPECT_THAT(GetFindings(first_), IsEmpty());
+}
+
+TEST_F(SealTest, DoesNotConfirmAFullChunkWhoseLastSyncFailed) {
+  chunk_capacity_ = kMiB;
+  const TestChunk chunk = MakeChunk(kMiB);
+  first_.disk->GetConditions().failing_sync_count = 1;
+  ASSERT_FALSE(Await(WriteFrame({&first_}, chunk, 0, kMiB)).ok());
+  EXPECT_EQ(Await(Seal(first_, chunk)), kDamaged);
 }
 
 TEST_F(SealTest, LeavesShortOrDifferentReplicaUnchanged) {

@@ -17,6 +17,12 @@ constexpr size_t kMaxBatchPartCount = 512;
 // larger one is probably part of a stream, whose next write should overlap the sync.
 constexpr uint64_t kMaxSyncedBatchBytes = 256 * kKiB;
 
+// A run of small batches writes zeros ahead of itself, because the sync of overwritten sectors
+// needs no file system metadata. See journal/replica-format.md.
+constexpr uint64_t kMaxZeroFilledBatchBytes = 96 * kKiB;
+constexpr uint64_t kMinSmallRunBytes = 32 * kKiB;
+constexpr uint64_t kMaxZeroFillBytes = 512 * kKiB;
+
 }  // namespace
 
 absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause) {
@@ -41,6 +47,9 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
         "write beyond the end of the replica: chunk_id=%016x expected_offset=%d actual_offset=%d",
         replica_->chunk_id, index.GetChunkEnd(), offset));
   }
+  if (replica_->trailer == Trailer::kIndex) {
+    return MakeNotWritableError(replica_->chunk_id, "the chunk is full");
+  }
   if (index.GetRecords().size() == kMaxRecordCount) {
     return MakeNotWritableError(replica_->chunk_id, "record count limit reached");
   }
@@ -50,6 +59,13 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
                     std::move(buffer_ticket)});
   if (!std::exchange(is_writing_, true)) device_.GetRuntime().Spawn(RunWrites(shared_from_this()));
   return absl::OkStatus();
+}
+
+void ReplicaWriter::AppendIndex() {
+  // A repeated record may have left the queue, and zeros would follow the index.
+  if (queue_.empty() || replica_->trailer != Trailer::kNone) return;
+  queue_.back().parts.push_back(EncodeIndex(replica_->chunk_id, replica_->index));
+  replica_->trailer = Trailer::kIndex;
 }
 
 absl::Status ReplicaWriter::CheckRepetition(uint64_t offset, uint64_t length,
@@ -86,7 +102,13 @@ Task<> ReplicaWriter::WaitUntilIdle() {
 }
 
 void ReplicaWriter::StartSyncing() {
-  if (!std::exchange(is_syncing_, true)) device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
+  if (synced_length_ == written_length_ || std::exchange(is_syncing_, true)) return;
+  device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
+}
+
+void ReplicaWriter::PublishDurableLength() {
+  if (is_directory_synced_) replica_->length = synced_length_;
+  progress_.NotifyAll();
 }
 
 Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
@@ -105,22 +127,54 @@ Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> 
 }
 
 Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
-  while (!IsStopped() && (!is_directory_synced_ || replica_->length < written_length_)) {
-    if (const absl::Status status = co_await SyncWrittenRecords(); !status.ok()) {
+  while (!IsStopped() && synced_length_ < written_length_) {
+    const uint64_t length = written_length_;
+    if (const absl::Status status = co_await device_.Run(replica_->file->Sync()); status.ok()) {
+      synced_length_ = length;
+      PublishDurableLength();
+    } else {
       spdlog::warn("sync of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
       Stop(status);
     }
-    progress_.NotifyAll();
   }
   is_syncing_ = false;
   progress_.NotifyAll();
+}
+
+Task<> ReplicaWriter::SyncDirectory([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
+  const absl::Status status = co_await device_.SyncReplicaDirectory();
+  is_syncing_directory_ = false;
+  if (status.ok()) {
+    is_directory_synced_ = true;
+    PublishDurableLength();
+  } else {
+    spdlog::warn("directory sync for chunk {:016x} failed: {}", replica_->chunk_id,
+                 status.ToString());
+    Stop(status);
+  }
 }
 
 Task<absl::Status> ReplicaWriter::CreateFile() {
   const ReplicaName name{.chunk_id = replica_->chunk_id};
   CO_ASSIGN_OR_RETURN(replica_->file,
                       co_await device_.OpenFile(name.FormatPath(), OpenMode::kCreateNew));
+  // The directory sync overlaps the first write and its sync.
+  is_syncing_directory_ = true;
+  device_.GetRuntime().Spawn(SyncDirectory(shared_from_this()));
   co_return absl::OkStatus();
+}
+
+Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
+  if (file_end - file_offset > kMaxZeroFilledBatchBytes) small_run_offset_ = file_end;
+  if (!queue_.empty() || file_end <= zero_fill_end_ ||
+      file_offset < small_run_offset_ + kMinSmallRunBytes || replica_->trailer == Trailer::kIndex) {
+    return {};
+  }
+  // The fill grows with the run, so that the end of a run wastes at most the length of the run.
+  const uint64_t length = std::min(kMaxZeroFillBytes, file_end - small_run_offset_);
+  zero_fill_end_ = file_end + length;
+  replica_->trailer = Trailer::kZeros;
+  return Buffer::AllocateZeroed(length);
 }
 
 Task<absl::Status> ReplicaWriter::WriteBatch() {
@@ -137,24 +191,22 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
     queue_.pop_front();
   }
   const Record& last_record = batch.back().record;
+  if (Buffer zeros = PlanZeroFill(file_offset, last_record.GetFileEnd()); !zeros.empty()) {
+    parts.push_back(std::move(zeros));
+  }
   // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
-  const bool should_sync = !is_syncing_ && is_directory_synced_ && queue_.empty() &&
-                           last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
+  const bool should_sync = !is_syncing_ && queue_.empty() &&
+                           (last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes ||
+                            replica_->trailer == Trailer::kIndex);
   File& file = *replica_->file;
   Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
                                          : file.Write(file_offset, std::move(parts));
   CO_RETURN_IF_ERROR(co_await device_.Run(std::move(write)));
   written_length_ = last_record.GetChunkEnd();
-  if (should_sync) replica_->length = written_length_;
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> ReplicaWriter::SyncWrittenRecords() {
-  // The directory sync overlaps the first write.
-  if (!std::exchange(is_directory_synced_, true)) co_return co_await device_.SyncReplicaDirectory();
-  const uint64_t length = written_length_;
-  CO_RETURN_IF_ERROR(co_await device_.Run(replica_->file->Sync()));
-  replica_->length = length;
+  if (should_sync) {
+    synced_length_ = written_length_;
+    PublishDurableLength();
+  }
   co_return absl::OkStatus();
 }
 

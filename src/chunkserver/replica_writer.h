@@ -35,6 +35,10 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   absl::Status Append(uint64_t offset, const Buffer& data, std::span<const uint32_t> checksums,
                       BufferTicket buffer_ticket);
 
+  // Stores the index together with the record that the preceding Append() has queued, because the
+  // chunk is full. A seal at that length then needs no write and no sync of the file.
+  void AppendIndex();
+
   // Returns OK once the first `length` bytes and the directory entry are durable.
   Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
 
@@ -42,7 +46,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void Stop(absl::Status reason);
 
   bool IsStopped() const { return !status_.ok(); }
-  bool IsIdle() const { return !is_writing_ && !is_syncing_; }
+  bool IsIdle() const { return !is_writing_ && !is_syncing_ && !is_syncing_directory_; }
   Task<> WaitUntilIdle();
 
  private:
@@ -55,20 +59,28 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   absl::Status CheckRepetition(uint64_t offset, uint64_t length,
                                std::span<const uint32_t> checksums) const;
   void StartSyncing();
+  void PublishDurableLength();
+  // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
+  Buffer PlanZeroFill(uint64_t file_offset, uint64_t file_end);
 
   // `self` keeps the writer alive while these run.
   Task<> RunWrites(std::shared_ptr<ReplicaWriter> self);
   Task<> RunSyncs(std::shared_ptr<ReplicaWriter> self);
+  Task<> SyncDirectory(std::shared_ptr<ReplicaWriter> self);
 
   Task<absl::Status> CreateFile();
   Task<absl::Status> WriteBatch();
-  Task<absl::Status> SyncWrittenRecords();
 
   const std::shared_ptr<ReplicaFile> replica_;
   Device& device_;
   std::deque<QueuedRecord> queue_;
   uint64_t written_length_ = 0;
+  uint64_t synced_length_ = 0;
+  // The file offsets at which the current run of small batches starts and the zero fill ends.
+  uint64_t small_run_offset_ = 0;
+  uint64_t zero_fill_end_ = 0;
   bool is_directory_synced_ = false;
+  bool is_syncing_directory_ = false;
   bool is_writing_ = false;
   bool is_syncing_ = false;
   absl::Status status_;

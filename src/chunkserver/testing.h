@@ -140,7 +140,7 @@ class ChunkserverFixture {
     if (!chain.empty()) grant.set_operation(proto::ChunkGrant::OPERATION_WRITE);
     grant.set_format_version(kChunkTokenFormatVersion);
     grant.set_expiry_unix_ms(runtime_.GetUnixTimeMs() + 60'000);
-    grant.set_length(kMaxChunkBytes);
+    grant.set_length(chunk_capacity_);
     for (const TestNode* node : chain) *grant.add_replicas() = GetLocation(*node);
     return grant;
   }
@@ -293,6 +293,7 @@ class ChunkserverFixture {
   RpcClient& client_ = client_process_.CreateComponent<RpcClient>(
       runtime_, RpcClientOptions{.key = keys_.GetServerKey()});
   Duration timeout_ = 60s;
+  uint64_t chunk_capacity_ = kMaxChunkBytes;
   proto::LeaderStamp stamp_;
   // The template of heartbeat replies.
   proto::HeartbeatReply heartbeat_reply_;
