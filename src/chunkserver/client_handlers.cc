@@ -69,28 +69,40 @@ absl::Status WithFailedDisk(absl::Status status, DiskId disk_id) {
   return WithDetail(std::move(status), ErrorDetail::kDiskId, disk_id);
 }
 
+absl::StatusOr<ServedDisk*> FindChainDisk(ServerContext& server, const proto::ChunkGrant& grant,
+                                          uint32_t replica_index) {
+  if (std::cmp_greater_equal(replica_index, grant.replicas_size())) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("replica_index is outside the chain: replica_index=%d replica_count=%d",
+                        replica_index, grant.replicas_size()));
+  }
+  const DiskId disk_id = grant.replicas(static_cast<int>(replica_index)).disk_id();
+  const absl::StatusOr<ServedDisk*> disk = server.FindDisk(disk_id);
+  return disk.ok() ? disk : WithFailedDisk(disk.status(), disk_id);
+}
+
 // Verifies the frame and queues it. Frames are queued in their arrival order.
 // The arguments must outlive the task.
 Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
-    ServerContext& server, const RequestContext& context, DiskId disk_id,
+    ServerContext& server, const RequestContext& context, ServedDisk& disk,
     const proto::ChunkGrant& grant, const Message<proto::WriteChunkRequest>& request) {
   const ChunkId chunk_id = grant.chunk_id();
   const uint64_t offset = request.header.offset();
-  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(disk_id));
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,
-                      co_await disk->AdmitClientRequest(
-                          server, context, std::max(request.payload.size(), kSectorBytes)));
+                      co_await disk.AdmitClientRequest(
+                          server, context, std::max(request.payload.size(), kSectorBytes), request.header.has_more_frames()));
   const std::vector<uint32_t> checksums = ComputeBlockChecksums(offset, request.payload.GetView());
   if (!std::ranges::equal(checksums, request.header.block_crc32cs())) {
     co_return absl::DataLossError(
         absl::StrFormat("frame does not match its checksums: chunk_id=%016x offset=%d length=%d",
                         chunk_id, offset, request.payload.size()));
   }
-  CO_RETURN_IF_ERROR(disk->monitor.ReserveSpace(request.payload.size() + kSectorBytes));
+  CO_RETURN_IF_ERROR(disk.monitor.ReserveSpace(request.payload.size() + kSectorBytes));
   CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer,
-                      disk->store.GetWriter(chunk_id, offset));
+                      disk.store.GetWriter(chunk_id, offset));
   CO_RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
   if (offset + request.payload.size() == grant.offset() + grant.length()) writer->AppendIndex();
+  writer->ExpectFrames(request.header.has_more_frames());
   co_return writer;
 }
 
@@ -113,15 +125,16 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
                       CheckToken(server, request.header.write_token(),
                                  proto::ChunkGrant::OPERATION_WRITE, offset, length));
-  if (std::cmp_greater_equal(request.header.replica_index(), grant.replicas_size())) {
-    co_return absl::InvalidArgumentError(
-        absl::StrFormat("replica_index is outside the chain: replica_index=%d replica_count=%d",
-                        request.header.replica_index(), grant.replicas_size()));
-  }
+  CO_ASSIGN_OR_RETURN(ServedDisk* const found_disk,
+                      FindChainDisk(server, grant, request.header.replica_index()));
+  ServedDisk& disk = *found_disk;
+  const DiskId disk_id = disk.id;
   const auto replica_index = static_cast<int>(request.header.replica_index());
-  const DiskId disk_id = grant.replicas(replica_index).disk_id();
-  const auto writer = co_await QueueFrame(server, context, disk_id, grant, request);
+  const uint64_t queued_bytes = disk.client_buffers.GetBytesInFlight() + length;
+  const auto writer = co_await QueueFrame(server, context, disk, grant, request);
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
+
+  const bool is_stream = request.header.is_stream();
 
   std::optional<Promise<WriteResult>> downstream;
   if (replica_index + 1 < grant.replicas_size() && !request.header.is_fan_out()) {
@@ -140,6 +153,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
       "rackfs_chunkserver_write_seconds", "Time from the arrival of a frame to its local sync.");
   const Duration latency = server.runtime.GetTime() - start_time;
   latencies.Observe(ToSeconds(latency));
+  disk.stream_pacer.RecordWrite(queued_bytes, latency);
   server.client_writes.AddBytes(length);
   Message<proto::WriteChunkResponse> reply;
   reply.header.add_disk_latencies_us(static_cast<uint32_t>(latency / 1us));
@@ -147,6 +161,22 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
     CO_ASSIGN_OR_RETURN(const auto downstream_reply, *co_await downstream->TakeValue());
     reply.header.MergeFrom(downstream_reply.header);
   }
+  if (is_stream && latency >= StreamPacer::kMinCongestedLatency) {
+    reply.header.set_pause_us(std::max(
+        reply.header.pause_us(), disk.ScheduleBurst(server, context.team_id, grant.chunk_id())));
+  }
+  co_return reply;
+}
+
+Task<absl::StatusOr<Message<proto::ScheduleBurstResponse>>> ScheduleBurst(
+    ServerContext& server, RequestContext context, Message<proto::ScheduleBurstRequest> request) {
+  CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
+                      CheckToken(server, request.header.write_token(),
+                                 proto::ChunkGrant::OPERATION_WRITE, /*offset=*/0, /*length=*/1));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk,
+                      FindChainDisk(server, grant, request.header.replica_index()));
+  Message<proto::ScheduleBurstResponse> reply;
+  reply.header.set_pause_us(disk->ScheduleBurst(server, context.team_id, grant.chunk_id()));
   co_return reply;
 }
 
@@ -229,6 +259,8 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server)));
+  rpc_server.RegisterHandler(kScheduleBurstMethod,
+                             std::bind_front(ScheduleBurst, std::ref(server)));
   rpc_server.RegisterHandler(kReadChunkMethod, std::bind_front(ReadChunk, std::ref(server)),
                              EstimateReadBytes);
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),

@@ -10,10 +10,10 @@
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kClientSlotCount = 16;
+constexpr uint32_t kClientSlotCount = 16;
 
-// During a repair, an operation takes this many slots while the device's delay exceeds the target.
-constexpr uint64_t kThrottledSlotCost = 4;
+// During a repair, clients have this many slots while the device's delay exceeds the target.
+constexpr uint32_t kThrottledSlotCount = 4;
 constexpr Duration kTargetDelay = 10ms;
 
 constexpr int kReadAttemptCount = 3;
@@ -27,18 +27,13 @@ bool IsEnoent(const absl::Status& status) {
 Device::Device(Runtime& runtime, Disk& disk)
     : runtime_(runtime),
       disk_(disk),
-      slot_queue_mutex_(runtime, 1),
-      client_slots_(runtime, kClientSlotCount),
+      client_scheduler_(runtime, [this] { return GetClientSlotLimit(); }),
       directory_sync_mutex_(runtime, 1) {}
 
-Task<Semaphore::Permit> Device::AcquireClientSlot() {
-  ++slot_waiter_count_;
-  const Semaphore::Permit lock = co_await slot_queue_mutex_.Acquire();
+uint32_t Device::GetClientSlotLimit() const {
   const bool is_throttled =
       runtime_.GetTime() < repair_end_time_ && GetLongestDelay() > kTargetDelay;
-  Semaphore::Permit slot = co_await client_slots_.Acquire(is_throttled ? kThrottledSlotCost : 1);
-  --slot_waiter_count_;
-  co_return slot;
+  return is_throttled ? kThrottledSlotCount : kClientSlotCount;
 }
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
@@ -59,8 +54,10 @@ Task<absl::Status> Device::RemoveFile(std::string path) {
 
 Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
                                                  IoPriority priority) {
-  Semaphore::Permit slot;
-  if (priority == IoPriority::kClient) slot = co_await AcquireClientSlot();
+  IoScheduler::Slot slot;
+  if (priority == IoPriority::kClient) {
+    slot = co_await client_scheduler_.AcquireSlot(file, offset, length);
+  }
   absl::StatusOr<Buffer> data = co_await ReadWithRetries(file, offset, length);
   if (!absl::IsInternal(data.status())) co_return data;
 
@@ -113,7 +110,7 @@ Duration Device::GetLongestDelay() const {
 }
 
 uint32_t Device::GetQueueLength() const {
-  return static_cast<uint32_t>(start_times_.size()) + slot_waiter_count_;
+  return static_cast<uint32_t>(start_times_.size()) + client_scheduler_.GetWaiterCount();
 }
 
 absl::Status Device::HandleError(const absl::Status& error) {

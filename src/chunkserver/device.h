@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/status/statusor.h>
 
+#include "chunkserver/io_scheduler.h"
 #include "common/status.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -46,7 +47,7 @@ class Device {
     }
   }
 
-  Task<Semaphore::Permit> AcquireClientSlot();
+  IoScheduler& GetClientScheduler() { return client_scheduler_; }
 
   // For the next second, admits fewer client operations whenever the device is slow to complete
   // them. The rate that a repair achieves within its cap falls with the latency of its I/O.
@@ -76,6 +77,7 @@ class Device {
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
+  uint32_t GetClientSlotLimit() const;
   absl::Status HandleError(const absl::Status& error);
   Task<absl::StatusOr<Buffer>> ReadWithRetries(File& file, uint64_t offset, uint64_t length);
 
@@ -83,10 +85,8 @@ class Device {
   Disk& disk_;
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
-  Semaphore slot_queue_mutex_;
-  Semaphore client_slots_;
+  IoScheduler client_scheduler_;
   TimePoint repair_end_time_;
-  uint32_t slot_waiter_count_ = 0;
   Semaphore directory_sync_mutex_;
   // The result of the next directory sync to start, shared by the callers that wait for it.
   std::shared_ptr<std::optional<absl::Status>> next_directory_sync_;

@@ -10,8 +10,11 @@ namespace rackfs {
 namespace {
 
 // A batch stops growing at these bounds. The second keeps it within one pwritev() call.
-constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
+constexpr uint64_t kMaxBatchBytes = kWriteBurstBytes;
 constexpr size_t kMaxBatchPartCount = 512;
+
+// The time for which a batch waits for the next frame of a burst.
+constexpr Duration kMaxFrameInterval = 50ms;
 
 // A batch up to this size is synced by the operation that writes it, unless more records wait. A
 // larger one is probably part of a stream, whose next write should overlap the sync.
@@ -57,6 +60,7 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
   index.AddRecord(record, checksums);
   queue_.push_back({record, EncodeRecord(replica_->chunk_id, record, checksums, data),
                     std::move(buffer_ticket)});
+  UpdateBatchBytes();
   if (!std::exchange(is_writing_, true)) device_.GetRuntime().Spawn(RunWrites(shared_from_this()));
   return absl::OkStatus();
 }
@@ -66,6 +70,12 @@ void ReplicaWriter::AppendIndex() {
   if (queue_.empty() || replica_->trailer != Trailer::kNone) return;
   queue_.back().parts.push_back(EncodeIndex(replica_->chunk_id, replica_->index));
   replica_->trailer = Trailer::kIndex;
+}
+
+void ReplicaWriter::ExpectFrames(bool has_more_frames) {
+  const TimePoint now = device_.GetRuntime().GetTime();
+  if (!has_more_frames && now < batch_deadline_) progress_.NotifyAll();
+  batch_deadline_ = has_more_frames ? now + kMaxFrameInterval : now;
 }
 
 absl::Status ReplicaWriter::CheckRepetition(uint64_t offset, uint64_t length,
@@ -99,6 +109,11 @@ void ReplicaWriter::Stop(absl::Status reason) {
 
 Task<> ReplicaWriter::WaitUntilIdle() {
   while (!IsIdle()) co_await progress_.Wait();
+}
+
+void ReplicaWriter::UpdateBatchBytes() {
+  batch_bytes_ = std::min(kMaxBatchBytes,
+                          queue_.back().record.GetFileEnd() - queue_.front().record.file_offset);
 }
 
 void ReplicaWriter::StartSyncing() {
@@ -179,9 +194,15 @@ Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
 
 Task<absl::Status> ReplicaWriter::WriteBatch() {
   // The batch is formed after this wait, so a busy disk gets fewer and larger writes.
-  const Semaphore::Permit slot = co_await device_.AcquireClientSlot();
-  if (queue_.empty()) co_return absl::OkStatus();
   const uint64_t file_offset = queue_.front().record.file_offset;
+  UpdateBatchBytes();
+  while (!IsStopped() && batch_bytes_ < kMaxBatchBytes &&
+         device_.GetRuntime().GetTime() < batch_deadline_) {
+    co_await progress_.Wait(batch_deadline_);
+  }
+  const IoScheduler::Slot slot =
+      co_await device_.GetClientScheduler().AcquireSlot(*replica_->file, file_offset, batch_bytes_);
+  if (queue_.empty()) co_return absl::OkStatus();
   std::vector<QueuedRecord> batch;
   std::vector<Buffer> parts;
   while (!queue_.empty() && queue_.front().record.file_offset - file_offset < kMaxBatchBytes &&

@@ -39,6 +39,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // chunk is full. A seal at that length then needs no write and no sync of the file.
   void AppendIndex();
 
+  // Call after Append(). If `has_more_frames`, the write waits briefly for the next append.
+  void ExpectFrames(bool has_more_frames);
+
   // Returns OK once the first `length` bytes and the directory entry are durable.
   Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
 
@@ -58,6 +61,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   absl::Status CheckRepetition(uint64_t offset, uint64_t length,
                                std::span<const uint32_t> checksums) const;
+  void UpdateBatchBytes();
   void StartSyncing();
   void PublishDurableLength();
   // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
@@ -74,6 +78,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const std::shared_ptr<ReplicaFile> replica_;
   Device& device_;
   std::deque<QueuedRecord> queue_;
+  // The file bytes of the next batch, for the scheduler.
+  uint64_t batch_bytes_ = 0;
+  TimePoint batch_deadline_ = TimePoint::min();
   uint64_t written_length_ = 0;
   uint64_t synced_length_ = 0;
   // The file offsets at which the current run of small batches starts and the zero fill ends.

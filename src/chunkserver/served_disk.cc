@@ -41,6 +41,7 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       client_buffers(server.runtime,
                      {.max_running_count = server.limits.request_bytes / kSectorBytes}),
       client_queue(server.runtime, kQueueLimits),
+      stream_pacer(server.options.bandwidth.disk_bandwidth),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
       background_cap(server.runtime, GetBackgroundCap(server.options.settings,
@@ -63,7 +64,7 @@ void ServedDisk::StartBackgroundTasks() {
 
 Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,
                                                                   RequestContext context,
-                                                                  uint64_t bytes) {
+                                                                  uint64_t bytes, bool has_more_frames) {
   CO_RETURN_IF_ERROR(monitor.CheckResponsive());
   client_buffers.SetMaxBytes(ComputeClientBufferLimit(server, *this));
   auto admission = std::make_shared<ClientAdmission>();
@@ -76,10 +77,21 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
                         client_buffers.GetBytesInFlight()),
         std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
   }
+  uint64_t& deferred_cost = deferred_costs[context.team_id];
+  deferred_cost += std::max(bytes, kBlockBytes);
+  const uint64_t cost =
+      has_more_frames && deferred_cost < kWriteBurstBytes ? 0 : std::exchange(deferred_cost, 0);
   CO_ASSIGN_OR_RETURN(admission->permit,
-                      co_await client_queue.Acquire(context.team_id, std::max(bytes, kBlockBytes),
+                      co_await client_queue.Acquire(context.team_id, cost,
                                                     context.deadline));
   co_return admission;
+}
+
+uint32_t ServedDisk::ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id) {
+  const Duration pause = stream_pacer.ScheduleBurst(server.runtime.GetTime(), team_id, chunk_id,
+                                                    client_buffers.GetBytesInFlight(),
+                                                    ComputeClientBufferLimit(server, *this));
+  return static_cast<uint32_t>(pause / 1us);
 }
 
 Task<absl::StatusOr<RateLimiter::Permit>> ServedDisk::AdmitRepairIo(uint64_t bytes,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk_monitor.h"
@@ -10,6 +11,7 @@
 #include "chunkserver/replica_writer.h"
 #include "chunkserver/resource_limits.h"
 #include "rpc/fair_queue.h"
+#include "chunkserver/stream_pacer.h"
 #include "rpc/rpc_server.h"
 
 namespace rackfs {
@@ -30,9 +32,13 @@ struct ServedDisk {
   void StartBackgroundTasks();
 
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
-  // Then waits in `client_queue`. The calls of one team return in order.
+  // Then waits in `client_queue`. The calls of one team return in order. A frame that
+  // `has_more_frames` passes its cost to the next request, so that a burst leaves the queue whole.
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
-                                                        RequestContext context, uint64_t bytes);
+                                                        RequestContext context, uint64_t bytes, bool has_more_frames = false);
+
+  // Returns the pause for the writer of `chunk_id` in microseconds.
+  uint32_t ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id);
 
   // Waits until a repair may read or write `bytes` within the background cap of the disk.
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
@@ -43,6 +49,9 @@ struct ServedDisk {
   Device device;
   AdmissionController client_buffers;
   FairQueue client_queue;
+  // The cost that the frames of unfinished bursts have not paid in `client_queue` yet.
+  absl::flat_hash_map<TeamId, uint64_t> deferred_costs;
+  StreamPacer stream_pacer;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;

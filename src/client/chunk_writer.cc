@@ -11,6 +11,7 @@
 #include "common/crc32c.h"
 #include "common/units.h"
 #include "protocol/block_checksums.h"
+#include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 namespace {
@@ -33,6 +34,10 @@ constexpr Duration kProbeCallTimeout = 5s;
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
 constexpr int kOverloadStallFactor = 5;
 constexpr uint64_t kMaxCheapRewriteBytes = 4 * kMiB;
+
+// A pause takes at most this fraction of the time for which an operation may make no progress.
+constexpr int kPauseTimeoutDivisor = 4;
+constexpr Duration kPauseCallTimeout = 1s;
 
 // No server has this method, so its RPC layer answers without admission control or disk I/O.
 constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
@@ -95,9 +100,12 @@ void ChunkWriter::Abandon(const absl::Status& cause) {
 Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   while (!frames_.empty()) {
     if (!refusal_.ok() && !is_frame_waiting_ && pending_call_count_ == 0) ScheduleResend();
+    if (pause_end_ && context_.runtime.GetTime() >= *pause_end_) EndPause();
     TimePoint wakeup_time = CheckProgress();
     if (frames_.empty()) break;
-    if (context_.runtime.GetTime() < resend_time_) {
+    if (pause_end_) {
+      wakeup_time = std::min(wakeup_time, *pause_end_);
+    } else if (context_.runtime.GetTime() < resend_time_) {
       wakeup_time = std::min(wakeup_time, resend_time_);
     } else if (refusal_.ok()) {
       SendNextFrame();
@@ -121,6 +129,8 @@ void ChunkWriter::SendNextFrame() {
     request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
     is_last_frame_fanned_out_ = ShouldFanOut(*frame);
     request.set_is_fan_out(is_last_frame_fanned_out_);
+    request.set_is_stream(length_ - frame->GetEnd() >= kWriteBurstBytes);
+    request.set_has_more_frames(frame->GetEnd() < burst_end_);
     sent_length_ = frame->GetEnd();
     is_frame_waiting_ = true;
     context_.runtime.Spawn(SendFrame(shared_from_this(), std::move(request), frame->data));
@@ -180,6 +190,7 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   context_.send_window.ReleaseBytes(window_bytes);
   if (reply.ok()) {
     HandleAcknowledgement(end_offset);
+    SchedulePause(reply->pause_us() * 1us);
   } else if (end_offset > durable_length_) {
     HandleError(reply.status());
   }
@@ -211,6 +222,7 @@ void ChunkWriter::HandleAcknowledgement(uint64_t end_offset) {
   progress_time_ = context_.runtime.GetTime();
   is_continuation_ = true;
   backoff_ = {};
+  has_requested_pause_ = false;
   if (frames_.empty()) refusal_ = absl::OkStatus();
   if (observer_ != nullptr) observer_->NotifyAll();
 }
@@ -219,6 +231,12 @@ void ChunkWriter::HandleError(const absl::Status& error) {
   // The frames behind a refused one are OutOfRange, and their replies can arrive first.
   if (IsOverloaded(error) || absl::IsOutOfRange(error)) {
     if (!IsOverloaded(refusal_)) refusal_ = error;
+    if (IsOverloaded(error) && !pause_end_ && GetPendingBytes() > kWriteBurstBytes &&
+        !std::exchange(has_requested_pause_, true)) {
+      for (int index = 0; index < chunk_.replicas_size(); ++index) {
+        context_.runtime.Spawn(RequestPause(shared_from_this(), index));
+      }
+    }
     return;
   }
   const ErrorReason reason = GetReason(error);
@@ -248,10 +266,38 @@ void ChunkWriter::ScheduleResend() {
   resend_time_ = context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
 }
 
+Task<> ChunkWriter::RequestPause([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
+                                 int replica_index) {
+  proto::ScheduleBurstRequest request;
+  request.set_write_token(chunk_.write_token());
+  request.set_replica_index(replica_index);
+  const auto reply = co_await context_.rpc.Call(
+      kScheduleBurstMethod, chunk_.replicas(replica_index).address(), std::move(request),
+      {.deadline = context_.runtime.GetTime() + kPauseCallTimeout, .lane = kControlLane});
+  if (reply.ok()) SchedulePause(reply->header.pause_us() * 1us);
+}
+
+void ChunkWriter::SchedulePause(Duration pause) {
+  if (pause == Duration::zero()) return;
+  const TimePoint end_time =
+      context_.runtime.GetTime() + std::min(pause, context_.config.timeout / kPauseTimeoutDivisor);
+  pause_end_ = std::max(end_time, pause_end_.value_or(end_time));
+}
+
+void ChunkWriter::EndPause() {
+  const TimePoint now = context_.runtime.GetTime();
+  pause_end_.reset();
+  window_bytes_ = kWriteBurstBytes;
+  burst_end_ = std::min(length_, durable_length_ + kWriteBurstBytes);
+  // The pause is not a stall of this chain, nor a sign of a slow link.
+  if (pending_call_count_ == 0) progress_time_ = now;
+  context_.send_window.RecordDelivery(kWriteBurstBytes);
+}
+
 TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
-  if (pending_call_count_ == 0 && is_frame_waiting_) return now + kProbeDelay;
+  if (pending_call_count_ == 0 && (is_frame_waiting_ || pause_end_)) return now + kProbeDelay;
   const bool is_refusing = resend_time_ > progress_time_;
   const bool is_rewrite_cheap = !is_refusing && GetPendingBytes() <= kMaxCheapRewriteBytes;
   const TimePoint stall_time =

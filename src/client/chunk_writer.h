@@ -70,6 +70,9 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   void HandleAcknowledgement(uint64_t end_offset);
   void HandleError(const absl::Status& error);
   void ScheduleResend();
+  Task<> RequestPause(std::shared_ptr<ChunkWriter> self, int replica_index);
+  void SchedulePause(Duration pause);
+  void EndPause();
 
   // Returns the time of the next check.
   TimePoint CheckProgress();
@@ -105,6 +108,12 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Set from a refusal until all calls have returned.
   absl::Status refusal_;
   TimePoint resend_time_;
+  // Set during a pause that a congested disk has asked for.
+  std::optional<TimePoint> pause_end_;
+  // The chunk offset at which the burst after the last pause ends.
+  uint64_t burst_end_ = 0;
+  // One request for each acknowledgement, so that pauses cannot hide a stall.
+  bool has_requested_pause_ = false;
   Backoff backoff_;
 };
 

@@ -20,6 +20,9 @@ inline constexpr uint64_t kBlockBytes = 64 * kKiB;
 // The largest range of one WriteChunk or ReadChunk request.
 inline constexpr uint64_t kMaxFrameBytes = 4 * kMiB;
 
+// What a writer sends after the pause that a congested disk has asked for.
+inline constexpr uint64_t kWriteBurstBytes = 8 * kMiB;
+
 // The largest record append or atomic write at an offset.
 inline constexpr uint64_t kMaxAtomicWriteBytes = 64 * kMiB;
 

@@ -11,6 +11,8 @@ inline constexpr Method<proto::ReadChunkRequest, proto::ReadChunkResponse> kRead
     301, "ReadChunk", MethodAccess::kClient};
 inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCheckRangeMethod{
     302, "CheckRange", MethodAccess::kClient};
+inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
+    kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClient};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};
