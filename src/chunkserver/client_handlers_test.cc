@@ -92,6 +92,8 @@ TEST_F(WriteTest, BurstRequestNeedsAWriteTokenAndAReplicaOfItsChain) {
       absl::IsPermissionDenied(Await(Call(kScheduleBurstMethod, first_, request)).status()));
   request.set_write_token(SignGrant(MakeGrant(1, chain_)));
   EXPECT_EQ(Await(Call(kScheduleBurstMethod, first_, request)).value().header.pause_us(), 0);
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      Await(Call(kScheduleBurstMethod, first_, request, Buffer::AllocateZeroed(4096))).status()));
   request.set_replica_index(3);
   EXPECT_TRUE(absl::IsInvalidArgument(Await(Call(kScheduleBurstMethod, first_, request)).status()));
 }

@@ -64,7 +64,8 @@ void ServedDisk::StartBackgroundTasks() {
 
 Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,
                                                                   RequestContext context,
-                                                                  uint64_t bytes, bool has_more_frames) {
+                                                                  uint64_t bytes,
+                                                                  bool has_more_frames) {
   CO_RETURN_IF_ERROR(monitor.CheckResponsive());
   client_buffers.SetMaxBytes(ComputeClientBufferLimit(server, *this));
   auto admission = std::make_shared<ClientAdmission>();
@@ -82,8 +83,7 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
   const uint64_t cost =
       has_more_frames && deferred_cost < kWriteBurstBytes ? 0 : std::exchange(deferred_cost, 0);
   CO_ASSIGN_OR_RETURN(admission->permit,
-                      co_await client_queue.Acquire(context.team_id, cost,
-                                                    context.deadline));
+                      co_await client_queue.Acquire(context.team_id, cost, context.deadline));
   co_return admission;
 }
 

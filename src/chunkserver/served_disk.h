@@ -10,8 +10,8 @@
 #include "chunkserver/replica_store.h"
 #include "chunkserver/replica_writer.h"
 #include "chunkserver/resource_limits.h"
-#include "rpc/fair_queue.h"
 #include "chunkserver/stream_pacer.h"
+#include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace rackfs {
@@ -35,7 +35,8 @@ struct ServedDisk {
   // Then waits in `client_queue`. The calls of one team return in order. A frame that
   // `has_more_frames` passes its cost to the next request, so that a burst leaves the queue whole.
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
-                                                        RequestContext context, uint64_t bytes, bool has_more_frames = false);
+                                                        RequestContext context, uint64_t bytes,
+                                                        bool has_more_frames = false);
 
   // Returns the pause for the writer of `chunk_id` in microseconds.
   uint32_t ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id);

@@ -12,7 +12,7 @@ inline constexpr Method<proto::ReadChunkRequest, proto::ReadChunkResponse> kRead
 inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCheckRangeMethod{
     302, "CheckRange", MethodAccess::kClient};
 inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
-    kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClient};
+    kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClientExempt};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};

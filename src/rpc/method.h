@@ -9,6 +9,9 @@ namespace rackfs {
 enum class MethodAccess {
   // Any authenticated party may call the method, subject to admission control.
   kClient,
+  // Like kClient, but a small request is exempt from admission control, so that a refused client
+  // can call it. The handler must not suspend.
+  kClientExempt,
   // Only holders of the cluster key may call the method. It is exempt from admission control,
   // and both sides apply Stream::MarkAsAssured() to its connection.
   kServer,

@@ -16,6 +16,9 @@ constexpr Duration kClosingTimeout = 1s;
 // Bounds the replies that admission control does not count: refusals and kServer replies.
 constexpr size_t kMaxQueuedReplyCount = 4096;
 
+// Bounds a request of a kClientExempt method.
+constexpr size_t kMaxExemptBytes = 4096;
+
 }  // namespace
 
 struct ServerConnection::Call {
@@ -125,6 +128,11 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
         absl::StrFormat("unknown method: method_id=%d", prefix.method_id));
   }
   call.method = position->second.get();
+  if (call.method->GetAccess() == MethodAccess::kClientExempt) {
+    if (prefix.header_bytes + prefix.payload_bytes <= kMaxExemptBytes) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "request is too large: method=%s max_bytes=%d", call.method->GetName(), kMaxExemptBytes));
+  }
   if (call.method->GetAccess() == MethodAccess::kClient) {
     return admission_.Reserve(call.context.team_id,
                               kFramePrefixBytes + prefix.header_bytes + prefix.payload_bytes,
@@ -140,7 +148,7 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
 }
 
 void ServerConnection::ScheduleCall(std::unique_ptr<Call> call) {
-  if (call->method->GetAccess() == MethodAccess::kServer) {
+  if (call->method->GetAccess() != MethodAccess::kClient) {
     runtime_.Spawn(RunHandler(shared_from_this(), std::move(call)));
     return;
   }
