@@ -36,15 +36,17 @@ bool HasLocalPeer(int socket) {
 
 }  // namespace
 
-Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout)
+Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout,
+                       EventLoops& loops)
     : socket_(std::move(socket)),
       tls_(tls_context != nullptr ? SSL_new(tls_context) : nullptr, SSL_free),
       is_confidential_(tls_context != nullptr || HasLocalPeer(socket_.GetValue())),
+      executor_(std::make_shared<ConnectionExecutor>(loops, socket_.GetValue())),
       timeout_(timeout),
       wait_budget_(timeout) {
   if (tls_context == nullptr) return;
   RACKFS_CHECK(tls_ != nullptr && SSL_set_fd(tls_.get(), socket_.GetValue()) == 1);
-  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_set_read_ahead(tls_.get(), 1);
   SSL_set_accept_state(tls_.get());
 }
@@ -75,6 +77,7 @@ absl::StatusOr<size_t> Connection::TransferBytes(int events, absl::FunctionRef<s
       events = error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
     }
     if (!would_block) return absl::AbortedError("the HTTP connection is closed");
+    if (!executor_->MayBlock()) return absl::Status(absl::StatusCode::kUnavailable, {});
     RETURN_IF_ERROR(WaitForEvents(events));
   }
 }
@@ -99,13 +102,26 @@ absl::StatusOr<size_t> Connection::WriteSome(std::string_view first, std::string
 }
 
 absl::Status Connection::WriteAll(std::string_view first, std::string_view second) {
+  if (!unsent_output_.empty()) {
+    return WriteAll(std::exchange(unsent_output_, {}).append(first), second);
+  }
   while (!first.empty() || !second.empty()) {
-    ASSIGN_OR_RETURN(const size_t byte_count, WriteSome(first, second));
+    const absl::StatusOr<size_t> result = WriteSome(first, second);
+    if (absl::IsUnavailable(result.status())) {
+      unsent_output_.append(first).append(second);
+      break;
+    }
+    ASSIGN_OR_RETURN(const size_t byte_count, result);
     const size_t first_count = std::min(byte_count, first.size());
     first.remove_prefix(first_count);
     second.remove_prefix(byte_count - first_count);
   }
   return absl::OkStatus();
+}
+
+Task<absl::Status> Connection::FlushOutput() {
+  if (!unsent_output_.empty()) co_await executor_->AllowBlocking();
+  co_return WriteAll({});
 }
 
 void Connection::CloseGracefully() {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include <absl/functional/function_ref.h>
@@ -10,27 +11,35 @@
 #include <openssl/ssl.h>
 
 #include "common/clock.h"
+#include "http/connection_executor.h"
 #include "runtime/linux/system_call.h"
 
 namespace rackfs::http {
 
-// A TCP or TLS connection with blocking calls. Waiting for the peer consumes a time budget of at
-// most `timeout`, and transferred bytes refill it, so a silent peer and a peer that is slower than
-// kMinBytesPerSecond both get DeadlineExceeded.
+// A TCP or TLS connection, whose calls block if its executor allows that. Waiting for the peer
+// consumes a time budget of at most `timeout`, and transferred bytes refill it, so a silent peer
+// and a peer that is slower than kMinBytesPerSecond both get DeadlineExceeded.
 //
-// Thread ownership: one thread, which must block SIGPIPE. Interrupt() is thread-safe.
+// Thread ownership: the coroutine of its executor, whose threads must block SIGPIPE. Interrupt() is
+// thread-safe.
 class Connection {
  public:
   static constexpr int64_t kMinBytesPerSecond = 1024;
 
   // `socket` is non-blocking. `tls_context` is null for plain TCP.
-  Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+  Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout, EventLoops& loops);
 
-  // Returns at least one byte, or an error. The end of the stream is Aborted.
+  ConnectionExecutor& GetExecutor() const { return *executor_; }
+
+  // Returns at least one byte, or an error. The end of the stream is Aborted. Returns Unavailable
+  // instead of blocking an event loop.
   absl::StatusOr<size_t> ReadSome(std::span<char> output);
 
-  // Writes `first` and then `second`.
+  // Writes `first` and then `second`. On an event loop, copies what the socket does not accept.
   absl::Status WriteAll(std::string_view first, std::string_view second = {});
+
+  // Sends the bytes that WriteAll() has copied.
+  Task<absl::Status> FlushOutput();
 
   // True if the connection uses TLS, or if its peer is on this host.
   bool IsConfidential() const { return is_confidential_; }
@@ -38,7 +47,7 @@ class Connection {
   void ResetTimeout() { wait_budget_ = timeout_; }
 
   // Ends the output and discards input for a few seconds. Closing with unread input would reset the
-  // connection, and the peer could lose the last response.
+  // connection, and the peer could lose the last response. Blocks.
   void CloseGracefully();
 
   // Makes pending and later calls fail.
@@ -54,6 +63,8 @@ class Connection {
   const FileDescriptor socket_;
   const std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
   const bool is_confidential_;
+  const std::shared_ptr<ConnectionExecutor> executor_;
+  std::string unsent_output_;
   const Duration timeout_;
   Duration wait_budget_;
 };

@@ -10,7 +10,11 @@
 
 #include <absl/status/statusor.h>
 
+#include "runtime/task.h"
+
 namespace rackfs::http {
+
+class ConnectionExecutor;
 
 // Headers or query parameters, by name.
 using Fields = std::map<std::string, std::string, std::less<>>;
@@ -29,16 +33,22 @@ struct Request {
   bool is_confidential = false;
 };
 
-// One request and its response. All calls block, within the timeout of the connection. If a handler
+// One request and its response. Calls block within the timeout of the connection, unless the
+// handler runs on an event loop. There the response is buffered, so it must be small. If a handler
 // returns before its response is complete, the connection is closed, which the client detects as a
 // body shorter than its Content-Length.
 //
-// Thread ownership: the thread of the handler. Lifetime: until the handler returns.
+// Thread ownership: the handler. Lifetime: until the handler returns.
 class Exchange {
  public:
   virtual ~Exchange() = default;
 
   virtual const Request& GetRequest() const = 0;
+
+  virtual ConnectionExecutor& GetExecutor() const = 0;
+
+  // Must precede ReadBody() on an event loop. Receives a small body, or allows blocking.
+  virtual Task<> PrepareBody() = 0;
 
   // Fills `output`, and returns fewer bytes only at the end of the body. The first call answers
   // "Expect: 100-continue". Returns DeadlineExceeded for a slow client, and Aborted for a truncated
@@ -59,6 +69,9 @@ class Exchange {
   }
 };
 
+// May block.
 using Handler = std::function<void(Exchange&)>;
+// May block only while ConnectionExecutor::MayBlock().
+using AsyncHandler = std::function<Task<>(Exchange&)>;
 
 }  // namespace rackfs::http

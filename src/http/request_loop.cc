@@ -40,8 +40,15 @@ class ConnectionExchange : public Exchange {
   }
 
   // Returns InvalidArgument for a malformed or oversized header.
-  absl::Status ReadHeader() {
-    while (!parser_.is_header_done()) RETURN_IF_ERROR(ParseSome());
+  Task<absl::Status> ReadHeader() {
+    while (!parser_.is_header_done()) {
+      const absl::Status status = ParseSome();
+      if (absl::IsUnavailable(status)) {
+        co_await GetExecutor().WaitForInput();
+      } else if (!status.ok()) {
+        co_return status;
+      }
+    }
     request_.is_confidential = connection_.IsConfidential();
     request_.method = parser_.get().method_string();
     request_.target = parser_.get().target();
@@ -52,21 +59,34 @@ class ConnectionExchange : public Exchange {
     }
     const std::optional<std::string> encoding = FindField(request_.headers, "transfer-encoding");
     if (encoding && !(parser_.chunked() && absl::EqualsIgnoreCase(*encoding, "chunked"))) {
-      return absl::InvalidArgumentError("the only supported Transfer-Encoding is chunked");
+      co_return absl::InvalidArgumentError("the only supported Transfer-Encoding is chunked");
     }
     if (!parser_.chunked()) request_.body_size = parser_.content_length().value_or(0);
     unread_bytes_ = request_.body_size;
     expects_continue_ = request_.headers.contains("expect");
     is_persistent_ = is_persistent_ && parser_.keep_alive();
-    return absl::OkStatus();
+    co_return absl::OkStatus();
   }
 
   const Request& GetRequest() const override { return request_; }
 
-  absl::StatusOr<size_t> ReadBody(std::span<char> output) override {
-    if (std::exchange(expects_continue_, false)) {
-      RETURN_IF_ERROR(connection_.WriteAll("HTTP/1.1 100 Continue\r\n\r\n"));
+  ConnectionExecutor& GetExecutor() const override { return connection_.GetExecutor(); }
+
+  Task<> PrepareBody() override {
+    // ReadBody() encounters any error again.
+    const bool is_small = unread_bytes_ && *unread_bytes_ <= kInputBufferBytes;
+    bool can_receive = is_small && SendContinue().ok();
+    if (can_receive) can_receive = (co_await connection_.FlushOutput()).ok();
+    while (can_receive && !GetExecutor().MayBlock() && input_.size() < *unread_bytes_) {
+      const absl::Status status = ReceiveInput();
+      can_receive = status.ok() || absl::IsUnavailable(status);
+      if (absl::IsUnavailable(status)) co_await GetExecutor().WaitForInput();
     }
+    if (!can_receive) co_await GetExecutor().AllowBlocking();
+  }
+
+  absl::StatusOr<size_t> ReadBody(std::span<char> output) override {
+    RETURN_IF_ERROR(SendContinue());
     if (unread_bytes_) return ReadSizedBody(output.first(std::min(output.size(), *unread_bytes_)));
     auto& body = parser_.get().body();
     body.data = output.data();
@@ -106,6 +126,11 @@ class ConnectionExchange : public Exchange {
   bool IsPersistent() const { return is_persistent_; }
 
  private:
+  absl::Status SendContinue() {
+    if (!std::exchange(expects_continue_, false)) return absl::OkStatus();
+    return connection_.WriteAll("HTTP/1.1 100 Continue\r\n\r\n");
+  }
+
   // Fills `output`. The parser would copy each byte, and limit the size of a read.
   absl::StatusOr<size_t> ReadSizedBody(std::span<char> output) {
     size_t size =
@@ -129,6 +154,10 @@ class ConnectionExchange : public Exchange {
         return absl::InvalidArgumentError("malformed HTTP request: " + error.message());
       }
     }
+    return ReceiveInput();
+  }
+
+  absl::Status ReceiveInput() {
     const auto space = input_.prepare(kInputBufferBytes - input_.size());
     ASSIGN_OR_RETURN(const size_t byte_count,
                      connection_.ReadSome({static_cast<char*>(space.data()), space.size()}));
@@ -161,21 +190,24 @@ class ConnectionExchange : public Exchange {
 
 }  // namespace
 
-void ServeRequests(Connection& connection, const Handler& handler, bool allows_keep_alive) {
+Task<> ServeRequests(Connection& connection, AsyncHandler handler, bool allows_keep_alive) {
   beast::flat_buffer input(kInputBufferBytes);
   for (;;) {
     ConnectionExchange exchange(connection, input, allows_keep_alive);
     connection.ResetTimeout();
-    const absl::Status status = exchange.ReadHeader();
+    const absl::Status status = co_await exchange.ReadHeader();
     connection.ResetTimeout();
     if (status.ok()) {
-      handler(exchange);
+      co_await handler(exchange);
     } else if (absl::IsInvalidArgument(status)) {
       exchange.SendResponse(400, {}, std::string(status.message())).IgnoreError();
     }
-    if (!exchange.IsResponseComplete()) return;
+    if (!(co_await connection.FlushOutput()).ok() || !exchange.IsResponseComplete()) co_return;
     if (!status.ok() || !exchange.IsPersistent()) break;
+    // Pipelined requests could occupy an event loop indefinitely.
+    if (input.size() > 0) co_await connection.GetExecutor().AllowBlocking();
   }
+  co_await connection.GetExecutor().AllowBlocking();
   connection.CloseGracefully();
 }
 

@@ -7,6 +7,7 @@ namespace rackfs::http {
 
 // Parses the HTTP/1.1 requests of `connection` and passes each to `handler`. Returns when the
 // connection cannot carry another request, or after one request unless `allows_keep_alive`.
-void ServeRequests(Connection& connection, const Handler& handler, bool allows_keep_alive);
+// Run it on the executor of `connection`, which must outlive it.
+Task<> ServeRequests(Connection& connection, AsyncHandler handler, bool allows_keep_alive);
 
 }  // namespace rackfs::http

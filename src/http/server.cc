@@ -32,17 +32,27 @@ constexpr TimePoint kNotIdle = TimePoint::max();
 
 // One connection and its thread.
 struct Worker {
-  Worker(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout)
-      : connection(std::move(socket), tls_context, timeout) {}
+  Worker(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout, EventLoops& loops)
+      : connection(std::move(socket), tls_context, timeout, loops) {}
 
-  void ServeConnection(const Handler& handler, bool allows_keep_alive) {
+  Task<> HandleRequest(const ServerOptions& options, bool is_excess, Exchange& exchange) {
+    // The connection may have been evicted since its header arrived.
+    if (idle_since.exchange(kNotIdle) == kNotIdle) co_return;
+    if (is_excess) {
+      options.overload_handler(exchange);
+    } else if (options.async_handler) {
+      co_await options.async_handler(exchange);
+    } else {
+      options.handler(exchange);
+    }
+    idle_since = steady_clock::now();
+  }
+
+  void ServeConnection(const ServerOptions& options, bool is_excess) {
     const auto handle_request = [&](Exchange& exchange) {
-      // The connection may have been evicted since its header arrived.
-      if (idle_since.exchange(kNotIdle) == kNotIdle) return;
-      handler(exchange);
-      idle_since = steady_clock::now();
+      return HandleRequest(options, is_excess, exchange);
     };
-    ServeRequests(connection, handle_request, allows_keep_alive);
+    connection.GetExecutor().RunTask(ServeRequests(connection, handle_request, !is_excess));
     is_finished = true;
     connection.Interrupt();
   }
@@ -122,12 +132,11 @@ class ThreadedServer : public Server {
     const bool is_admitted = admitted_count < options_.max_connection_count || EvictIdleWorker();
     Worker& worker = workers_.emplace_back(
         std::move(socket), tls_context_ ? tls_context_->native_handle() : nullptr,
-        is_admitted ? options_.timeout : kExcessConnectionTimeout);
+        is_admitted ? options_.timeout : kExcessConnectionTimeout, loops_);
     worker.is_admitted = is_admitted;
-    const Handler& handler = is_admitted ? options_.handler : options_.overload_handler;
     try {
       worker.thread =
-          std::jthread(&Worker::ServeConnection, &worker, std::cref(handler), is_admitted);
+          std::jthread(&Worker::ServeConnection, &worker, std::cref(options_), !is_admitted);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot start a thread for an HTTP connection: {}", error.what());
       workers_.pop_back();
@@ -154,6 +163,7 @@ class ThreadedServer : public Server {
   std::optional<asio::ssl::context> tls_context_;
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_{io_context_};
+  EventLoops loops_;
   // Belongs to `accept_thread_` while that runs.
   std::list<Worker> workers_;
   std::jthread accept_thread_;

@@ -23,10 +23,12 @@ struct ServerOptions {
   // Closes a connection that is silent for this long, or that stays slower than 1 KiB/s.
   Duration timeout = 60s;
   Handler handler;
+  // Replaces `handler` if it is set.
+  AsyncHandler async_handler;
   Handler overload_handler = [](Exchange& exchange) { exchange.SendResponse(503).IgnoreError(); };
 };
 
-// An HTTP/1.1 server with one thread per connection. Handlers run concurrently and may block.
+// An HTTP/1.1 server with one thread per connection. Handlers run concurrently.
 class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(ServerOptions options);

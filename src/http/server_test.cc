@@ -1,10 +1,15 @@
 #include "http/server.h"
 
+#include <array>
+#include <atomic>
 #include <future>
 #include <thread>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <gmock/gmock.h>
+
+#include "client/future_source.h"
+#include "http/connection_executor.h"
 
 namespace rackfs::http {
 namespace {
@@ -109,6 +114,71 @@ TEST_F(ServerTest, ReplacesIdleConnectionAtLimit) {
   std::this_thread::sleep_for(1500ms);
   EXPECT_THAT(GetResponse(kLastRequest), StartsWith("HTTP/1.1 200"));
   EXPECT_EQ(ReadUntilClosed(std::move(idle_stream)), "");
+}
+
+// Moves its connections to the event loops, by completing their first requests together.
+class EventLoopTest : public ServerTest {
+ protected:
+  static constexpr size_t kConnectionCount = 8;
+  static constexpr size_t kLargeBodyBytes = 16 << 20;
+
+  // Sends `request` on a connection whose previous request has ended on an event loop.
+  tcp::iostream SendRequestOnLoop(const std::string& request) {
+    options_.async_handler = std::bind_front(&EventLoopTest::HandleRequest, this);
+    for (const auto& source : sources_) futures_.push_back(source.GetFuture());
+    std::vector<tcp::iostream> streams;
+    while (streams.size() < kConnectionCount) {
+      streams.push_back(SendRequest("GET /wait HTTP/1.1\r\n\r\n"));
+      while (wait_count_ < streams.size()) std::this_thread::sleep_for(1ms);
+    }
+    for (FutureSource<absl::Status>& source : sources_) source.SetResult(absl::OkStatus());
+    tcp::iostream stream = std::move(streams.back());
+    for (std::string line; std::getline(stream, line) && line != "\r";) {
+    }
+    stream << request << std::flush;
+    return stream;
+  }
+
+  Task<> HandleRequest(Exchange& exchange) {
+    if (exchange.GetRequest().target == "/wait") {
+      Future<absl::Status> future = std::move(futures_.at(wait_count_++));
+      (co_await exchange.GetExecutor().WaitForResult(std::move(future))).IgnoreError();
+      exchange.SendResponse(204).IgnoreError();
+    } else if (exchange.GetRequest().target == "/large") {
+      exchange.SendResponse(200, {}, std::string(kLargeBodyBytes, 'x')).IgnoreError();
+    } else {
+      co_await exchange.PrepareBody();
+      EchoBody(exchange);
+    }
+  }
+
+  void TearDown() override { server_.reset(); }
+
+  std::array<FutureSource<absl::Status>, kConnectionCount> sources_;
+  std::atomic<size_t> wait_count_ = 0;
+  std::vector<Future<absl::Status>> futures_;
+};
+
+TEST_F(EventLoopTest, ReceivesBodyAfterContinue) {
+  tcp::iostream stream = SendRequestOnLoop(
+      "PUT / HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n");
+  std::string line;
+  std::getline(stream, line);
+  EXPECT_EQ(line, "HTTP/1.1 100 Continue\r");
+  stream << "abc" << std::flush;
+  EXPECT_THAT(ReadUntilClosed(std::move(stream)), EndsWith("\r\n\r\nabc"));
+}
+
+TEST_F(EventLoopTest, CompletesResponseThatExceedsSocketBuffer) {
+  const std::string response =
+      ReadUntilClosed(SendRequestOnLoop("GET /large HTTP/1.1\r\nConnection: close\r\n\r\n"));
+  EXPECT_EQ(response.size() - response.find("\r\n\r\n") - 4, kLargeBodyBytes);
+}
+
+TEST_F(EventLoopTest, TimesOutMissingBody) {
+  options_.timeout = 1s;
+  EXPECT_THAT(ReadUntilClosed(SendRequestOnLoop("PUT / HTTP/1.1\r\nContent-Length: 3\r\n\r\n")),
+              StartsWith("HTTP/1.1 408"));
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 // journal/s3-gateway.md has the measurements.
 constexpr int64_t kOperationCountPerClient = 6;
 constexpr size_t kMaxClientCount = 4;
-constexpr size_t kCoreCountPerClient = 4;
+constexpr size_t kCoreCountPerClient = 8;
 
 int64_t GetOperationCount(const std::shared_ptr<Client>& client) { return client.use_count() - 1; }
 

@@ -22,17 +22,28 @@ absl::Status MakeUnknownKeyError() {
 
 }  // namespace
 
-absl::StatusOr<std::string> ClientPool::GetSecretKey(const std::string& access_key) {
+std::optional<std::string> ClientPool::FindSecretKey(const std::string& access_key) {
   if (access_key == config_.access_key) return config_.secret_key;
+  const MutexLock lock(mutex_);
+  const auto entry = secrets_.find(access_key);
+  if (entry == secrets_.end() || steady_clock::now() >= entry->second.expiry_time) {
+    return std::nullopt;
+  }
+  return entry->second.secret_key;
+}
+
+std::shared_ptr<ClientGroup> ClientPool::FindClients(const std::string& access_key) {
+  if (access_key == config_.access_key) return own_clients_;
+  const MutexLock lock(mutex_);
+  const auto entry = groups_.find(access_key);
+  if (entry == groups_.end()) return nullptr;
+  entry->second.last_use_time = steady_clock::now();
+  return entry->second.group;
+}
+
+absl::StatusOr<std::string> ClientPool::FetchSecretKey(const std::string& access_key) {
   if (!IsValidUtf8(access_key)) return MakeUnknownKeyError();
   const TimePoint current_time = steady_clock::now();
-  {
-    const MutexLock lock(mutex_);
-    const auto entry = secrets_.find(access_key);
-    if (entry != secrets_.end() && current_time < entry->second.expiry_time) {
-      return entry->second.secret_key;
-    }
-  }
   const absl::StatusOr<AccessKey> key =
       own_clients_->GetPrimaryClient().GetAccessKey(access_key).Get();
   if (absl::IsNotFound(key.status()) || absl::IsPermissionDenied(key.status())) {
@@ -45,9 +56,8 @@ absl::StatusOr<std::string> ClientPool::GetSecretKey(const std::string& access_k
   return key->secret_key;
 }
 
-absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::GetClients(const std::string& access_key,
-                                                                    const std::string& secret_key) {
-  if (access_key == config_.access_key) return own_clients_;
+absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::CreateClients(
+    const std::string& access_key, const std::string& secret_key) {
   // Destroying a client can take a second, so that happens after the mutex has been released.
   std::shared_ptr<ClientGroup> evicted_group;
   const MutexLock lock(mutex_);

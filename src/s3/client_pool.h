@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <absl/status/statusor.h>
@@ -23,12 +24,16 @@ class ClientPool {
   ClientPool(ClientConfig config, std::shared_ptr<ClientGroup> own_clients)
       : config_(std::move(config)), own_clients_(std::move(own_clients)) {}
 
-  absl::StatusOr<std::string> GetSecretKey(const std::string& access_key);
+  // These do not block. If they return nothing, call the corresponding method below, which may.
+  std::optional<std::string> FindSecretKey(const std::string& access_key);
+  std::shared_ptr<ClientGroup> FindClients(const std::string& access_key);
+
+  absl::StatusOr<std::string> FetchSecretKey(const std::string& access_key);
 
   // Call only after the caller has proved that it knows `secret_key`. Returns SlowDown if the pool
   // is full and all of its groups are in use.
-  absl::StatusOr<std::shared_ptr<ClientGroup>> GetClients(const std::string& access_key,
-                                                          const std::string& secret_key);
+  absl::StatusOr<std::shared_ptr<ClientGroup>> CreateClients(const std::string& access_key,
+                                                             const std::string& secret_key);
 
  private:
   struct CachedSecret {

@@ -5,6 +5,7 @@
 #include <absl/status/status.h>
 
 #include "common/status.h"
+#include "http/connection_executor.h"
 #include "http/exchange.h"
 #include "rackfs/client.h"
 #include "s3/client_group.h"
@@ -14,7 +15,7 @@
 
 namespace rackfs::s3 {
 
-// One authenticated request. It belongs to the thread of its connection.
+// One authenticated request. It belongs to the coroutine of its connection.
 struct Context {
   // The memory stays reserved until the request ends.
   absl::Status ReserveMemory(MemoryDemand demand) {
@@ -28,6 +29,7 @@ struct Context {
   // These clients have the caller's access key.
   ClientGroup& clients;
   MemoryLimiter& memory_limiter;
+  http::ConnectionExecutor& executor = exchange.GetExecutor();
   Client& client = clients.GetPrimaryClient();
   std::vector<MemoryLimiter::Reservation> reservations;
 };

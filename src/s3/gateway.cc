@@ -1,5 +1,7 @@
 #include "s3/gateway.h"
 
+#include <functional>
+
 #include <absl/strings/escaping.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
@@ -47,26 +49,48 @@ class Gateway {
         clients_(options.client, std::move(own_clients)),
         memory_limiter_(options.memory_limit_bytes) {}
 
-  absl::Status ServeRequest(http::Exchange& exchange) {
-    const http::Request& http_request = exchange.GetRequest();
-    // The health check of a load balancer.
-    if (http_request.method == "OPTIONS" && http_request.target == "/") {
-      return exchange.SendResponse(200);
-    }
-    ASSIGN_OR_RETURN(Request request, ParseRequest(http_request, domains_));
-    ASSIGN_OR_RETURN(const Authorization authorization, ParseAuthorization(request, absl::Now()));
-    ASSIGN_OR_RETURN(const std::string secret_key, clients_.GetSecretKey(authorization.access_key));
-    SignatureVerifier verifier(authorization, secret_key);
-    RETURN_IF_ERROR(verifier.VerifyHeader(http_request));
-    RETURN_IF_ERROR(request.object.ValidateName());
-    ASSIGN_OR_RETURN(const Operation operation, FindOperation(request));
-    ASSIGN_OR_RETURN(const std::shared_ptr<ClientGroup> clients,
-                     clients_.GetClients(authorization.access_key, secret_key));
-    Context context{exchange, std::move(request), std::move(verifier), *clients, memory_limiter_};
-    return operation(context);
+  Task<> HandleRequest(http::Exchange& exchange) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    const absl::Status status = co_await ServeRequest(exchange);
+    latency_.Observe(ToSeconds(std::chrono::steady_clock::now() - start_time));
+    if (!status.ok()) ReportError(exchange, status);
   }
 
  private:
+  Task<absl::Status> ServeRequest(http::Exchange& exchange) {
+    const http::Request& http_request = exchange.GetRequest();
+    http::ConnectionExecutor& executor = exchange.GetExecutor();
+    // The health check of a load balancer.
+    if (http_request.method == "OPTIONS" && http_request.target == "/") {
+      co_return exchange.SendResponse(200);
+    }
+    CO_ASSIGN_OR_RETURN(Request request, ParseRequest(http_request, domains_));
+    CO_ASSIGN_OR_RETURN(Authorization authorization, ParseAuthorization(request, absl::Now()));
+    const std::string access_key = authorization.access_key;
+    std::optional<std::string> secret_key = clients_.FindSecretKey(access_key);
+    if (!secret_key) {
+      co_await executor.AllowBlocking();
+      CO_ASSIGN_OR_RETURN(secret_key, clients_.FetchSecretKey(access_key));
+    }
+    SignatureVerifier verifier(std::move(authorization), *secret_key);
+    CO_RETURN_IF_ERROR(verifier.VerifyHeader(http_request));
+    CO_RETURN_IF_ERROR(request.object.ValidateName());
+    CO_ASSIGN_OR_RETURN(const Operation operation, FindOperation(request));
+    std::shared_ptr<ClientGroup> clients = clients_.FindClients(access_key);
+    if (!clients) {
+      co_await executor.AllowBlocking();
+      CO_ASSIGN_OR_RETURN(clients, clients_.CreateClients(access_key, *secret_key));
+    }
+    Context context{exchange, std::move(request), std::move(verifier), *clients, memory_limiter_};
+    if (const auto* coroutine = std::get_if<AsyncOperation>(&operation)) {
+      co_return co_await (*coroutine)(context);
+    }
+    co_await executor.AllowBlocking();
+    co_return std::get<BlockingOperation>(operation)(context);
+  }
+
+  prometheus::Histogram& latency_ =
+      GetLatencyHistogram("rackfs_s3_request_seconds", "Time to serve an S3 request");
   const std::vector<std::string> domains_;
   ClientPool clients_;
   MemoryLimiter memory_limiter_;
@@ -82,15 +106,7 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartGateway(GatewayOptions option
   options.client.timeout = std::min(options.client.timeout, kMaxClientTimeout);
   ASSIGN_OR_RETURN(std::shared_ptr<ClientGroup> clients, ClientGroup::Create(options.client));
   const auto gateway = std::make_shared<Gateway>(options, std::move(clients));
-  prometheus::Histogram& latency =
-      GetLatencyHistogram("rackfs_s3_request_seconds", "Time to serve an S3 request");
-  options.server.handler = [gateway, &latency](http::Exchange& exchange) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    const absl::Status status = gateway->ServeRequest(exchange);
-    latency.Observe(
-        std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
-    if (!status.ok()) ReportError(exchange, status);
-  };
+  options.server.async_handler = std::bind_front(&Gateway::HandleRequest, gateway);
   options.server.overload_handler = [](http::Exchange& exchange) {
     ReportError(exchange, MakeError("SlowDown", "all connections of the gateway are busy"));
   };

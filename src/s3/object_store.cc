@@ -42,7 +42,11 @@ absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl
 }
 
 absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object) {
-  absl::StatusOr<FileInfo> file = client.GetFileInfo(object.GetPath()).Get();
+  return ResolveObject(client, object, client.GetFileInfo(object.GetPath()).Get());
+}
+
+absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
+                                       absl::StatusOr<FileInfo> file) {
   if (!file.ok()) return TranslateLookupError(client, object, file.status());
   bool is_object = file->is_directory == object.IsDirectory();
   if (is_object && file->is_directory) {
@@ -81,7 +85,7 @@ absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attr
   if (!target.overwrite && request.GetHeader("if-none-match") != "*") {
     return MakeNotImplementedError("a write with an If-None-Match other than *");
   }
-  if (request.headers.contains("if-match") || request.headers.contains("if-unmodified-since")) {
+  if (DependsOnExistingObject(request)) {
     ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, request.object));
     if (EvaluateConditions(request, "", file) != ConditionResult::kPassed) {
       return MakePreconditionError();
@@ -90,6 +94,10 @@ absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attr
     target.expected_version = file.version;
   }
   return target;
+}
+
+bool DependsOnExistingObject(const Request& request) {
+  return request.headers.contains("if-match") || request.headers.contains("if-unmodified-since");
 }
 
 absl::Status TranslatePublicationError(const PublishOptions& target, absl::Status status) {

@@ -23,12 +23,20 @@ absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl
 // Returns the file of `object`, or its directory with size 0.
 absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object);
 
+// The part of FindObject() that follows the lookup of `file`. Does not block if that has found a
+// regular file and the key does not end in "/".
+absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
+                                       absl::StatusOr<FileInfo> file);
+
 // Returns the object that x-amz-copy-source names, if it meets the x-amz-copy-source-if-* headers.
 absl::StatusOr<FileInfo> FindCopySource(Context& context);
 
 // Returns the options that publish the request's object now, under its If-Match or If-None-Match.
 // They would also create a missing bucket, so the caller must rule that out.
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes);
+
+// Returns true if PlanPublication() has to look up the object, which blocks.
+bool DependsOnExistingObject(const Request& request);
 
 // Turns the library's error for a failed condition of `target` into PreconditionFailed.
 absl::Status TranslatePublicationError(const PublishOptions& target, absl::Status status);

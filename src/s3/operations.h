@@ -5,6 +5,7 @@
 #include "s3/context.h"
 
 // The S3 operations. Each sends its response, or returns the error that the gateway is to send.
+// A coroutine can start on an event loop, and the other operations may block.
 
 namespace rackfs::s3 {
 
@@ -20,12 +21,12 @@ absl::Status GetBucketVersioning(Context& context);
 absl::Status ListObjects(Context& context);
 
 // read_operations.cc
-absl::Status GetObject(Context& context);
-absl::Status HeadObject(Context& context);
+Task<absl::Status> GetObject(Context& context);
+Task<absl::Status> HeadObject(Context& context);
 absl::Status GetObjectTagging(Context& context);
 
 // write_operations.cc
-absl::Status PutObject(Context& context);
+Task<absl::Status> PutObject(Context& context);
 absl::Status CopyObject(Context& context);
 
 // delete_operations.cc

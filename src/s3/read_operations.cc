@@ -1,5 +1,3 @@
-#include <future>
-
 #include <absl/strings/match.h>
 
 #include "http/encoding.h"
@@ -15,6 +13,8 @@ namespace {
 constexpr std::string_view kOverridePrefix = "response-";
 // A longer range is opened again, unless the primary client has opened it.
 constexpr uint64_t kMaxSmallRangeBytes = 4 * kMiB;
+// A longer range is sent from the thread of the connection.
+constexpr uint64_t kMaxBufferedRangeBytes = 64 * kKiB;
 
 struct ResponsePlan {
   int status_code = 200;
@@ -61,88 +61,89 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   return plan;
 }
 
-struct OpenedStream {
-  ReadStream stream;
-  absl::StatusOr<Buffer> first_block;
-  bool uses_primary_client = false;
-};
-
-// Wakes this thread once for both steps, which is all that a small object needs.
-absl::StatusOr<OpenedStream> OpenStream(Context& context, Client& client, FileReference file,
-                                        FileRange range) {
-  std::promise<absl::StatusOr<OpenedStream>> promise;
-  std::future<absl::StatusOr<OpenedStream>> future = promise.get_future();
-  auto read_first_block = [promise =
-                               std::move(promise)](absl::StatusOr<ReadStream> stream) mutable {
-    if (!stream.ok()) return promise.set_value(stream.status());
-    stream->ReadNext().OnReady(
-        [promise = std::move(promise), stream = *stream](absl::StatusOr<Buffer> block) mutable {
-          promise.set_value(OpenedStream{std::move(stream), std::move(block)});
-        });
-  };
-  client.OpenReadStream(std::move(file), range).OnReady(std::move(read_first_block));
-  absl::StatusOr<OpenedStream> result = future.get();
-  if (!result.ok()) return TranslateLookupError(client, context.request.object, result.status());
-  result->uses_primary_client = &client == &context.client;
-  return result;
+Task<absl::StatusOr<ReadStream>> OpenStream(Context& context, Client& client, FileReference file,
+                                            FileRange range) {
+  absl::StatusOr<ReadStream> stream =
+      co_await context.executor.WaitForResult(client.OpenReadStream(std::move(file), range));
+  if (stream.ok()) co_return stream;
+  co_await context.executor.AllowBlocking();
+  co_return TranslateLookupError(client, context.request.object, stream.status());
 }
 
 // An error before the first block gets an error response, and a later one closes the connection.
-absl::Status SendStream(Context& context, const ResponsePlan& plan, OpenedStream opened) {
-  RETURN_IF_ERROR(context.ReserveMemory(opened.uses_primary_client
-                                            ? GetDownloadDemand(plan.range.length)
-                                            : MemoryDemand{.gateway_bytes = plan.range.length}));
-  ASSIGN_OR_RETURN(Buffer block, std::move(opened.first_block));
-  uint64_t remaining_bytes = plan.range.length;
-  for (;;) {
+Task<absl::Status> SendStream(Context& context, const ResponsePlan& plan, ReadStream stream) {
+  Future<absl::StatusOr<Buffer>> next_block = stream.ReadNext();
+  for (uint64_t remaining_bytes = plan.range.length; remaining_bytes > 0;) {
+    absl::StatusOr<Buffer> result;
+    if (plan.range.length <= kMaxBufferedRangeBytes) {
+      result = co_await context.executor.WaitForResult(std::move(next_block));
+    } else {
+      co_await context.executor.AllowBlocking();
+      result = next_block.Get();
+    }
+    CO_ASSIGN_OR_RETURN(const Buffer block, std::move(result));
     if (block.empty() || block.size() > remaining_bytes) {
-      return absl::InternalError("the length of the read stream differs from the requested one");
+      co_return absl::InternalError("the length of the read stream differs from the requested one");
     }
     remaining_bytes -= block.size();
-    std::optional<Future<absl::StatusOr<Buffer>>> next_block;
-    if (remaining_bytes > 0) next_block = opened.stream.ReadNext();
-    RETURN_IF_ERROR(context.exchange.HasStartedResponse()
-                        ? context.exchange.WriteBody(block.GetView())
-                        : context.exchange.StartResponse(plan.status_code, plan.headers,
-                                                         plan.range.length, block.GetView()));
-    if (!next_block) return absl::OkStatus();
-    ASSIGN_OR_RETURN(block, next_block->Get());
+    if (remaining_bytes > 0) next_block = stream.ReadNext();
+    CO_RETURN_IF_ERROR(context.exchange.HasStartedResponse()
+                           ? context.exchange.WriteBody(block.GetView())
+                           : context.exchange.StartResponse(plan.status_code, plan.headers,
+                                                            plan.range.length, block.GetView()));
   }
+  co_return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::Status GetObject(Context& context) {
+Task<absl::Status> GetObject(Context& context) {
   const Request& request = context.request;
-  if (request.object.IsDirectory()) return HeadObject(context);
+  if (request.object.IsDirectory()) co_return co_await HeadObject(context);
   // Opening the stream also looks up the file, and most ranges do not depend on the result.
-  ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, FindRequestedRange(request));
+  CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, FindRequestedRange(request));
   FileRange opened_range;
   if (requested_range) {
     opened_range = requested_range->ResolveRange(kMaxFileBytes).value_or(FileRange{0, 0});
   }
-  ASSIGN_OR_RETURN(OpenedStream opened, OpenStream(context, *context.clients.BorrowClient(),
-                                                   request.object.GetPath(), opened_range));
-  const FileInfo file = opened.stream.GetFileInfo();
-  ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(request, file));
-  if (plan.range.length == 0) return context.exchange.SendResponse(plan.status_code, plan.headers);
+  std::shared_ptr<Client> borrowed_client = context.clients.BorrowClient();
+  Client* client = borrowed_client.get();
+  CO_ASSIGN_OR_RETURN(
+      ReadStream stream,
+      co_await OpenStream(context, *client, request.object.GetPath(), opened_range));
+  const FileInfo file = stream.GetFileInfo();
+  CO_ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(request, file));
+  const uint64_t length = plan.range.length;
+  if (length == 0) co_return context.exchange.SendResponse(plan.status_code, plan.headers);
+  if (length > kMaxBufferedRangeBytes) borrowed_client.reset();
 
-  if (plan.range.offset != opened_range.offset || plan.range.length > opened_range.length ||
-      (!opened.uses_primary_client && plan.range.length > kMaxSmallRangeBytes)) {
-    ASSIGN_OR_RETURN(opened, OpenStream(context, context.client,
-                                        FileReference::FromId(file.file_id), plan.range));
-    if (opened.stream.GetFileInfo().rewrite_version != file.rewrite_version) {
-      return MakeError("SlowDown", "the object changed while it was being opened");
+  if (plan.range.offset != opened_range.offset || length > opened_range.length ||
+      (client != &context.client && length > kMaxSmallRangeBytes)) {
+    client = &context.client;
+    CO_ASSIGN_OR_RETURN(
+        stream,
+        co_await OpenStream(context, *client, FileReference::FromId(file.file_id), plan.range));
+    if (stream.GetFileInfo().rewrite_version != file.rewrite_version) {
+      co_return MakeError("SlowDown", "the object changed while it was being opened");
     }
   }
-  return SendStream(context, plan, std::move(opened));
+  CO_RETURN_IF_ERROR(context.ReserveMemory(client == &context.client
+                                               ? GetDownloadDemand(length)
+                                               : MemoryDemand{.gateway_bytes = length}));
+  co_return co_await SendStream(context, plan, std::move(stream));
 }
 
-absl::Status HeadObject(Context& context) {
-  ASSIGN_OR_RETURN(const FileInfo file,
-                   FindObject(*context.clients.BorrowClient(), context.request.object));
-  ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(context.request, file));
-  return context.exchange.StartResponse(plan.status_code, plan.headers, plan.range.length, {});
+Task<absl::Status> HeadObject(Context& context) {
+  const ObjectName& object = context.request.object;
+  const std::shared_ptr<Client> client = context.clients.BorrowClient();
+  absl::StatusOr<FileInfo> entry =
+      co_await context.executor.WaitForResult(client->GetFileInfo(object.GetPath()));
+  if (!entry.ok() || entry->is_directory || object.IsDirectory()) {
+    co_await context.executor.AllowBlocking();
+  }
+  CO_ASSIGN_OR_RETURN(const FileInfo file, ResolveObject(*client, object, std::move(entry)));
+  CO_ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(context.request, file));
+  co_return context.exchange.StartResponse(plan.status_code, plan.headers, plan.range.length, {});
 }
 
 // No object has tags. The AWS CLI asks for them before a multipart copy.

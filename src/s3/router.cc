@@ -21,7 +21,7 @@ struct Route {
   Operation operation;
   std::set<std::string_view> optional_parameters;
   // Replaces `operation` if the request has x-amz-copy-source.
-  Operation copy_operation = nullptr;
+  BlockingOperation copy_operation = nullptr;
 };
 
 // The first matching route applies.

@@ -52,36 +52,44 @@ absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& ta
 }
 
 // Takes one master request if the parent directory exists, which implies that the bucket does.
-absl::StatusOr<ContentDigest> PutSmallFile(Context& context, PublishOptions target, uint64_t size) {
-  RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(size)));
+Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOptions target,
+                                                 uint64_t size) {
+  CO_RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(size)));
+  co_await context.exchange.PrepareBody();
   static_assert(kMaxSmallFileBytes <= kPayloadBlockBytes);
   Buffer content;
-  ASSIGN_OR_RETURN(ContentDigest digest, ReadPayload(context, [&](Buffer block) {
-                     content = std::move(block);
-                     return absl::OkStatus();
-                   }));
+  CO_ASSIGN_OR_RETURN(ContentDigest digest, ReadPayload(context, [&](Buffer block) {
+                        content = std::move(block);
+                        return absl::OkStatus();
+                      }));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
   const bool has_parents = std::exchange(target.create_parents, false);
   const std::shared_ptr<Client> client = context.clients.BorrowClient();
-  absl::Status status = client->WriteFile(target, content).Get().status();
-  if (IsMissingEntry(status))
-    RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  absl::Status status =
+      (co_await context.executor.WaitForResult(client->WriteFile(target, content))).status();
+  if (status.ok()) co_return digest;
+
+  co_await context.executor.AllowBlocking();
+  if (IsMissingEntry(status)) {
+    CO_RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  }
   if (absl::IsNotFound(status)) {
     target.create_parents = has_parents;
     status = client->WriteFile(target, content).Get().status();
   }
-  RETURN_IF_ERROR(status);
-  return digest;
+  CO_RETURN_IF_ERROR(status);
+  co_return digest;
 }
 
-absl::StatusOr<ContentDigest> PutContent(Context& context, const PublishOptions& target) {
+Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions target) {
   const ObjectName& name = context.request.object;
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> size, GetPayloadSize(context));
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> size, GetPayloadSize(context));
   if (!name.IsDirectory() && size && *size <= kMaxSmallFileBytes) {
-    return PutSmallFile(context, target, *size);
+    co_return co_await PutSmallFile(context, std::move(target), *size);
   }
-  RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
-  return name.IsDirectory() ? PutDirectory(context, target) : PutFile(context, target);
+  co_await context.executor.AllowBlocking();
+  CO_RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
+  co_return name.IsDirectory() ? PutDirectory(context, target) : PutFile(context, target);
 }
 
 absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& source,
@@ -105,12 +113,13 @@ absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& sour
 
 }  // namespace
 
-absl::Status PutObject(Context& context) {
-  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
-  ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
-  const absl::StatusOr<ContentDigest> digest = PutContent(context, target);
-  RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
-  return context.exchange.SendResponse(200, FormatDigestHeaders(*digest));
+Task<absl::Status> PutObject(Context& context) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
+  if (DependsOnExistingObject(context.request)) co_await context.executor.AllowBlocking();
+  CO_ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
+  const absl::StatusOr<ContentDigest> digest = co_await PutContent(context, target);
+  CO_RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
+  co_return context.exchange.SendResponse(200, FormatDigestHeaders(*digest));
 }
 
 absl::Status CopyObject(Context& context) {

@@ -3,8 +3,10 @@
 import datetime
 import hashlib
 import itertools
+import signal
 import ssl
 import subprocess
+import time
 import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -182,11 +184,16 @@ def test_virtual_host_addressing(gateway, bucket):
     assert gateway.send_request("GET", f"/{bucket}/dir/key") == (200, b"content")
 
 
-def test_https_with_checksum_trailer_and_presigned_url(shared_cluster, bucket, tmp_path):
-    certificate, private_key = str(tmp_path / "certificate.pem"), tmp_path / "key.pem"
+def create_certificate(directory):
+    certificate, private_key = str(directory / "certificate.pem"), directory / "key.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey=rsa:2048", "-nodes", "-subj=/CN=test",
                     "-addext=subjectAltName=IP:127.0.0.1", "-keyout", private_key, "-out",
                     certificate], check=True)
+    return certificate, private_key
+
+
+def test_https_with_checksum_trailer_and_presigned_url(shared_cluster, bucket, tmp_path):
+    certificate, private_key = create_certificate(tmp_path)
     content, name = generate_bytes(9 * MIB), {"Bucket": bucket, "Key": "a b"}
     with Gateway(shared_cluster, "--tls-certificate", certificate, "--tls-key",
                  private_key) as gateway:
@@ -237,13 +244,27 @@ def test_batch_delete_never_deletes_a_prefix_of_the_key(gateway, s3, bucket, key
     assert list_keys(s3, bucket) == expected_keys
 
 
-def test_concurrent_requests_of_one_key_get_their_own_objects(s3, bucket):
-    """The gateway spreads these over several clients, and reopens the large object."""
-    def check_object(index):
-        content = generate_bytes(5 * MIB if index % 16 == 0 else index, index)
-        s3.put_object(Bucket=bucket, Key=str(index), Body=content)
-        assert s3.head_object(Bucket=bucket, Key=str(index))["ContentLength"] == len(content)
-        assert s3.get_object(Bucket=bucket, Key=str(index))["Body"].read() == content
+def test_concurrent_requests_get_their_own_objects(cluster, tmp_path):
+    """Concurrent requests move to the gateway's event loops, and use several clients."""
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    certificate, private_key = create_certificate(tmp_path)
+    contents = [generate_bytes(size, index)
+                for index, size in enumerate([0, 1, 4096, 65536, 65537, 5 * MIB] * 3)]
+    names = [{"Bucket": "bucket", "Key": f"{index % 2}/{index}"} for index in range(len(contents))]
 
-    with ThreadPoolExecutor(32) as executor:
-        list(executor.map(check_object, range(128)))
+    def run_concurrently(function):
+        cluster.signal_nodes(signal.SIGSTOP, role="master")
+        with ThreadPoolExecutor(len(names)) as executor:
+            results = executor.map(function, names, contents)
+            time.sleep(0.3)
+            cluster.signal_nodes(signal.SIGCONT, role="master")
+            return list(results)
+
+    with Gateway(cluster, "--tls-certificate", certificate, "--tls-key", private_key) as gateway:
+        s3 = gateway.create_client(verify=certificate)
+        run_concurrently(lambda name, content: s3.put_object(**name, Body=content))
+        assert all(run_concurrently(
+            lambda name, content: s3.head_object(**name)["ETag"] == compute_etag(content)))
+        assert all(run_concurrently(
+            lambda name, content: s3.get_object(**name)["Body"].read() == content))
