@@ -86,3 +86,10 @@ bool IsRetryable(const absl::Status& status) {
 }
 
 }  // namespace rackfs
+
+#if __has_feature(thread_sanitizer)
+// Abseil is not instrumented, so ThreadSanitizer misses the atomic decrement that orders the last
+// use of a shared absl::Status on one thread before its deletion on another.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:Status::UnrefNonInlined\n"; }
+#endif
