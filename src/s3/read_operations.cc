@@ -72,14 +72,15 @@ Task<absl::StatusOr<ReadStream>> OpenStream(Context& context, Client& client, Fi
 
 // An error before the first block gets an error response, and a later one closes the connection.
 Task<absl::Status> SendStream(Context& context, const ResponsePlan& plan, ReadStream stream) {
-  Future<absl::StatusOr<Buffer>> next_block = stream.ReadNext();
-  for (uint64_t remaining_bytes = plan.range.length; remaining_bytes > 0;) {
+  std::optional<Future<absl::StatusOr<Buffer>>> next_block = stream.ReadNext();
+  for (uint64_t remaining_bytes = plan.range.length; next_block;) {
+    Future<absl::StatusOr<Buffer>> future = *std::exchange(next_block, std::nullopt);
     absl::StatusOr<Buffer> result;
     if (plan.range.length <= kMaxBufferedRangeBytes) {
-      result = co_await context.executor.WaitForResult(std::move(next_block));
+      result = co_await context.executor.WaitForResult(std::move(future));
     } else {
       co_await context.executor.AllowBlocking();
-      result = next_block.Get();
+      result = future.Get();
     }
     CO_ASSIGN_OR_RETURN(const Buffer block, std::move(result));
     if (block.empty() || block.size() > remaining_bytes) {
