@@ -1,5 +1,7 @@
 #include "runtime/linux/adaptive_polling.h"
 
+#include <cstdlib>
+
 #include "runtime/linux/system_call.h"
 
 namespace rackfs {
@@ -17,10 +19,17 @@ constexpr int kSuspensionFactor = 50;
 constexpr Duration kMaxSuspension = 1s;
 constexpr size_t kMinCoreCount = 4;
 
+// RACKFS_DISABLE_POLLING saves CPU time at the cost of latency, so it is off by default. Set it
+// where CPU time is billed or limited by a quota. See journal/event-loop.md.
+bool IsPollingAllowed() {
+  return GetAvailableCoreCount() >= kMinCoreCount &&
+         std::getenv("RACKFS_DISABLE_POLLING") == nullptr;
+}
+
 }  // namespace
 
 AdaptivePolling::AdaptivePolling()
-    : suspension_end_(GetAvailableCoreCount() >= kMinCoreCount ? TimePoint::min() : kNoDeadline),
+    : suspension_end_(IsPollingAllowed() ? TimePoint::min() : kNoDeadline),
       mean_wait_(kMaxRecordedWait) {}
 
 Duration AdaptivePolling::GetPollingDuration() const {

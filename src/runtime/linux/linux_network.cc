@@ -48,7 +48,7 @@ absl::StatusOr<std::unique_ptr<DatagramSocket>> LinuxNetwork::OpenDatagramSocket
   for (const Endpoint& endpoint : endpoints) {
     absl::StatusOr<std::shared_ptr<Socket>> socket = BindSocket(endpoint, SOCK_DGRAM);
     if (socket.ok()) {
-      return std::make_unique<UdpSocket>(loop_.runtime, resolver_, *std::move(socket),
+      return std::make_unique<UdpSocket>(loop_, resolver_, *std::move(socket),
                                          endpoint.protocol().family());
     }
     error = socket.status();

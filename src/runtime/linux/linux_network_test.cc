@@ -131,6 +131,23 @@ TEST_F(LinuxNetworkTest, ExchangesDatagramsAndDropsOversizedOnes) {
   EXPECT_EQ(reply.peer, port_.address);
 }
 
+TEST_F(LinuxNetworkTest, ReceivesDatagramsDuringAndAfterAHighRate) {
+  ASSERT_OK_AND_ASSIGN(const auto server, network_.OpenDatagramSocket(port_.address));
+  ASSERT_OK_AND_ASSIGN(const auto client, network_.OpenDatagramSocket(""));
+  for (int round = 0; round < 100; ++round) {
+    const auto first_datagram = StartTask(runtime_, server->Receive());
+    runtime_.RunReady();
+    // The pause of the last round ends the batching.
+    const TimePoint send_time = runtime_.GetTime() + (round == 99 ? 30ms : 0ms);
+    while (runtime_.GetTime() < send_time) runtime_.RunOnce(send_time);
+    for (int index = 0; index < 32; ++index) client->Send(port_.address, std::to_string(index));
+    ASSERT_EQ(Await(first_datagram.TakeValue()).value().bytes, "0");
+    for (int index = 1; index < 32; ++index) {
+      ASSERT_EQ(Await(server->Receive()).bytes, std::to_string(index));
+    }
+  }
+}
+
 // The parameter is whether the stream is encrypted.
 class TcpStreamTest : public LinuxNetworkTest, public ::testing::WithParamInterface<bool> {
  protected:

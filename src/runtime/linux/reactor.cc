@@ -1,6 +1,5 @@
 #include "runtime/linux/reactor.h"
 
-#include <sys/epoll.h>
 #include <sys/timerfd.h>
 
 #include <array>
@@ -12,7 +11,6 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kMaxEventsPerWait = 256;
-constexpr uint32_t kReadEvents = EPOLLIN | EPOLLRDHUP;
 
 }  // namespace
 
@@ -25,12 +23,12 @@ Reactor::Reactor(CallbackQueue& callback_queue)
 }
 
 absl::Status Reactor::AddDescriptor(int handle, Observer& observer) {
-  if (ControlEpoll(EPOLL_CTL_ADD, handle, kReadEvents, &observer)) return absl::OkStatus();
+  if (ControlEpoll(EPOLL_CTL_ADD, handle, kInputEvents, &observer)) return absl::OkStatus();
   return MakeSocketError("register");
 }
 
-void Reactor::EnableWriteEvents(int handle, Observer& observer) {
-  RACKFS_CHECK(ControlEpoll(EPOLL_CTL_MOD, handle, kReadEvents | EPOLLOUT, &observer));
+void Reactor::SetEvents(int handle, uint32_t events, Observer& observer) {
+  RACKFS_CHECK(ControlEpoll(EPOLL_CTL_MOD, handle, events, &observer));
 }
 
 void Reactor::RemoveDescriptor(int handle) {

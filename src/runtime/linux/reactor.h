@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <cstdint>
 
 #include <absl/status/status.h>
@@ -24,12 +26,14 @@ class Reactor {
     ~Observer() = default;
   };
 
+  static constexpr uint32_t kInputEvents = EPOLLIN | EPOLLRDHUP;
+
   explicit Reactor(CallbackQueue& callback_queue);
 
   // Reports the input, errors and hangups of `handle` to `observer` until RemoveDescriptor().
   absl::Status AddDescriptor(int handle, Observer& observer);
-  // Also reports when `handle` becomes writable.
-  void EnableWriteEvents(int handle, Observer& observer);
+  // Replaces the mask of the reported epoll events, which is kInputEvents at first.
+  void SetEvents(int handle, uint32_t events, Observer& observer);
   void RemoveDescriptor(int handle);
 
   // Reports the pending events, after waiting until there is one, a callback is queued or

@@ -3,7 +3,6 @@
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
-#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "common/status.h"
@@ -64,7 +63,7 @@ void Socket::DisablePacingIfLocal() const {
 Task<absl::Status> Socket::WaitUntilReady(IoDirection direction, TimePoint deadline) {
   CO_RETURN_IF_ERROR(CheckOpen());
   if (direction == IoDirection::kWrite && !std::exchange(has_write_events_, true)) {
-    reactor_.EnableWriteEvents(GetHandle(), *this);
+    reactor_.SetEvents(GetHandle(), Reactor::kInputEvents | EPOLLOUT, *this);
   }
   Readiness& readiness = direction == IoDirection::kRead ? input_ : output_;
   if (!readiness.is_ready && !co_await readiness.change.Wait(deadline)) {
@@ -72,6 +71,14 @@ Task<absl::Status> Socket::WaitUntilReady(IoDirection direction, TimePoint deadl
   }
   readiness.is_ready = direction == IoDirection::kRead && has_input_ended_;
   co_return CheckOpen();
+}
+
+Task<> Socket::IgnoreInputUntil(TimePoint time) {
+  if (!descriptor_) co_return;
+  const uint32_t output_events = has_write_events_ ? uint32_t{EPOLLOUT} : 0;
+  reactor_.SetEvents(GetHandle(), output_events, *this);
+  co_await input_.change.Wait(time);
+  if (descriptor_) reactor_.SetEvents(GetHandle(), Reactor::kInputEvents | output_events, *this);
 }
 
 absl::Status Socket::CheckOpen() const {

@@ -50,6 +50,9 @@ class Socket final : private Reactor::Observer {
   // `deadline`.
   Task<absl::Status> WaitUntilReady(IoDirection direction, TimePoint deadline = kNoDeadline);
 
+  // Waits until `time`, and keeps input from waking the loop meanwhile. No other wait may overlap.
+  Task<> IgnoreInputUntil(TimePoint time);
+
   // Returns Unavailable if the socket is closed.
   absl::Status CheckOpen() const;
 

@@ -16,11 +16,17 @@ constexpr int kSocketBufferBytes = 8 * kMiB;
 // A socket that always has data would otherwise never suspend its reader.
 constexpr uint64_t kReceivesPerYield = 64;
 
+// From this rate on, datagrams are read at intervals, which saves a wakeup for each.
+constexpr double kMinBatchingDatagramsPerSecond = 4000;
+constexpr Duration kBatchInterval = 1ms;
+constexpr Duration kMeasurementWindow = 10ms;
+
 }  // namespace
 
-UdpSocket::UdpSocket(Runtime& runtime, Resolver& resolver, std::shared_ptr<Socket> socket,
+UdpSocket::UdpSocket(const EventLoop& loop, Resolver& resolver, std::shared_ptr<Socket> socket,
                      int family)
-    : runtime_(runtime),
+    : runtime_(loop.runtime),
+      reactor_(loop.reactor),
       resolver_(resolver),
       socket_(std::move(socket)),
       family_(family),
@@ -57,11 +63,28 @@ Task<Datagram> UdpSocket::Receive() {
     const ssize_t length = recvfrom(socket_->GetHandle(), receive_buffer_.data(), kMaxDatagramBytes,
                                     MSG_TRUNC, peer.data(), &peer_bytes);
     if (length < 0) {
-      (co_await socket_->WaitUntilReady(IoDirection::kRead)).IgnoreError();
+      co_await WaitForInput();
     } else if (static_cast<size_t>(length) <= kMaxDatagramBytes) {
+      ++window_datagram_count_;
       co_return Datagram{.peer = FormatEndpoint(peer),
                          .bytes = std::string(receive_buffer_.data(), length)};
     }
+  }
+}
+
+Task<> UdpSocket::WaitForInput() {
+  const TimePoint now = runtime_.GetTime();
+  // No request waits for a heartbeat, so its latency is not worth a core.
+  reactor_.SuspendPolling(now + kMeasurementWindow);
+  if (now - window_start_ >= kMeasurementWindow) {
+    is_batching_ = static_cast<double>(std::exchange(window_datagram_count_, 0)) >=
+                   kMinBatchingDatagramsPerSecond * ToSeconds(now - window_start_);
+    window_start_ = now;
+  }
+  if (is_batching_) {
+    co_await socket_->IgnoreInputUntil(now + kBatchInterval);
+  } else {
+    (co_await socket_->WaitUntilReady(IoDirection::kRead)).IgnoreError();
   }
 }
 

@@ -11,7 +11,7 @@ namespace rackfs {
 class UdpSocket : public DatagramSocket {
  public:
   // `family` is that of `socket`.
-  UdpSocket(Runtime& runtime, Resolver& resolver, std::shared_ptr<Socket> socket, int family);
+  UdpSocket(const EventLoop& loop, Resolver& resolver, std::shared_ptr<Socket> socket, int family);
 
   // Drops the datagram while the first lookup of a host name is pending.
   void Send(const Address& destination, std::string bytes) override;
@@ -19,12 +19,19 @@ class UdpSocket : public DatagramSocket {
   uint32_t GetDroppedCount() const override;
 
  private:
+  Task<> WaitForInput();
+
   Runtime& runtime_;
+  Reactor& reactor_;
   Resolver& resolver_;
   std::shared_ptr<Socket> socket_;
   int family_;
   Buffer receive_buffer_;
   uint64_t receive_count_ = 0;
+  // The measurement of the arrival rate.
+  TimePoint window_start_;
+  uint64_t window_datagram_count_ = 0;
+  bool is_batching_ = false;
 };
 
 }  // namespace rackfs
