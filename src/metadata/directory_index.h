@@ -16,7 +16,7 @@
 
 namespace rackfs::metadata {
 
-using Inodes = CopyOnWriteArray<Inode, 256>;
+using Inodes = CopyOnWriteArray<Inode, 32>;
 
 // Returns the name, plus "/" for a directory.
 std::string GetSortKey(const Inode& inode);

@@ -59,7 +59,7 @@ struct ConcatenationPlan {
 // Lifetime: `cluster` must outlive the store.
 class ExtentStore {
  public:
-  using Segments = CopyOnWriteArray<Segment, 256>;
+  using Segments = CopyOnWriteArray<Segment, 32>;
   using Visitor = absl::FunctionRef<bool(uint64_t file_offset, const Extent&)>;
 
   explicit ExtentStore(ClusterState& cluster) : cluster_(cluster) {}

@@ -74,7 +74,7 @@ struct ChunkOverhead {
 // disk. It enforces no policy; ClusterState does.
 class ChunkTable {
  public:
-  using Records = CopyOnWriteArray<ChunkRecord, 4096>;
+  using Records = CopyOnWriteArray<ChunkRecord, 1024>;
   // For each slot, the team that allocated its chunk.
   using Owners = CopyOnWriteArray<TeamId, 32768>;
   // The fourth and later replicas, sharded by slot.
