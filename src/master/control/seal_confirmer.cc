@@ -1,18 +1,12 @@
 #include "master/control/seal_confirmer.h"
 
-#include <algorithm>
-
 namespace rackfs {
 namespace {
 
 constexpr size_t kMaxConcurrentBatches = 512;
 constexpr size_t kMaxBatchSize = 256;
 constexpr size_t kMaxCommandSize = 4096;
-// The delay grows with the waiting chunks, so that requests are shared when a large cluster seals
-// more than one chunk per kBatchDelayPerChunk.
-constexpr Duration kBatchDelayPerChunk = 1ms;
-constexpr Duration kMinBatchDelay = 10ms;
-constexpr Duration kMaxBatchDelay = 5s;
+constexpr Duration kBatchDelay = 10ms;
 constexpr Duration kLogInterval = 100ms;
 
 // A replica that its disk cannot seal in this many attempts is treated as damaged.
@@ -32,11 +26,9 @@ void SealConfirmer::ExamineChunk(ChunkId chunk_id) {
   if (!context_.GetState().GetUnconfirmedChunks().contains(chunk_id)) return;
   const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   if (!waiting_replica_counts_.try_emplace(chunk_id, replicas.size()).second) return;
-  const Duration delay = std::clamp(std::ssize(waiting_replica_counts_) * kBatchDelayPerChunk,
-                                    kMinBatchDelay, kMaxBatchDelay);
   for (const Replica& replica : replicas) {
     waiting_replicas_[DiskIndex{replica.disk_index}][chunk_id] = 0;
-    queue_.Schedule(DiskIndex{replica.disk_index}, delay);
+    queue_.Schedule(DiskIndex{replica.disk_index}, kBatchDelay);
   }
 }
 
