@@ -7,6 +7,13 @@
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
+namespace {
+
+// A slice pause that ends late is extended by this multiple of the lag, up to the maximum.
+constexpr int kPausePerLag = 8;
+constexpr Duration kMaxPauseExtension = 20ms;
+
+}  // namespace
 
 bool LeaderContext::IsActive() const {
   has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
@@ -19,6 +26,12 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
     co_await runtime.SleepUntil(std::min(end_time, GetTime() + kMaxWaitTime));
   }
   co_return IsActive();
+}
+
+Task<bool> LeaderContext::EndSlice() {
+  const TimePoint end_time = GetTime() + kMinSlicePause;
+  if (!co_await Sleep(kMinSlicePause)) co_return false;
+  co_return co_await Sleep(std::min(kPausePerLag * (GetTime() - end_time), kMaxPauseExtension));
 }
 
 Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand command) {

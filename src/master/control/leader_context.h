@@ -70,11 +70,14 @@ class LeaderContext : public ControlEnvironment {
   void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
   bool HasRunningTasks() const { return tasks_.GetRunningCount() > 0; }
 
+  static constexpr Duration kMinSlicePause = 500us;
+
   // Returns IsActive(), at most kMaxWaitTime after the term has ended.
   Task<bool> Sleep(Duration duration);
 
-  // Separates two slices of a long computation, and leaves the loop to clients in between.
-  Task<bool> EndSlice() { return Sleep(500us); }
+  // Separates two slices of a long computation, and leaves the loop to clients in between. The
+  // pause grows with the lag of the loop, so background work slows down while clients keep it busy.
+  Task<bool> EndSlice();
 
   Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
 

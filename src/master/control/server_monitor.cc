@@ -102,7 +102,11 @@ Task<> ServerMonitor::RefreshAllServers() {
   for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
     if (!NeedsRefresh(index)) continue;
     RefreshServer(index);
-    if (++count % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
+    if (++count % kServersPerSlice != 0) continue;
+    // Allocations wait for the first refresh of a term, so it does not slow down under load.
+    Task<bool> pause =
+        is_ready_ ? context_.EndSlice() : context_.Sleep(LeaderContext::kMinSlicePause);
+    if (!co_await pause) co_return;
   }
   is_ready_ = true;
   UpdateTraffic();

@@ -44,7 +44,7 @@ class WorkQueue {
  private:
   static constexpr Duration kMinBackoff = 50ms;
   static constexpr Duration kMaxBackoff = 2s;
-  static constexpr size_t kRunsPerSlice = 64;
+  static constexpr size_t kRunsPerSlice = 8;
 
   struct Entry {
     TimePoint due_time = kNoDeadline;
