@@ -42,6 +42,7 @@ absl::Status CommandLog::CheckLeadership() const {
 template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
   if (!liveness_.HasClusterTime()) return RefuseWithoutClusterTime<Result>();
+  if (command.has_client()) last_client_proposal_time_ = runtime_.GetTime();
   command.set_format_version(kCommandFormatVersion);
   const ClusterTime time = liveness_.GetClusterTime();
   command.set_time_unix_ms(time.earliest_ms);

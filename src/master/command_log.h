@@ -28,6 +28,8 @@ class CommandLog : public MasterContext {
   // The time that a command proposed now would carry.
   int64_t GetCommandTimeMs() const { return liveness_.GetClusterTime().earliest_ms; }
 
+  TimePoint GetLastClientProposalTime() const override { return last_client_proposal_time_; }
+
   void SetClusterObserver(ClusterObserver* observer) override {
     state_.SetClusterObserver(observer);
   }
@@ -57,6 +59,7 @@ class CommandLog : public MasterContext {
   ReplicatedLog& log_;
   MetadataState& state_;
   const LivenessMonitor& liveness_;
+  TimePoint last_client_proposal_time_ = TimePoint::min();
 };
 
 }  // namespace rackfs

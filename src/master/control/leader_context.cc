@@ -11,7 +11,10 @@ namespace {
 
 // A slice pause that ends late is extended by this multiple of the lag, up to the maximum.
 constexpr int kPausePerLag = 8;
-constexpr Duration kMaxPauseExtension = 20ms;
+constexpr Duration kMaxPauseExtension = 10ms;
+
+// Without a client for this long, a lag harms nobody and extends no pause.
+constexpr Duration kClientIdleTime = 20ms;
 
 }  // namespace
 
@@ -31,6 +34,7 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
 Task<bool> LeaderContext::EndSlice() {
   const TimePoint end_time = GetTime() + kMinSlicePause;
   if (!co_await Sleep(kMinSlicePause)) co_return false;
+  if (master.GetLastClientProposalTime() < end_time - kClientIdleTime) co_return true;
   co_return co_await Sleep(std::min(kPausePerLag * (GetTime() - end_time), kMaxPauseExtension));
 }
 

@@ -29,6 +29,9 @@ class MasterContext {
   // ReplicatedLog::Propose() or of the state machine.
   virtual Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) = 0;
 
+  // When this master last proposed a mutation of a client.
+  virtual TimePoint GetLastClientProposalTime() const = 0;
+
   // See ReplicatedLog::WaitForReadIndex().
   virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
 };
