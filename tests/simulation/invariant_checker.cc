@@ -186,7 +186,15 @@ void InvariantChecker::RecordSilences() {
 
 absl::Status InvariantChecker::CheckDeaths(const ServerTable& servers) {
   // A declaration that an earlier leader appended is chosen only once a new leader exists.
-  if (cluster_.FindLeader() == nullptr) return absl::OkStatus();
+  const ServerNode* leader = cluster_.FindLeader();
+  if (leader == nullptr) return absl::OkStatus();
+  // Neither is a declaration chosen while the leader's log is stalled for lack of a quorum.
+  const LogIndex applied_index = GetAppliedIndex(leader);
+  const bool has_pending_entries = std::ranges::any_of(
+      leader->master->GetLog()->GetMemberStatuses(),
+      [&](const MemberStatus& status) { return status.durable_log_index > applied_index; });
+  if (std::exchange(death_check_index_, applied_index) == applied_index && has_pending_entries)
+    return absl::OkStatus();
   const TimePoint previous_check_time =
       std::exchange(last_death_check_time_, cluster_.GetWorld().GetTime());
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {

@@ -64,6 +64,7 @@ class InvariantChecker {
   // By server, the latest time at which its heartbeats could not reach a majority of the masters.
   std::map<std::string, TimePoint> last_silence_times_;
   TimePoint last_death_check_time_;
+  LogIndex death_check_index_ = 0;
   std::map<ChunkId, uint64_t> audited_lengths_;
 };
 
