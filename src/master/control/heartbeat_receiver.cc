@@ -27,6 +27,26 @@ constexpr Duration kRepairAnnouncementDuration = 2s;
 constexpr uint64_t kServersPerReplyStride = 1000;
 constexpr uint64_t kMaxReplyStride = 8;
 
+// The previous boot of a name, which a clone leaves running, is ignored for this long after the
+// first heartbeat of a new one. Otherwise it could hide the new one from every refresh.
+constexpr Duration kNewBootExposureTime = 250ms;
+
+// Multiplied by the number of servers, this is the age of a heartbeat until which one that differs
+// only in its counters does not replace it.
+constexpr Duration kCounterAgePerServer = 100us;
+
+void ClearCounters(proto::Heartbeat& heartbeat) {
+  heartbeat.clear_sequence();
+  heartbeat.clear_client_read_bytes();
+  heartbeat.clear_client_write_bytes();
+  heartbeat.clear_repair_bytes();
+  heartbeat.clear_scrub_bytes();
+  for (proto::DiskHealth& disk : *heartbeat.mutable_disks()) {
+    disk.clear_available_bytes();
+    disk.clear_queue_length();
+  }
+}
+
 }  // namespace
 
 HeartbeatReceiver::HeartbeatReceiver(Runtime& heartbeat_runtime, ClusterKeys keys,
