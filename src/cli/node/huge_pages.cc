@@ -28,7 +28,7 @@ void* AllocateRegion(extent_hooks_t* /*hooks*/, void* address, size_t size, size
 
 template <typename Value>
 bool ReadAllocatorValue(const char* name, Value& value) {
-  size_t size = sizeof(Value);
+  size_t size = sizeof(Value);  // NOLINT(bugprone-sizeof-expression): some values are pointers.
   return mallctl(name, static_cast<void*>(&value), &size, nullptr, 0) == 0;
 }
 
