@@ -24,6 +24,9 @@ uint64_t RoundUpToSeconds(Duration duration) {
   return std::chrono::ceil<std::chrono::seconds>(duration).count();
 }
 
+// A disk that one client avoids is less likely to receive the chunks of the others for this long.
+constexpr Duration kSlowDiskDuration = 20s;
+
 }  // namespace
 
 LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership)
@@ -70,8 +73,12 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
        avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
     if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
   }
+  const TimePoint now = context_.GetTime();
+  slow_until_.resize(context_.GetServers().GetDiskCount(), TimePoint::min());
+  for (const DiskIndex disk : avoided_disks) slow_until_[disk] = now + kSlowDiskDuration;
   ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
-                   placement_.ChoosePlacement(avoided_disks));
+                   placement_.ChoosePlacement(
+                       avoided_disks, [&](DiskIndex disk) { return now < slow_until_[disk]; }));
   std::array<DiskId, kReplicaCount> disk_ids = {};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     context_.GetCatalog().AddLoad(disks[index]);

@@ -61,6 +61,8 @@ class LeaderTerm final : public ClusterObserver {
   RedundancyTracker tracker_;
   RepairDispatcher dispatcher_;
   Rebalancer rebalancer_;
+  // For each disk, the time until which it counts as slow because a client has avoided it.
+  std::vector<TimePoint> slow_until_;
   bool is_ready_ = false;
 };
 

@@ -56,10 +56,13 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 }
 
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
-    std::span<const DiskIndex> avoided_disks) {
+    std::span<const DiskIndex> avoided_disks, const std::function<bool(DiskIndex)>& is_slow) {
   RETURN_IF_ERROR(CheckWritableRacks());
   const auto is_usable = [&](DiskIndex disk) {
     return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
+  };
+  const auto get_rank = [&](const DiskList& copyset) {
+    return std::pair(is_slow && std::ranges::any_of(copyset, is_slow), GetCost(copyset));
   };
   DiskList disks;
   size_t choice_count = 0;
@@ -67,7 +70,7 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
        ++attempt) {
     const std::optional<DiskList> copyset = SampleCopyset();
     if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
-    if (choice_count++ == 0 || GetCost(*copyset) < GetCost(disks)) disks = *copyset;
+    if (choice_count++ == 0 || get_rank(*copyset) < get_rank(disks)) disks = *copyset;
   }
   AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
   AddDisksFromOtherRacks(random_(), {}, kReplicaCount, disks);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <random>
 #include <span>
@@ -39,8 +40,10 @@ class PlacementPolicy {
   uint64_t GetScatterWidth() const;
 
   // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
-  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace.
-  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks);
+  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. Of the
+  // copysets that it samples, it prefers one without a disk for which `is_slow` is true.
+  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
+                                            const std::function<bool(DiskIndex)>& is_slow = {});
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists.

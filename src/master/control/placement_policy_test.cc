@@ -62,6 +62,17 @@ TEST(PlacementPolicyTest, DistinguishesTooFewRacksFromFullDisks) {
   EXPECT_THAT(std::string(status.message()), HasSubstr("writable_racks=2"));
 }
 
+TEST(PlacementPolicyTest, RarelyUsesASlowDisk) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(12, 6)});
+  const auto is_slow = [](DiskIndex disk) { return disk == 7; };
+  int slow_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    slow_count += std::ranges::any_of(*model.GetPlacement().ChoosePlacement({}, is_slow), is_slow);
+  }
+  // An even spread would give 42.
+  EXPECT_LT(slow_count, 10);
+}
+
 TEST(PlacementPolicyTest, UsesAnAvoidedDiskOnlyWhereItsRackIsNeeded) {
   ClusterModel model({.rack_sizes = {2, 1, 1}});
   for (int count = 0; count < 100; ++count) {
