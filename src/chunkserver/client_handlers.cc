@@ -256,6 +256,12 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
   co_return reply;
 }
 
+Task<absl::StatusOr<Message<google::protobuf::Empty>>> ProbeLink(
+    ServerContext& server, RequestContext /*context*/, Message<google::protobuf::Empty> request) {
+  co_await server.client_traffic_limiter.WaitForQueuedSlices();
+  co_return request;
+}
+
 }  // namespace
 
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
@@ -266,6 +272,7 @@ void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
                              EstimateReadBytes);
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),
                              EstimateCheckBytes);
+  rpc_server.RegisterHandler(kProbeLinkMethod, std::bind_front(ProbeLink, std::ref(server)));
 }
 
 Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,

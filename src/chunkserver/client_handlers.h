@@ -5,7 +5,7 @@
 
 namespace rackfs {
 
-// Registers WriteChunk, ReadChunk and CheckRange. `server` must outlive `rpc_server`.
+// Registers WriteChunk, ReadChunk, CheckRange and ProbeLink. `server` must outlive `rpc_server`.
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server);
 
 // Returns the reply to a read of `chunk_id` at `offset`.

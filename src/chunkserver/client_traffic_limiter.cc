@@ -10,7 +10,7 @@
 namespace rackfs {
 namespace {
 
-// A slice takes this long at the guaranteed rate, which is also about the resulting queueing delay.
+// A slice takes this long at the guaranteed rate. Two of them give about 10 ms of queueing.
 constexpr Duration kSliceDuration = 8ms;
 constexpr uint64_t kMinSliceBytes = 8 * kKiB;
 // The kernel has no notification for acknowledgements.
@@ -92,10 +92,11 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   void LimitReceiveWindow(uint64_t byte_count) override { stream_->LimitReceiveWindow(byte_count); }
   const std::string& GetIdentity() const override { return stream_->GetIdentity(); }
 
-  bool IsSliceInFlight() const {
-    if (is_writing_slice_) return true;
+  uint64_t GetBytesInFlight() const {
     const SendState state = GetSendState();
-    return state.unsent_bytes > 0 || state.unacknowledged_segment_count > kDelayedSegmentCount;
+    const uint64_t segment_count = state.unacknowledged_segment_count;
+    return writing_bytes_ + state.unsent_bytes +
+           (segment_count > kDelayedSegmentCount ? segment_count * state.segment_bytes : 0);
   }
 
   // Adds the bytes retransmitted since the last call to `byte_count`. Returns true if no more can
@@ -115,7 +116,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   Task<absl::StatusOr<size_t>> ReadWithinWindow(Buffer destination, size_t minimum_bytes) {
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     has_window_limit_ = true;
-    stream_->LimitReceiveWindow(std::max(limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
+    stream_->LimitReceiveWindow(std::max(2 * limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
                                          kMinWindowSegmentCount * GetSendState().segment_bytes));
     absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
     --limiter_.receiver_count_;
@@ -132,14 +133,14 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
         // The frame header of a payload of whole slices does not get a slice of its own.
         if (remaining_bytes >= slice_bytes + kMinLimitedBytes) byte_count = slice_bytes;
         // A stream that cannot send now would waste the time of its slice.
-        while (IsLimited() && GetSendState().unsent_bytes > 0) {
+        while (IsLimited() && GetSendState().unsent_bytes >= slice_bytes) {
           co_await limiter_.runtime_.Sleep(kSliceDuration / 2);
         }
         co_await limiter_.AdmitSlice(self, byte_count);
       }
-      is_writing_slice_ = true;
+      writing_bytes_ = byte_count;
       const absl::Status status = co_await stream_->Write(TakePrefix(remaining_parts, byte_count));
-      is_writing_slice_ = false;
+      writing_bytes_ = 0;
       CO_RETURN_IF_ERROR(status);
       remaining_bytes -= byte_count;
     }
@@ -161,7 +162,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   ClientTrafficLimiter& limiter_;
   const std::shared_ptr<Stream> stream_;
   bool is_assured_ = false;
-  bool is_writing_slice_ = false;
+  uint64_t writing_bytes_ = 0;
   bool has_window_limit_ = false;
   TimePoint sample_time_ = TimePoint::min();
   uint64_t lost_segment_count_ = 0;
@@ -197,16 +198,21 @@ uint64_t ClientTrafficLimiter::GetSliceBytes() const {
   return std::max<uint64_t>(byte_count / kMinSliceBytes, 1) * kMinSliceBytes;
 }
 
+uint64_t ClientTrafficLimiter::GetBytesInFlight() const {
+  const std::shared_ptr<LimitedStream> first = last_senders_.front().lock();
+  const std::shared_ptr<LimitedStream> second = last_senders_.back().lock();
+  return (first && first != second ? first->GetBytesInFlight() : 0) +
+         (second ? second->GetBytesInFlight() : 0);
+}
+
 Task<> ClientTrafficLimiter::AdmitSlice(std::shared_ptr<LimitedStream> stream,
                                         uint64_t byte_count) {
   const Semaphore::Permit lock = co_await slice_mutex_.Acquire();
-  while (runtime_.GetTime() < slice_end_time_) {
-    const std::shared_ptr<LimitedStream> sender = last_sender_.lock();
-    if (!sender || !sender->IsSliceInFlight()) break;
+  while (runtime_.GetTime() < slice_end_time_ && GetBytesInFlight() > GetSliceBytes()) {
     co_await runtime_.SleepUntil(std::min(slice_end_time_, runtime_.GetTime() + kPollInterval));
   }
   if (!IsActive()) co_return;
-  last_sender_ = stream;
+  last_senders_ = {last_senders_.back(), stream};
   slice_end_time_ =
       runtime_.GetTime() + FromSeconds(static_cast<double>(byte_count) /
                                        static_cast<double>(guaranteed_bytes_per_second_));

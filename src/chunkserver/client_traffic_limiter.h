@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -14,11 +15,11 @@ namespace rackfs {
 // repair. It is active only while repair runs and a stream of this server has recently lost
 // packets.
 //
-// While it is active, the streams that are not assured send one slice at a time. The next slice
-// starts when the peer has acknowledged the previous one, or when the previous one has had its time
-// at the guaranteed rate. So a server uses any idle bandwidth but adds only one slice to a queue,
-// and a slow peer cannot reduce it below the guaranteed rate. The receive windows of those streams
-// share one slice as well. journal/repair-on-fifo-links.md has the measurements.
+// While it is active, the streams that are not assured send in slices. The next slice starts when
+// at most one other is unacknowledged, or when the previous one has had its time at the guaranteed
+// rate. So a server uses any idle bandwidth but adds only two slices to a queue, and a slow peer
+// cannot reduce it below the guaranteed rate. The receive windows of those streams share two slices
+// as well. journal/repair-on-fifo-links.md has the measurements.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {
@@ -33,6 +34,9 @@ class ClientTrafficLimiter {
 
   bool IsActive() const;
 
+  // Waits as long as a new slice would wait behind the others.
+  Task<> WaitForQueuedSlices() { co_await slice_mutex_.Acquire(); }
+
   // Returns the bytes that assured streams have retransmitted during repair since the last call.
   uint64_t TakeAssuredRetransmittedBytes();
 
@@ -40,6 +44,7 @@ class ClientTrafficLimiter {
   class LimitedStream;
 
   uint64_t GetSliceBytes() const;
+  uint64_t GetBytesInFlight() const;
 
   // Waits until `stream` may send `byte_count` bytes.
   Task<> AdmitSlice(std::shared_ptr<LimitedStream> stream, uint64_t byte_count);
@@ -48,8 +53,9 @@ class ClientTrafficLimiter {
   uint64_t guaranteed_bytes_per_second_ = 0;
   TimePoint active_until_ = TimePoint::min();
   Semaphore slice_mutex_;
-  // The sender of the latest slice, and the time that the slice takes at the guaranteed rate.
-  std::weak_ptr<LimitedStream> last_sender_;
+  // The senders of the latest two slices, and the time at which the latest ends at the guaranteed
+  // rate.
+  std::array<std::weak_ptr<LimitedStream>, 2> last_senders_;
   TimePoint slice_end_time_;
   // The streams that are waiting for the rest of a payload.
   uint64_t receiver_count_ = 0;

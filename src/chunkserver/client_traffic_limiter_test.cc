@@ -26,7 +26,7 @@ struct FakeStream : Stream {
   void LimitReceiveWindow(uint64_t byte_count) override { window_bytes = byte_count; }
   const std::string& GetIdentity() const override { return identity; }
 
-  SendState state = {.segment_bytes = 1000, .unacknowledged_segment_count = 8};
+  SendState state = {.segment_bytes = 1000, .unacknowledged_segment_count = 16};
   std::string written_bytes;
   uint64_t window_bytes = 0;
   std::string identity;
@@ -83,7 +83,7 @@ TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowle
   ActivateLimiter();
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
   EXPECT_TRUE(fake_->written_bytes == payload_.GetView());
-  fake_->state.unacknowledged_segment_count = 0;
+  fake_->state.unacknowledged_segment_count = 8;
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
@@ -91,7 +91,7 @@ TEST_F(ClientTrafficLimiterTest, StreamsShareTheRateExceptWithOneWhosePeerDoesNo
   ActivateLimiter();
   const auto second_fake = std::make_shared<FakeStream>();
   const std::shared_ptr<Stream> second_stream = limiter_.WrapStream(second_fake);
-  second_fake->state.unsent_bytes = 1;
+  second_fake->state.unsent_bytes = 8 * kKiB;
   const auto result = StartTask(process_.GetRuntime(), second_stream->Write({payload_}));
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
   second_fake->state.unsent_bytes = 0;
@@ -102,7 +102,7 @@ TEST_F(ClientTrafficLimiterTest, StreamsShareTheRateExceptWithOneWhosePeerDoesNo
 TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {
   ActivateLimiter();
   EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
-  EXPECT_EQ(fake_->window_bytes, 8 * kKiB);
+  EXPECT_EQ(fake_->window_bytes, 16 * kKiB);
   limiter_.SetGuaranteedRate(0);
   EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, 1)).status());
   EXPECT_EQ(fake_->window_bytes, 0);

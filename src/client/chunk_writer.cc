@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include <google/protobuf/empty.pb.h>
 #include <spdlog/spdlog.h>
 
 #include "client/attempt_set.h"
 #include "client/client_context.h"
 #include "client/frame_delivery.h"
+#include "client/server_probe.h"
 #include "common/crc32c.h"
 #include "common/units.h"
 #include "protocol/block_checksums.h"
@@ -29,7 +29,6 @@ constexpr Duration kWriteCallTimeout = 30s;
 // The time without progress before the replicas are probed. It does not follow the latency of
 // frames, which includes their queueing behind bulk data.
 constexpr Duration kProbeDelay = 150ms;
-constexpr Duration kProbeCallTimeout = 5s;
 
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
 constexpr int kOverloadStallFactor = 5;
@@ -38,20 +37,6 @@ constexpr uint64_t kMaxCheapRewriteBytes = 4 * kMiB;
 // A pause takes at most this fraction of the time for which an operation may make no progress.
 constexpr int kPauseTimeoutDivisor = 4;
 constexpr Duration kPauseCallTimeout = 1s;
-
-// No server has this method, so its RPC layer answers without admission control or disk I/O.
-constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeMethod{
-    0, "Probe", MethodAccess::kClient};
-
-Task<bool> ProbeServer(ClientContext& context, Address address) {
-  const TimePoint start_time = context.runtime.GetTime();
-  const auto reply =
-      co_await context.rpc.Call(kProbeMethod, std::move(address), {},
-                                {.deadline = start_time + kProbeCallTimeout, .lane = kControlLane});
-  if (IsRetryable(reply.status())) co_return false;
-  context.write_health.RecordProbe(context.runtime.GetTime() - start_time);
-  co_return true;
-}
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 
 #include "client/attempt_set.h"
 #include "client/fetch_workers.h"
+#include "client/server_probe.h"
 #include "common/crc32c.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -210,6 +211,11 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
   }
   Runtime& runtime = context_.runtime;
+  if (FindPreference(chunk_id) == preferences_.end() && !IsFast()) {
+    std::vector<size_t> indexes =
+        context_.read_health.ListProbeCandidates(extent->replicas(), length);
+    if (indexes.size() > 1) co_await ProbeReplicas(extent, chunk_offset, std::move(indexes));
+  }
   const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
   const TimePoint deadline = context_.GetDeadline();
   AttemptSet<absl::StatusOr<VerifiedRange>> attempts(runtime);
@@ -297,15 +303,33 @@ bool ExtentReader::MayRetry(const absl::Status& error) {
   return !IsOverloaded(error) || has_made_progress_ || context_.retry_budget.TryConsumeToken();
 }
 
+Task<> ExtentReader::ProbeReplicas(ExtentPointer extent, uint64_t chunk_offset,
+                                   std::vector<size_t> indexes) {
+  // The concurrent reads of a chunk wait for the first one's choice.
+  const Semaphore::Permit lock = co_await probe_mutex_.Acquire();
+  const ChunkId chunk_id = extent->extent().chunk_id();
+  if (FindPreference(chunk_id) != preferences_.end()) co_return;
+  const size_t index = co_await FindLeastCongestedReplica(context_, extent, std::move(indexes));
+  AddPreference({chunk_id, extent->replicas(index).disk_id(), chunk_offset});
+}
+
+std::deque<ExtentReader::Preference>::iterator ExtentReader::FindPreference(ChunkId chunk_id) {
+  return std::ranges::find(preferences_, chunk_id, &Preference::chunk_id);
+}
+
+std::deque<ExtentReader::Preference>::iterator ExtentReader::AddPreference(Preference preference) {
+  if (preferences_.size() == kMaxPreferenceCount) preferences_.pop_front();
+  return preferences_.insert(preferences_.end(), preference);
+}
+
 std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent,
                                                uint64_t chunk_offset) {
   if (IsFast())
     return context_.read_health.RankReplicas(extent.replicas(), /*preferred_disk_id=*/0);
   const ChunkId chunk_id = extent.extent().chunk_id();
-  auto preference = std::ranges::find(preferences_, chunk_id, &Preference::chunk_id);
+  auto preference = FindPreference(chunk_id);
   if (preference == preferences_.end()) {
-    if (preferences_.size() == kMaxPreferenceCount) preferences_.pop_front();
-    preference = preferences_.insert(preferences_.end(), {chunk_id, 0, chunk_offset});
+    preference = AddPreference({chunk_id, 0, chunk_offset});
   } else if (chunk_offset >= preference->run_start + kMinRunBytes &&
              context_.read_health.GetPendingCount(preference->disk_id) >= kMinBacklogCount) {
     *preference = {chunk_id, 0, chunk_offset};

@@ -29,7 +29,8 @@ class ExtentReader {
       : context_(context),
         extents_(std::move(extents)),
         end_offset_(end_offset),
-        start_time_(context.runtime.GetTime()) {}
+        start_time_(context.runtime.GetTime()),
+        probe_mutex_(context.runtime, 1) {}
 
   // `length` is at most kMaxFrameBytes. Calls may be concurrent.
   Task<Result> ReadRange(uint64_t offset, uint64_t length);
@@ -80,10 +81,16 @@ class ExtentReader {
   // a chunk keep to one disk, or to one disk for each long run if that disk cannot keep up.
   std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
 
+  // Before the first slow read of a chunk, prefers the replica whose path has the shortest queues.
+  Task<> ProbeReplicas(ExtentPointer extent, uint64_t chunk_offset, std::vector<size_t> indexes);
+  std::deque<Preference>::iterator FindPreference(ChunkId chunk_id);
+  std::deque<Preference>::iterator AddPreference(Preference preference);
+
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
   const uint64_t end_offset_;
   const TimePoint start_time_;
+  Semaphore probe_mutex_;
   uint64_t fetched_bytes_ = 0;
   // The disks of the chunks that were read last.
   std::deque<Preference> preferences_;

@@ -96,6 +96,19 @@ TEST_F(ExtentReaderTest, SlowDiskIsHedged) {
   EXPECT_LT(MeasureSlowestRead(200), 0.02);
 }
 
+TEST_F(ExtentReaderTest, SlowReadsProbeTheReplicasAndAvoidThoseThatDoNotAnswer) {
+  GetClientInterface().ingress.bytes_per_second = 10'000'000;
+  const auto measure_read_seconds = [&] {
+    const TimePoint start_time = world_.GetTime();
+    EXPECT_OK(RunTask(core_.ReadFile("/file", {0, kMiB})));
+    return GetSecondsSince(start_time);
+  };
+  for (int count = 0; count < 30; ++count) measure_read_seconds();
+  const double healthy_seconds = measure_read_seconds();
+  for (const size_t index : {0, 1}) world_.GetHost(replicas_[index].server_name).CutPower();
+  for (int count = 0; count < 10; ++count) EXPECT_LT(measure_read_seconds(), 1.2 * healthy_seconds);
+}
+
 TEST_F(ExtentReaderTest, TwoSilentReplicasStallForLessThanASecond) {
   MeasureSlowestRead(50);
   for (const size_t index : {0, 1}) world_.GetHost(replicas_[index].server_name).CutPower();

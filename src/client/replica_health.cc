@@ -32,6 +32,8 @@ constexpr Duration kReadSampleLifetime = 10s;
 constexpr Duration kMinHedgeDelay = 5ms;
 constexpr uint64_t kMaxSmallReadBytes = 2 * kBlockBytes;
 constexpr double kRemoteRackCostFactor = 2;
+constexpr Duration kMinProbedReadLatency = 20ms;
+constexpr double kMaxProbedCostFactor = 3;
 constexpr double kSuspectCost = 1e12;
 
 }  // namespace
@@ -142,6 +144,24 @@ std::vector<size_t> ReadHealth::RankReplicas(const ReplicaLocations& replicas,
   std::vector<size_t> indexes(replicas.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::sort(indexes, {}, [&](size_t index) { return std::pair(costs[index], index); });
+  return indexes;
+}
+
+std::vector<size_t> ReadHealth::ListProbeCandidates(const ReplicaLocations& replicas,
+                                                    uint64_t length) {
+  const LatencyEstimator& estimator = GetEstimator(length);
+  if (length <= kMaxSmallReadBytes || !estimator.HasSample() ||
+      estimator.GetMean() < kMinProbedReadLatency || replicas.empty()) {
+    return {};
+  }
+  std::vector<size_t> indexes = RankReplicas(replicas, /*preferred_disk_id=*/0);
+  const proto::ReplicaLocation& best = replicas[static_cast<int>(indexes.front())];
+  const double max_cost = kMaxProbedCostFactor * EstimateCost(best, /*preferred_disk_id=*/0);
+  std::erase_if(indexes, [&](size_t index) {
+    const proto::ReplicaLocation& replica = replicas[static_cast<int>(index)];
+    return &replica != &best && (best.rack() == local_rack_ ||
+                                 EstimateCost(replica, /*preferred_disk_id=*/0) > max_cost);
+  });
   return indexes;
 }
 

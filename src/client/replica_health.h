@@ -94,6 +94,10 @@ class ReadHealth {
   // comes first unless it is suspect or has failed.
   std::vector<size_t> RankReplicas(const ReplicaLocations& replicas, DiskId preferred_disk_id);
 
+  // Returns the indexes of the best of `replicas` and of those that are nearly as good, if reads of
+  // `length` bytes take so long that probing them first costs little. Otherwise returns none.
+  std::vector<size_t> ListProbeCandidates(const ReplicaLocations& replicas, uint64_t length);
+
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
   void RecordSuccess(DiskId disk_id, uint64_t length, Duration latency, uint32_t queue_length);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <google/protobuf/empty.pb.h>
+
 #include "proto/chunkserver.pb.h"
 #include "rpc/method.h"
 
@@ -13,6 +15,9 @@ inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCh
     302, "CheckRange", MethodAccess::kClient};
 inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
     kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClientExempt};
+// Answers when the first bytes of a read reply would be sent, without disk I/O.
+inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeLinkMethod{
+    304, "ProbeLink", MethodAccess::kClientExempt};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};
