@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxInlineHandshakeCount = 4;
+// Handshakes may take a quarter of the loop's time, and a quarter of the window at once.
+constexpr int kHandshakeBudgetDivisor = 4;
+constexpr Duration kHandshakeBudgetWindow = 4ms;
+
 constexpr size_t kMaxHandshakeThreadCount = 2;
 constexpr size_t kMaxTransferThreadCount = 8;
 
@@ -37,13 +38,13 @@ StreamWorkers::~StreamWorkers() {
 Task<absl::Status> StreamWorkers::RunHandshake(std::shared_ptr<Socket> socket,
                                                std::shared_ptr<TlsTransport> tls,
                                                TimePoint deadline) {
-  ++pending_handshake_count_;
-  const absl::Cleanup decrement_count = [this] { --pending_handshake_count_; };
   const auto run_step = [tls] { return tls->ContinueHandshake(); };
   while (true) {
     absl::StatusOr<std::optional<IoDirection>> direction;
-    if (pending_handshake_count_ <= kMaxInlineHandshakeCount) {
+    if (const TimePoint start = runtime_.GetTime(); start >= handshake_budget_time_) {
       direction = run_step();
+      handshake_budget_time_ = std::max(handshake_budget_time_, start - kHandshakeBudgetWindow) +
+                               kHandshakeBudgetDivisor * (runtime_.GetTime() - start);
     } else {
       direction = co_await handshake_pool_.Run(run_step);
     }

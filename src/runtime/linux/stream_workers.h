@@ -18,8 +18,8 @@ class StreamWorkers {
   explicit StreamWorkers(const EventLoop& loop);
   ~StreamWorkers();
 
-  // Completes the handshake of `tls` on `socket`. Its steps leave the loop only while several
-  // handshakes are pending, so that a mass reconnection does not delay the requests on the loop.
+  // Completes the handshake of `tls` on `socket`. Steps beyond a share of the loop's time run on
+  // other threads, so that neither a mass reconnection nor refused keys delay its requests.
   Task<absl::Status> RunHandshake(std::shared_ptr<Socket> socket, std::shared_ptr<TlsTransport> tls,
                                   TimePoint deadline);
 
@@ -61,7 +61,8 @@ class StreamWorkers {
   Runtime& runtime_;
   Reactor& reactor_;
   uint64_t last_stream_id_ = 0;
-  size_t pending_handshake_count_ = 0;
+  // Until then, the loop has spent its share of time on handshakes.
+  TimePoint handshake_budget_time_;
   bool is_offloading_ = false;
 
   // The large transfers of the current measurement window.
