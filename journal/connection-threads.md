@@ -45,6 +45,11 @@ At 12,000 chunkservers, a client rarely calls the same server twice within its i
 | The server's choice of encryption in ALPN, not in a message after the handshake | 816, 716, 680 | 2,017, 2,215, 2,228 |
 | None, in a second series | 420, 577, 985 | 2,898, 2,426, 1,953 |
 | ALPN, and handshakes on the loop while at most four are pending | 784, 1,009, 1,270 | 1,333, 1,274, 1,102 |
+| None, in a third series at a load average of 159 | 234, 308, 307 | 4,152, 3,988, 3,505 |
+| **ALPN, and handshakes on the loop for up to a quarter of its time** | 366, 403, 378 | 2,731, 2,627, 2,492 |
+
+The count of pending handshakes was the wrong bound: one with a refused key ends in its first step, so any number of those would
+have run on the loop. This benchmark exceeds the time budget, so some of its steps still pass to the threads.
 
 ALPN gains little on loopback. On a network it removes one of the four round trips of a first call. I expected the key
 exchange to dominate, but OpenSSL was 31% of the profile, and the kernel, with six handoffs between threads, 50%.

@@ -1,6 +1,6 @@
 # The event loop: epoll, polling and congestion control
 
-All figures come from 16 cores of a 32-vCPU virtual machine that ran other work, at a load average of 35 to 140. At normal
+All figures come from 16 cores of a 32-vCPU virtual machine that ran other work, at a load average of 35 to 170. At normal
 priority, even one idle client's stat had a p99 of 5 ms there. With `chrt -r 1`, the old build had about the latencies of
 the idle machine (stat: 0.33 against 0.30 ms), so runs use that unless they say otherwise.
 
@@ -58,6 +58,22 @@ Polling is suspended during bulk transfers, which are pipelined. `rpc_benchmark`
 `bench/scale` with 3,000 clients at 40,000 operations/s on these 16 cores was overloaded with and without polling. Identical runs
 had a p99 of 45 to 1,540 ms, so it shows neither a gain nor a loss. Polling threads hide idle cores from the scheduler, which
 could hurt when they outnumber the cores. `RACKFS_DISABLE_POLLING` turns polling off.
+
+An idle chunkserver used 0.19% of a core and 19.0 MiB with polling enabled.
+
+## Heartbeats
+
+12,000 servers send a master a heartbeat every 20 µs, so its heartbeat thread polled continuously. The table has the CPU use of
+three masters and of the modelled chunkservers in `bench/scale`, at 100 operations/s.
+
+| Option | Masters, % of a core | Chunkservers |
+|---|---|---|
+| Polling | 272, 258, 268, 301, 278, 298 | 157, 158, 165, 212, 169, 175 |
+| The socket's batching, and a sleep of 1 ms in the receiver | 228, 210, 200, 202, 221, 210 | 190, 208, 202, 233, 259, 251 |
+| **The socket's batching alone:** mask its epoll events for 1 ms, then drain it | 126, 104 | 167, 142 |
+
+A sleep above the socket saves nothing, because edge-triggered epoll still wakes the thread for each datagram. Those wakeups were 31%
+of the senders' profile.
 
 ## Congestion control on loopback
 
