@@ -147,6 +147,7 @@ Model-labelled, by a model that wrote none of the reviewed code. The machine was
 | `rackfs s3` served other hosts in clear text by default | That needs `--allow-http` | `test_gateway_refuses_to_serve_other_hosts_without_tls` |
 | A disk that began to fail during a start was reported as full, so clients got "no space" instead of a retryable refusal. Found by the simulation with three masters | A disk of unknown size is unhealthy | `DiskThatFailsDuringStartUpIsNeverReportedAsFull` |
 | The mount identified a validated `read` by its thread id, which a new thread can reuse | It keeps the thread's `/proc` file open | None; found by reading |
+| The ALPN callback could return a pointer into a local string: OpenSSL documents that the result points into either list | It returns a static string | None; found by reading |
 
 `run.py --check` was reported to forget `--expect-outage`. It does not, because the run records that option as an event;
 `test_saved_record_remembers_an_expected_outage` now shows it.
@@ -164,11 +165,31 @@ A per-file count of overwritten bytes misses small files that share a chunk.
 | The changed log fuzzer | The failing sector's CRC32C, recomputed bit by bit, is `c254c7fa`, which is what the input stores | The test was wrong, not the parser. The replacement exempts only inputs with such a sector |
 | fsync(2), open(2), epoll(7), S3's conditional and range reads | Reading | No mismatch in the servers. A large download mixes direct and buffered writes, which open(2) discourages, but never within one page |
 
+### The speed changes
+
+Each was read as it landed. Apart from the last two bugs above, reading found none.
+
+| Change | Why it is safe |
+|---|---|
+| Read votes on any master | The leader's commit index and every promise are sampled after the read starts. The reader counts them under a membership at least as new as the leader's |
+| Batches of mutations | A batch is one log entry, so its members are all applied or none, and each keeps its own sequence and result |
+| Small files in one frame, and fan-out of a lone frame | A durable frame never returns to pending. A reply still covers the whole prefix of each replica |
+| Zeros ahead of appends; the index with the last frame | No acknowledged sector is rewritten, syncs of one file never overlap, and the length waits for the directory. The shortcut of a seal applies only in the process that wrote the index |
+| The epoch in placement indexes | Deletions are logged only in the current epoch, and requests of older epochs are fenced |
+| The replaced overload test | Its hang limit and goodput reference are stricter. It could pass without any refusal, or against a starved reference; reported to its author |
+
+`tests/audit/run.py --duration 4m --seed 2` passed all 18 checks on `a90e617`, with 14,504 operations and 41,500 writes in
+bursts, at a load average of 123 to 189.
+
 ### Simulation
 
 The random scenarios now also replace masters and add bursts against small limits. Two variants use three masters, and roll all
 masters back to a random instant. That check fails in 31 of 40 seeds if both the masters' detector and the chunkservers'
 fence are disabled, and in none of 120 without the detector alone. The bursts exhaust a quota. The `restore` command remains in directed tests.
+
+One seed reported a false death, and the check was wrong. The leader had declared a server dead after 7.8 s of a pause, and then
+lacked a quorum for 3 s, so the declaration was chosen after the server had resumed. The check already skipped times without a
+leader. It now also skips those at which the leader has pending entries and applies none. Its limit of 2 s is unchanged.
 
 Judged and left:
 
