@@ -44,6 +44,9 @@ class FileSystem {
     device_ = device;
   }
 
+  // Must precede each operation.
+  void WaitForCapacity() { replies_.WaitForCapacity(); }
+
   // Names, in namespace_operations.cc.
   absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);
   absl::Status ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count);

@@ -21,6 +21,7 @@ namespace {
 template <auto kOperation, typename... Parameters>
 void DispatchOperation(fuse_req_t request, Parameters... parameters) {
   auto* file_system = static_cast<FileSystem*>(fuse_req_userdata(request));
+  file_system->WaitForCapacity();
   const absl::Status status = (file_system->*kOperation)(request, parameters...);
   if (!status.ok()) ReplyWithError(request, status);
 }

@@ -19,15 +19,15 @@ void ReplyWithError(fuse_req_t request, const absl::Status& error) {
   fuse_reply_err(request, error_number);
 }
 
-void PendingReplies::WaitUntilEmpty() {
+void PendingReplies::WaitUntilBelow(int limit) {
   MutexLock lock(mutex_);
-  while (pending_count_ > 0) completion_.wait(lock);
+  while (pending_count_ >= limit) completion_.wait(lock);
 }
 
 void PendingReplies::ChangeCount(int difference) {
   const MutexLock lock(mutex_);
   pending_count_ += difference;
-  if (pending_count_ == 0) completion_.notify_all();
+  if (difference < 0) completion_.notify_all();
 }
 
 }  // namespace rackfs

@@ -43,9 +43,15 @@ class PendingReplies {
                 });
   }
 
-  void WaitUntilEmpty();
+  // Waits until another request may start. The others then stay in the kernel's queue, because the
+  // client would refuse a large backlog, and the mount has no retryable errno.
+  void WaitForCapacity() { WaitUntilBelow(kMaxPendingCount); }
+  void WaitUntilEmpty() { WaitUntilBelow(1); }
 
  private:
+  static constexpr int kMaxPendingCount = 64;
+
+  void WaitUntilBelow(int limit);
   void ChangeCount(int difference);
 
   Mutex mutex_;

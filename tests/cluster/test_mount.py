@@ -154,6 +154,18 @@ def test_metadata_cache_hides_neither_files_nor_content(shared_cluster, director
         assert not (mount / "parent/file").exists()
 
 
+def test_many_concurrent_readers_get_their_own_bytes(mount):
+    content = generate_bytes(MIB)
+    (mount / "file").write_bytes(content)
+
+    def read_range(offset):
+        with open(mount / "file", "rb", buffering=0) as file:
+            return os.pread(file.fileno(), 100, offset) == content[offset:offset + 100]
+
+    with ThreadPoolExecutor(200) as executor:
+        assert all(executor.map(read_range, range(0, MIB, 1000)))
+
+
 def test_append_does_not_overwrite_another_clients_append(shared_cluster, directory, mount):
     with open(mount / "log", "ab", buffering=0) as file:
         file.write(b"first,")
