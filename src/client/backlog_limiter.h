@@ -42,6 +42,9 @@ class BacklogLimiter {
     co_return result;
   }
 
+  // True for a second after a refusal.
+  bool IsRefusing(TimePoint now) const { return now < refusal_end_time_; }
+
  private:
   static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
@@ -53,7 +56,6 @@ class BacklogLimiter {
   void RecordSuccess(TimePoint now, Duration latency);
   void ResetIfStalled(TimePoint now);
   void ResetDelayLimit();
-  bool IsRefusing(TimePoint now) const { return now < refusal_end_time_; }
 
   Runtime& runtime_;
   const RequestBudget& retry_budget_;

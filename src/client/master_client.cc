@@ -31,8 +31,6 @@ constexpr Duration kMaxPostponement = 250ms;
 constexpr size_t kPendingCallsPerCost = 2;
 // The leader executes every mutation and takes part in every quorum check.
 constexpr size_t kLeaderCost = 16;
-// A master that was passed over but has answered since still serves a client with a long backlog.
-constexpr size_t kSlowMasterCost = 4;
 
 // The cost of a call or a batch is 1.
 constexpr FairQueue::Limits kCallWindowLimits = {
@@ -182,14 +180,14 @@ absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response
 // Keeps to one master, and so to one connection, unless that master is busy or failing.
 size_t MasterClient::ChooseQueryMaster() {
   const TimePoint now = runtime_.GetTime();
+  // Each master has a share for each team, so an overloaded client uses all that answer.
+  const bool is_overloaded = query_limiter_.IsRefusing(now);
   const auto get_cost = [&](size_t index) {
     const Master& master = masters_[index];
-    const bool is_avoided = master.avoided_until > now;
-    const bool is_silent =
-        is_avoided && master.answer_time + kQueryAvoidanceTime <= master.avoided_until;
-    return std::tuple(is_silent, master.pending_count / kPendingCallsPerCost +
-                                     (index == leader_index_ ? kLeaderCost : 0) +
-                                     (is_avoided ? kSlowMasterCost : 0));
+    const bool has_answered = master.answer_time + kQueryAvoidanceTime > master.avoided_until;
+    return std::tuple(master.avoided_until > now && !(is_overloaded && has_answered),
+                      master.pending_count / kPendingCallsPerCost +
+                          (index == leader_index_ && !is_overloaded ? kLeaderCost : 0));
   };
   // A fixed order would send the clients that leave one master to the same other one.
   const size_t first_index = runtime_.GetRandomBelow(masters_.size());

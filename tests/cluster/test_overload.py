@@ -97,10 +97,12 @@ def check_overload(cluster, control_groups, operation, reference_cluster=None):
     assert benchmark.returncode == 0
     for phase in FLOOD_PHASES:
         teams = [report[phase][team] for team in TEAMS]
+        assert report[phase]["flooding"]["refusals"]["count"] > 0
         assert all((team["refusals"]["p99_ms"] or 0) < MAX_REFUSAL_MS for team in teams)
         assert max(team[outcome]["max_ms"] or 0 for team in teams
                    for outcome in ["successes", "refusals"]) < MAX_LATENCY_MS
         goodput = sum(team["goodput_per_second"] for team in teams)
+        assert report[phase]["capacity_per_second"] > 0.5 * report["capacity_per_second"]
         assert goodput > 0.9 * report[phase]["capacity_per_second"]
     steady = report["overload"]["steady"]
     assert steady["refusals"]["count"] <= 0.01 * steady["successes"]["count"]
