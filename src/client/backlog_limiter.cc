@@ -9,6 +9,9 @@ namespace {
 // The limits stay in force for this long after a refusal.
 constexpr Duration kRefusalDuration = 1s;
 
+// The time for a failover and for its backlog to drain.
+constexpr Duration kMaxRecoveryDuration = 5s;
+
 // These are multiples of the target delay. A lower latency can show that there is no queue.
 constexpr double kFastLatencyFactor = 0.25;
 // The interval in which the rate is sampled, and the time over which the samples are averaged.
@@ -17,8 +20,7 @@ constexpr double kSmoothingFactor = 3;
 // The time without a success that is an outage, and not a gap between batches of replies.
 constexpr double kStallFactor = 2.8;
 
-// The first refusal needs a longer queue, so that clients beside a flood see none. It exceeds
-// kStallFactor, so that an outage is recognized before it causes a refusal.
+// The first refusal needs a longer queue, so that clients beside a flood see none.
 constexpr double kFirstRefusalFactor = 3;
 
 // A refusal by a server multiplies the limit by the first, and each interval by the second.
@@ -46,33 +48,31 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
   }
   if (pending_count_ < limits_.base_count) {
     backlog_start_time_ = now;
-    previous_rate_ = recent_successes_.GetValue(now);
+    previous_rate_ = recent_admissions_.GetValue(now);
   }
   if (static_cast<double>(pending_count_) >= std::min(refusal_limit_, ComputeQueueLimit(now))) {
     refusal_end_time_ = now + kRefusalDuration;
     return false;
   }
   ++pending_count_;
-  if (IsInBurst(now)) {
-    tolerated_count_ = pending_count_;
-  } else if (delay_limit_ == kUnlimited) {
-    tolerated_count_ = std::max(tolerated_count_, pending_count_);
-  }
+  recent_admissions_.AddAmount(now, 1);
+  if (IsInBurst(now)) burst_count_ = pending_count_;
   return true;
 }
 
 double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
   const auto base_count = static_cast<double>(limits_.base_count);
-  const auto tolerated_count = static_cast<double>(tolerated_count_);
-  if (delay_limit_ != kUnlimited) {
-    const double limit = base_count + delay_limit_;
-    return IsRefusing(now) ? limit : std::max(tolerated_count, kFirstRefusalFactor * limit);
-  }
-  if (IsInBurst(now)) return kUnlimited;
-  // A flood can delay the first replies for long. Unlike an outage, it raises the arrival rate.
+  const bool has_completions = delay_limit_ != kUnlimited;
+  if (!has_completions && IsInBurst(now)) return kUnlimited;
+  if (has_completions && IsRefusing(now)) return base_count + delay_limit_;
+
+  // The backlog of an outage grows at the earlier arrival rate, and that of a flood much faster.
+  const Duration age = now - backlog_start_time_;
+  const double outage_count = previous_rate_ * ToSeconds(age);
   const double factor = IsRefusing(now) ? 1 : kFirstRefusalFactor;
-  return std::max(tolerated_count,
-                  factor * (base_count + previous_rate_ * ToSeconds(now - backlog_start_time_)));
+  double limit = factor * (base_count + (has_completions ? delay_limit_ : outage_count));
+  if (age < kMaxRecoveryDuration) limit = std::max(limit, factor * base_count + outage_count);
+  return std::max(limit, static_cast<double>(burst_count_));
 }
 
 bool BacklogLimiter::IsInBurst(TimePoint now) const {
@@ -103,7 +103,6 @@ void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& 
 void BacklogLimiter::RecordSuccess(TimePoint now, Duration latency) {
   ResetIfStalled(now);
   last_success_time_ = now;
-  recent_successes_.AddAmount(now, 1);
   if (!IsRefusing(now) && pending_count_ < limits_.base_count &&
       latency < kFastLatencyFactor * limits_.target_delay) {
     ResetDelayLimit();

@@ -70,12 +70,12 @@ class BacklogLimiter {
   TimePoint refusal_end_time_ = TimePoint::min();
   TimePoint decrease_time_ = TimePoint::min();
   TimePoint latest_completed_start_time_;
-  // When the pending operations last reached base_count, and the successes per second until then.
+  // When the pending operations last reached base_count, and the arrivals per second until then.
   TimePoint backlog_start_time_;
   double previous_rate_ = 0;
-  // The peak of the pending operations in a burst or an outage since then, which may drain.
-  uint64_t tolerated_count_ = 0;
-  DecayingSum recent_successes_;
+  // The pending operations shortly after that time.
+  uint64_t burst_count_ = 0;
+  DecayingSum recent_admissions_;
   TimePoint last_success_time_;
   TimePoint interval_start_time_;
   uint64_t interval_success_count_ = 0;

@@ -121,6 +121,15 @@ TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedAtItsStart) {
   }
 }
 
+TEST_F(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) {
+  OfferLoad(3s, 6, 0);
+  idle_time_ = world_.GetTime() + 1s;
+  OfferLoad(10ms, 6, 0);
+  idle_time_ += 300ms;
+  OfferLoad(6s, 6, 0);
+  EXPECT_EQ(first_.refusal_count, 0);
+}
+
 TEST_F(BacklogLimiterTest, FailoverCausesNoRefusal) {
   OfferLoad(1s, 2, 0);
   idle_time_ = world_.GetTime() + 2s;

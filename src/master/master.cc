@@ -23,6 +23,9 @@ constexpr size_t kMaxMasterConnectionCount = 64;
 constexpr size_t kMaxChunkserverConnectionCount = 12500;
 constexpr size_t kMaxIncomingConnectionCount = 7000;
 
+// Holds the backlog of a failover from 3,000 clients, which a refusal would only send again.
+constexpr size_t kMaxRequestCount = 32768;
+
 RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions& options,
                                    size_t max_connection_count) {
   return {keys.GetServerKey(), options.use_encryption, max_connection_count};
@@ -39,6 +42,7 @@ struct Master::Components {
         rpc_server(runtime, keys,
                    {.address = options.listen_address,
                     .use_encryption = options.use_encryption,
+                    .max_requests_in_flight = kMaxRequestCount,
                     .max_connection_count = kMaxIncomingConnectionCount}),
         paxos(runtime, std::move(disk), rpc_server, master_client, state,
               {.name = options.name,
