@@ -19,6 +19,7 @@ from repair_audit import Copy, audit_repair
 from scale_cluster import RACKFS, Report, ScaleCluster, Shape
 
 # The closed loops keep PEAK_CLIENT_COUNT * PEAK_QUEUE_DEPTH operations pending.
+STEADY_SECONDS = 3
 PEAK_CLIENT_COUNT = 16
 PEAK_QUEUE_DEPTH = 128
 
@@ -144,6 +145,8 @@ class Scenarios:
         leader = self.cluster.masters[self.cluster.get_status()["leader"]]
 
         def kill_leader() -> None:
+            # The load pauses after its warm-up, and must be steady again at the failure.
+            time.sleep(STEADY_SECONDS)
             leader.kill()
             self.wait_for_duration()
 
