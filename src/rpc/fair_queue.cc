@@ -15,25 +15,25 @@ constexpr Duration kContentionDuration = 2s;
 Task<absl::StatusOr<FairQueue::Permit>> FairQueue::Acquire(uint32_t flow_id, uint64_t cost,
                                                            TimePoint deadline) {
   const TimePoint now = runtime_.GetTime();
-  // Otherwise an empty batch would leave its flow idle.
-  cost = std::max<uint64_t>(cost, 1);
   Flow& flow = flows_[flow_id];
   if (last_flow_ != nullptr && last_flow_ != &flow) contention_end_ = now + kContentionDuration;
   last_flow_ = &flow;
   if (flow.waiting_count == 0 &&
-      (flow.running_cost == 0 || (requests_.empty() && IsWindowOpen(now)))) {
+      (flow.running_cost < limits_.base_cost || (requests_.empty() && IsWindowOpen(now)))) {
     co_return CreatePermit(flow, cost);
   }
 
-  Request request(runtime_, flow, cost, std::max(virtual_time_, flow.finish_tag));
+  Request request(runtime_, flow, cost);
+  request.start_tag = std::max(virtual_time_, flow.waiting_count > 0 ? flow.finish_tag : 0);
+  flow.requests.push_back(request);
   flow.finish_tag = request.start_tag + cost;
   requests_.insert(request);
   ++flow.waiting_count;
   co_await request.grant.Wait(deadline);
   --flow.waiting_count;
-  request.unlink();
+  request.Unlink();
   // A request that arrived behind this one may have found the window open.
-  StartWaitingRequests(runtime_.GetTime());
+  StartWaitingRequests(flow, runtime_.GetTime());
   if (request.permit) co_return std::move(request.permit);
   co_return MakeOverloadedError(
       absl::StrFormat("request expired in a fair queue: flow_id=%d waiting_count=%d", flow_id,
@@ -59,17 +59,23 @@ void FairQueue::ReleaseCost(Flow& flow, uint64_t cost) {
   running_cost_ -= cost;
   flow.running_cost -= cost;
   completion_rate_.AddAmount(now, static_cast<double>(cost));
-  StartWaitingRequests(now);
+  StartWaitingRequests(flow, now);
 }
 
-void FairQueue::StartWaitingRequests(TimePoint now) {
-  while (!requests_.empty() && IsWindowOpen(now)) {
-    Request& request = *requests_.begin();
-    request.unlink();
-    virtual_time_ = request.start_tag;
-    request.permit = CreatePermit(request.flow, request.cost);
-    request.grant.NotifyOne();
+void FairQueue::StartWaitingRequests(Flow& flow, TimePoint now) {
+  while (!flow.requests.empty() && flow.running_cost < limits_.base_cost) {
+    StartRequest(flow.requests.front());
   }
+  while (!requests_.empty() && IsWindowOpen(now)) {
+    virtual_time_ = requests_.begin()->start_tag;
+    StartRequest(*requests_.begin());
+  }
+}
+
+void FairQueue::StartRequest(Request& request) {
+  request.Unlink();
+  request.permit = CreatePermit(request.flow, request.cost);
+  request.grant.NotifyOne();
 }
 
 }  // namespace rackfs

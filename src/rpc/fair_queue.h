@@ -5,6 +5,7 @@
 
 #include <absl/container/node_hash_map.h>
 #include <absl/status/statusor.h>
+#include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
 #include "common/decaying_sum.h"
@@ -20,13 +21,7 @@ namespace rackfs {
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown() and permits.
 class FairQueue {
-  struct Flow {
-    uint64_t running_cost = 0;
-    // Includes the requests that have a permit but have not resumed yet.
-    uint64_t waiting_count = 0;
-    // The virtual time at which the last queued request ends.
-    uint64_t finish_tag = 0;
-  };
+  struct Flow;
 
   struct Releaser {
     void operator()(FairQueue* queue) const { queue->ReleaseCost(*flow, cost); }
@@ -35,7 +30,8 @@ class FairQueue {
   };
 
  public:
-  // The window is `base_cost` plus the cost that completes within `target_delay`.
+  // The window is `base_cost` plus the cost that completes within `target_delay`. Each flow may
+  // run `base_cost` even beyond it, so that many light flows cannot starve a busy one.
   struct Limits {
     uint64_t base_cost;
     Duration target_delay;
@@ -49,28 +45,45 @@ class FairQueue {
   FairQueue(Runtime& runtime, Limits limits) : runtime_(runtime), limits_(limits) {}
 
   // Waits until a request of `cost` may start, or returns an error with kOverloaded at
-  // `deadline`. The calls of one flow return in order. An idle flow never waits.
+  // `deadline`. The calls of one flow return in order.
   Task<absl::StatusOr<Permit>> Acquire(uint32_t flow_id, uint64_t cost, TimePoint deadline);
 
  private:
-  struct Request : boost::intrusive::set_base_hook<
-                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    Request(Runtime& runtime, Flow& owner, uint64_t request_cost, uint64_t tag)
-        : flow(owner), cost(request_cost), start_tag(tag), grant(runtime) {}
+  using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+  using SetHook = boost::intrusive::set_base_hook<AutoUnlink>;
+  using ListHook = boost::intrusive::list_base_hook<AutoUnlink>;
+
+  struct Request : SetHook, ListHook {
+    Request(Runtime& runtime, Flow& owner, uint64_t request_cost)
+        : flow(owner), cost(request_cost), grant(runtime) {}
 
     bool operator<(const Request& other) const { return start_tag < other.start_tag; }
+    void Unlink() {
+      SetHook::unlink();
+      ListHook::unlink();
+    }
 
     Flow& flow;
     uint64_t cost;
-    uint64_t start_tag;
+    uint64_t start_tag = 0;
     ConditionVariable grant;
     Permit permit;
+  };
+
+  struct Flow {
+    uint64_t running_cost = 0;
+    // Includes the requests that have a permit but have not resumed yet.
+    uint64_t waiting_count = 0;
+    // The virtual time at which the last waiting request ends.
+    uint64_t finish_tag = 0;
+    boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests;
   };
 
   bool IsWindowOpen(TimePoint now) const;
   Permit CreatePermit(Flow& flow, uint64_t cost);
   void ReleaseCost(Flow& flow, uint64_t cost);
-  void StartWaitingRequests(TimePoint now);
+  void StartWaitingRequests(Flow& flow, TimePoint now);
+  void StartRequest(Request& request);
 
   Runtime& runtime_;
   const Limits limits_;

@@ -78,6 +78,14 @@ TEST_F(FairQueueTest, LightTeamWaitsOnlyForTheWindow) {
   EXPECT_NEAR(results_[1].completed_cost + results_[2].completed_cost, 1000, 1);
 }
 
+TEST_F(FairQueueTest, LightTeamsThatFillTheWindowDoNotStarveABusyOne) {
+  pipeline_latency_ = 200ms;
+  StartClosedLoops(0, 100);
+  for (TeamId team_id = 1; team_id <= 100; ++team_id) StartClosedLoops(team_id, 1);
+  MeasureLoad();
+  EXPECT_GE(results_[0].completed_cost, 64);
+}
+
 TEST_F(FairQueueTest, SingleTeamIsNotLimited) {
   pipeline_latency_ = 500ms;
   StartClosedLoops(1, 1000);
