@@ -20,9 +20,6 @@ constexpr double kSmoothingFactor = 3;
 // The time without a success that is an outage, and not a gap between batches of replies.
 constexpr double kStallFactor = 2.8;
 
-// The first refusal needs a longer queue, so that clients beside a flood see none.
-constexpr double kFirstRefusalFactor = 3;
-
 // A refusal by a server multiplies the limit by the first, and each interval by the second.
 constexpr double kDecreaseFactor = 0.5;
 constexpr double kIncreaseFactor = 1.05;
@@ -46,7 +43,9 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
   if (std::exchange(shortage_count_, shortage_count) < shortage_count && pending_count_ > 0) {
     DecreaseRefusalLimit(now);
   }
-  if (pending_count_ < limits_.base_count) {
+  const double normal_count = delay_limit_ == kUnlimited ? 0 : delay_limit_;
+  if (static_cast<double>(pending_count_) <
+      static_cast<double>(limits_.base_count) + normal_count) {
     backlog_start_time_ = now;
     previous_rate_ = recent_admissions_.GetValue(now);
   }
@@ -69,7 +68,7 @@ double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
   // The backlog of an outage grows at the earlier arrival rate, and that of a flood much faster.
   const Duration age = now - backlog_start_time_;
   const double outage_count = previous_rate_ * ToSeconds(age);
-  const double factor = IsRefusing(now) ? 1 : kFirstRefusalFactor;
+  const double factor = IsRefusing(now) ? 1 : limits_.first_refusal_factor;
   double limit = factor * (base_count + (has_completions ? delay_limit_ : outage_count));
   if (age < kMaxRecoveryDuration) limit = std::max(limit, factor * base_count + outage_count);
   return std::max(limit, static_cast<double>(burst_count_));

@@ -26,9 +26,13 @@ class BacklogLimiter {
   struct Limits {
     Duration target_delay;
     uint64_t base_count;
+    // The first refusal needs a longer queue, so that clients beside a flood see none.
+    double first_refusal_factor;
   };
-  static constexpr Limits kMetadataLimits = {.target_delay = 150ms, .base_count = 384};
-  static constexpr Limits kDataLimits = {.target_delay = 300ms, .base_count = 16};
+  static constexpr Limits kMetadataLimits = {
+      .target_delay = 150ms, .base_count = 384, .first_refusal_factor = 2};
+  static constexpr Limits kDataLimits = {
+      .target_delay = 300ms, .base_count = 16, .first_refusal_factor = 3};
 
   BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Limits limits);
 
@@ -70,7 +74,7 @@ class BacklogLimiter {
   TimePoint refusal_end_time_ = TimePoint::min();
   TimePoint decrease_time_ = TimePoint::min();
   TimePoint latest_completed_start_time_;
-  // When the pending operations last reached base_count, and the arrivals per second until then.
+  // When the pending operations last passed the limit, and the arrivals per second until then.
   TimePoint backlog_start_time_;
   double previous_rate_ = 0;
   // The pending operations shortly after that time.

@@ -18,7 +18,7 @@ pytestmark = [pytest.mark.root, pytest.mark.timed,
 
 # The masters share a quota on one core, and the load generator has the other cores.
 MASTER_CORE, *GENERATOR_CORES = sorted(os.sched_getaffinity(0), reverse=True)
-MASTER_CORE_FRACTIONS = {"stat": 0.1, "update": 0.2}
+MASTER_CORE_FRACTIONS = {"stat": 0.1, "update": 0.3}
 DISK_BYTES_PER_SECOND = 40 * MIB
 CHUNKSERVER_MEMORY_LIMIT = 64 * MIB
 MAX_MEMORY_GROWTH = 96 * MIB
