@@ -54,4 +54,4 @@ of metadata. The final figures are in `docs/testing.md`.
 
 A client cannot tell who caused the queue. One that sees more than 0.4 s of delay with over 1,024 operations pending refuses
 its own. Below the servers' limits, shares are equal between clients, not between teams. Masters were only tested confined, with
-two flooding clients.
+two flooding clients. team-fair-queue.md continues from there.

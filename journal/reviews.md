@@ -60,6 +60,9 @@ independent reading of each change:
 
 So the chunkservers meet the goodput target of 90%, and for the masters it is not established.
 
+The test has since been replaced (`team-fair-queue.md`). A model that did not write the replacement judged it stricter,
+except that it passed a flood without any refusal and a starved reference cluster. Both are now asserted.
+
 ## Structure and manual (model-labelled)
 
 The code was searched, not read in full: the include graph, repeated lines, names that are declared twice and names
@@ -78,8 +81,8 @@ Judged and left:
 
 - **Local file I/O** exists in the client and in the command line. The first can be stopped and keeps the code of
   `errno`; the second blocks and returns `Internal`. Merging them would change the codes that commands see.
-- **Three exponential backoffs** (client, control work queue, redundancy tracker) take a few lines each, and differ in
-  jitter, cap and reset. **Two percentile formulas** remain, because `paxos` must not depend on `cli`.
+- **Three exponential backoffs and two percentile formulas** were left at first. They are now `common/exponential_backoff.h`
+  and `common/percentile.h`.
 - **The audit has its own cluster driver and linearizability checker,** so that it is independent of the tests.
 - **The masters report a team's trash usage** (`trash_bytes`, `trash_files`), but `rackfs team list` does not show it.
 - **No linter detects two types with one name.** `Replica` was found by a search.
