@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <vector>
 
 #include "common/error_proto.h"
 #include "master/audit_log.h"
@@ -204,21 +205,32 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
 proto::BatchResponse ClientService::AnswerQueries(const Principal& principal,
                                                   std::span<const std::string_view> queries) {
   using google::protobuf::Arena;
+  Arena request_arena;
+  // A malformed request becomes an empty one, which is not batchable.
+  auto& requests = *Arena::CreateMessage<google::protobuf::RepeatedPtrField<proto::QueryRequest>>(
+      &request_arena);
+  std::vector<const proto::FileReference*> files;
+  for (const std::string_view bytes : queries) {
+    proto::QueryRequest& request = *requests.Add();
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) request.Clear();
+    files.push_back(request.has_lookup_extents() ? &request.lookup_extents().file()
+                                                 : &request.get_file_info().file());
+  }
+  log_.GetState().PrefetchFiles(files);
+
   proto::BatchResponse batch;
   uint64_t read_bytes = 0;
-  for (const std::string_view bytes : queries) {
+  for (const proto::QueryRequest& request : requests) {
     if (batch.responses().size() >= kMaxBatchReplyBytes) break;
-    // Holds the messages of a typical query, which then need no heap allocation.
+    // Holds the messages of a typical response, which then need no heap allocation.
     alignas(std::max_align_t) std::array<char, 4096> arena_block;
     Arena arena(arena_block.data(), arena_block.size());
-    auto& request = *Arena::CreateMessage<proto::QueryRequest>(&arena);
     auto& response = *Arena::CreateMessage<proto::QueryResponse>(&arena);
-    const bool is_valid = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                          IsBatchable(request);
     const absl::Status status =
-        is_valid ? AnswerQuery(principal, request, response, read_bytes)
-                 : absl::InvalidArgumentError(
-                       "the query is malformed, or its operation is not allowed in a batch");
+        IsBatchable(request)
+            ? AnswerQuery(principal, request, response, read_bytes)
+            : absl::InvalidArgumentError(
+                  "the query is malformed, or its operation is not allowed in a batch");
     if (!status.ok()) {
       response.Clear();
       *response.mutable_error() = EncodeError(status);

@@ -1,9 +1,10 @@
 #include "metadata/client_commands.h"
 
-#include <array>
+#include <vector>
 
 #include "common/error_proto.h"
 #include "common/status.h"
+#include "metadata/file_prefetching.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
 #include "protocol/request_batch.h"
@@ -114,25 +115,30 @@ std::string ApplyRequest(Tables& tables, const proto::ClientCommand& command,
   return result;
 }
 
-// Holds the messages of a typical request, which then need no heap allocation.
-using ArenaBlock = std::array<char, 2048>;
-
-std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int64_t time_unix_ms) {
+std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int64_t time_unix_ms,
+                       google::protobuf::Arena& arena) {
   proto::BatchResponse response;
   // The leader has refused a malformed batch.
-  const auto requests = SplitBatch(command.batch());
-  if (!requests.ok()) return response.SerializeAsString();
+  const auto messages = SplitBatch(command.batch());
+  if (!messages.ok()) return response.SerializeAsString();
+  // A malformed request becomes an empty one, which is not batchable.
+  std::vector<const proto::MutationRequest*> requests;
+  std::vector<const proto::FileReference*> files;
+  for (const std::string_view bytes : *messages) {
+    auto* request = google::protobuf::Arena::CreateMessage<proto::MutationRequest>(&arena);
+    if (!request->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) request->Clear();
+    requests.push_back(request);
+    if (request->commit().has_file()) files.push_back(&request->commit().file());
+  }
+  PrefetchFiles(tables, files);
+
   uint64_t committed_bytes = 0;
-  for (const std::string_view bytes : *requests) {
-    alignas(std::max_align_t) ArenaBlock arena_block;
-    google::protobuf::Arena arena(arena_block.data(), arena_block.size());
-    auto& request = *google::protobuf::Arena::CreateMessage<proto::MutationRequest>(&arena);
-    const bool is_valid = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                          IsBatchable(request);
+  for (const proto::MutationRequest* request : requests) {
     AppendToBatch(
-        is_valid ? ApplyRequest(tables, command, request, time_unix_ms, arena, committed_bytes)
-                 : EncodeRefusal(absl::InvalidArgumentError(
-                       "the mutation is malformed, or its operation is not allowed in a batch")),
+        IsBatchable(*request)
+            ? ApplyRequest(tables, command, *request, time_unix_ms, arena, committed_bytes)
+            : EncodeRefusal(absl::InvalidArgumentError(
+                  "the mutation is malformed, or its operation is not allowed in a batch")),
         *response.mutable_responses());
   }
   response.set_committed_bytes(committed_bytes);
@@ -143,7 +149,7 @@ std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int6
 
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
                                int64_t time_unix_ms, google::protobuf::Arena& arena) {
-  if (command.has_batch()) return ApplyBatch(tables, command, time_unix_ms);
+  if (command.has_batch()) return ApplyBatch(tables, command, time_unix_ms, arena);
   uint64_t committed_bytes = 0;
   return ApplyRequest(tables, command, command.request(), time_unix_ms, arena, committed_bytes);
 }

@@ -77,6 +77,19 @@ std::optional<InodeSlot> DirectoryIndex::FindChild(InodeSlot parent, std::string
   return entry->slot;
 }
 
+void DirectoryIndex::PrefetchChild(InodeSlot parent, std::string_view name) const {
+  const auto [shard_index, key] = MakeHashKey(parent, name);
+  shards_[shard_index].prefetch(key);
+}
+
+std::optional<InodeSlot> DirectoryIndex::FindProbableChild(InodeSlot parent,
+                                                           std::string_view name) const {
+  const auto [shard_index, key] = MakeHashKey(parent, name);
+  const auto entry = shards_[shard_index].find(HashOnlyKey{key.hash});
+  if (entry == shards_[shard_index].end()) return std::nullopt;
+  return entry->slot;
+}
+
 void DirectoryIndex::VisitChildren(InodeSlot parent, std::string_view first_key,
                                    absl::FunctionRef<bool(InodeSlot)> visitor) const {
   auto entry = ordered_entries_.lower_bound(OrderKey{parent, first_key});

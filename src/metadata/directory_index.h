@@ -31,6 +31,10 @@ class DirectoryIndex {
 
   std::optional<InodeSlot> FindChild(InodeSlot parent, std::string_view name) const;
 
+  // For prefetching. Neither reads an inode, so the second can return one with an equal hash.
+  void PrefetchChild(InodeSlot parent, std::string_view name) const;
+  std::optional<InodeSlot> FindProbableChild(InodeSlot parent, std::string_view name) const;
+
   // Visits the children of `parent` whose sort key is at least `first_key`, until `visitor` returns
   // false. `visitor` must not change the index.
   void VisitChildren(InodeSlot parent, std::string_view first_key,
@@ -52,6 +56,9 @@ class DirectoryIndex {
     InodeSlot parent;
     std::string_view name;
   };
+  struct HashOnlyKey {
+    uint32_t hash;
+  };
   // The stored hash lets a shard grow without reading inodes.
   struct Hasher {
     using is_transparent = void;
@@ -60,6 +67,9 @@ class DirectoryIndex {
   struct Equality {
     using is_transparent = void;
     bool operator()(const HashEntry& entry, const HashKey& key) const;
+    bool operator()(const HashEntry& entry, HashOnlyKey key) const {
+      return entry.hash == key.hash;
+    }
     bool operator()(const HashEntry& left, const HashEntry& right) const;
     const Inodes* inodes;
   };

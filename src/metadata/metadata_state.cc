@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "metadata/client_commands.h"
 #include "metadata/file_info.h"
+#include "metadata/file_prefetching.h"
 #include "metadata/file_tree.h"
 #include "metadata/maintenance.h"
 #include "metadata/metadata_limits.h"
@@ -125,6 +126,10 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
   RETURN_IF_ERROR(Authenticate(principal));
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
   return metadata::AnswerQuery(*tables_, caller, request, response);
+}
+
+void MetadataState::PrefetchFiles(std::span<const proto::FileReference* const> files) const {
+  metadata::PrefetchFiles(*tables_, files);
 }
 
 const ClusterState& MetadataState::GetClusterState() const { return tables_->cluster; }

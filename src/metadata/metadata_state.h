@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,9 @@ class MetadataState : public StateMachine {
   // As Query(), into an empty `response`, which can be on an arena.
   absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
                            proto::QueryResponse& response) const;
+
+  // Makes the following queries for `files` faster.
+  void PrefetchFiles(std::span<const proto::FileReference* const> files) const;
 
   // Installing a snapshot invalidates the reference.
   const ClusterState& GetClusterState() const;
