@@ -18,10 +18,8 @@ from pathlib import Path
 from repair_audit import Copy, audit_repair
 from scale_cluster import RACKFS, Report, ScaleCluster, Shape
 
-# The closed loops keep PEAK_CLIENT_COUNT * PEAK_QUEUE_DEPTH operations pending.
 STEADY_SECONDS = 3
 PEAK_CLIENT_COUNT = 16
-PEAK_QUEUE_DEPTH = 128
 
 
 def measure_seconds(action: Callable[[], object]) -> float:
@@ -37,6 +35,7 @@ class Scenarios:
     cluster: ScaleCluster
     operations_per_second: int
     duration_seconds: float
+    peak_queue_depth: int = 128
 
     def measure_under_load(self, action: Callable[[], object], *options: str) -> Report:
         """Reports the latency of the load, by default the open loop, while `action` runs.
@@ -95,8 +94,8 @@ class Scenarios:
 
     def measure_peak(self, mutation_percent: int) -> Report:
         return self.measure_under_load(
-            self.wait_for_duration, f"--clients={PEAK_CLIENT_COUNT}", f"--depth={PEAK_QUEUE_DEPTH}",
-            f"--mutation-percent={mutation_percent}")
+            self.wait_for_duration, f"--clients={PEAK_CLIENT_COUNT}",
+            f"--depth={self.peak_queue_depth}", f"--mutation-percent={mutation_percent}")
 
     def run_peak_mix(self) -> Report:
         return self.measure_peak(10)
@@ -201,6 +200,8 @@ def parse_arguments() -> argparse.Namespace:
         name.removeprefix("run_") for name in vars(Scenarios) if name.startswith("run_")])
     parser.add_argument("--rate", type=int, default=60_000, help="operations/s of the open loop")
     parser.add_argument("--seconds", type=float, default=10, help="length of a measurement")
+    parser.add_argument("--peak-depth", type=int, default=Scenarios.peak_queue_depth,
+                        help="pending operations of each client in the peak scenarios")
     parser.add_argument("--time-limit", type=float, default=7200,
                         help="seconds after which the run reports its current scenario and ends")
     for field in dataclasses.fields(Shape):
@@ -224,7 +225,7 @@ def main() -> None:
         with_inventories = set(arguments.scenarios) != {"one_master"}
         print_report("generate", {
             "seconds": measure_seconds(lambda: cluster.generate_state(with_inventories))})
-        scenarios = Scenarios(cluster, arguments.rate, arguments.seconds)
+        scenarios = Scenarios(cluster, arguments.rate, arguments.seconds, arguments.peak_depth)
         for name in arguments.scenarios:
             if time.monotonic() > cluster.deadline:
                 sys.exit(f"the time limit has passed before the scenario {name}")

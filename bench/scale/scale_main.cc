@@ -98,11 +98,12 @@ absl::Status IgnoreOverload(const absl::Status& status) {
 absl::Status RunTeamLoad(const SyntheticLayout& layout, const NodeSetup& master,
                          uint64_t client_count, const MetadataLoad& load) {
   const std::stop_token stop_token = InterceptTerminationSignals();
-  MetadataLoadGenerator generator(client_count, [&](Runtime& runtime, size_t index) {
-    return std::make_unique<TeamClient>(
-        runtime, BuildClientConfig(master, GetSyntheticTeamId(index), GetSyntheticKeyId(index)),
-        layout, index);
-  });
+  MetadataLoadGenerator generator(
+      client_count, load.queue_depth, [&](Runtime& runtime, size_t index) {
+        return std::make_unique<TeamClient>(
+            runtime, BuildClientConfig(master, GetSyntheticTeamId(index), GetSyntheticKeyId(index)),
+            layout, index);
+      });
   RETURN_IF_ERROR(generator.PrepareClients());
   Json report;
   MetadataLoad warm_up = load;

@@ -95,10 +95,11 @@ absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
   ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
   RETURN_IF_ERROR(client->CreateDirectory(directory).Get().status());
 
-  MetadataLoadGenerator generator(client_count, [&](Runtime& runtime, size_t client_index) {
-    return std::make_unique<FileCreatingClient>(runtime, config,
-                                                absl::StrFormat("%s/%d", directory, client_index));
-  });
+  MetadataLoadGenerator generator(
+      client_count, load.queue_depth, [&](Runtime& runtime, size_t client_index) {
+        return std::make_unique<FileCreatingClient>(
+            runtime, config, absl::StrFormat("%s/%d", directory, client_index));
+      });
   Json report = {{"clients", client_count}};
   absl::Status status = RunPhases(generator, load, report);
   report["is_verified"] = status.ok();

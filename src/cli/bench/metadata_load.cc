@@ -18,6 +18,8 @@ namespace {
 
 // Leaves most cores to masters on the same machine.
 constexpr size_t kCoresPerWorker = 4;
+// Deep queues reach rates at which fewer workers would be the limit.
+constexpr size_t kCoresPerPipeliningWorker = 2;
 
 // Further arrivals of an open loop wait, and the wait counts as latency.
 constexpr size_t kMaxPendingOperations = 65536;
@@ -130,9 +132,10 @@ class MetadataLoadGenerator::Worker {
   absl::Status status_;
 };
 
-MetadataLoadGenerator::MetadataLoadGenerator(size_t client_count,
+MetadataLoadGenerator::MetadataLoadGenerator(size_t client_count, uint64_t queue_depth,
                                              const ClientFactory& create_client) {
-  workers_.resize(std::clamp<size_t>(GetAvailableCoreCount() / kCoresPerWorker, 1, client_count));
+  const size_t cores_per_worker = queue_depth > 1 ? kCoresPerPipeliningWorker : kCoresPerWorker;
+  workers_.resize(std::clamp<size_t>(GetAvailableCoreCount() / cores_per_worker, 1, client_count));
   for (auto& worker : workers_) worker = std::make_unique<Worker>();
   RunOnWorkers([&](Worker& worker) -> Task<> {
     for (size_t index = 0; index < client_count; ++index) {

@@ -45,7 +45,9 @@ class MetadataLoadGenerator {
   using ClientFactory =
       std::function<std::unique_ptr<MetadataLoadClient>(Runtime&, size_t client_index)>;
 
-  MetadataLoadGenerator(size_t client_count, const ClientFactory& create_client);
+  // `queue_depth` is that of the loads, and determines the number of threads.
+  MetadataLoadGenerator(size_t client_count, uint64_t queue_depth,
+                        const ClientFactory& create_client);
   ~MetadataLoadGenerator();
 
   absl::Status PrepareClients();
