@@ -1,4 +1,5 @@
 #include "metadata/state_fixture.h"
+#include "protocol/request_batch.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -13,6 +14,37 @@ TEST_F(SessionTest, RetryReturnsFirstResultWithoutApplyingAgain) {
   ASSERT_OK_AND_ASSIGN(const auto second, Mutate(request));
   EXPECT_EQ(second.SerializeAsString(), first.SerializeAsString());
   EXPECT_THAT(ListNames("/"), IsEmpty());
+}
+
+TEST_F(SessionTest, EachRequestOfABatchSucceedsOrFailsByItself) {
+  const std::vector<std::pair<std::string, StatusCode>> cases = {
+      {"create_directory {path: '/d'}", StatusCode::kOk},
+      {"create_directory {path: '/d'}", StatusCode::kAlreadyExists},
+      {"remove {path: '/d'}", StatusCode::kInvalidArgument},
+      {"commit {file {path: '//d//'}}", StatusCode::kInvalidArgument},
+      {"commit {file {path: '/'}}", StatusCode::kInvalidArgument},
+      {"commit {file {path: 'relative'}}", StatusCode::kInvalidArgument},
+      {"commit {file {file_id: 4000000000}}", StatusCode::kInvalidArgument},
+      {"commit {create {path: '/d/f'}}", StatusCode::kOk}};
+  proto::Command command;
+  command.mutable_client()->set_key_id(GetClient().principal.key_id);
+  for (int sequence = 10; const auto& [text, code] : cases) {
+    AppendToBatch(ParseText<proto::MutationRequest>(StrFormat(
+                      "session_id: %d sequence: %d %s", GetClient().session_id, ++sequence, text)),
+                  *command.mutable_client()->mutable_batch());
+  }
+
+  proto::BatchResponse batch;
+  ASSERT_TRUE(batch.ParseFromString(GetState().Apply(1000, command.SerializeAsString())));
+
+  ASSERT_OK_AND_ASSIGN(const auto responses, SplitBatch(batch.responses()));
+  ASSERT_EQ(responses.size(), cases.size());
+  for (size_t index = 0; index < cases.size(); ++index) {
+    proto::MutationResponse response;
+    ASSERT_TRUE(response.ParseFromString(std::string(responses[index])));
+    EXPECT_EQ(response.error().code(), static_cast<int>(cases[index].second)) << cases[index].first;
+  }
+  EXPECT_THAT(ListNames("/d"), ElementsAre("f"));
 }
 
 TEST_F(SessionTest, ErrorIsAlsoAResult) {

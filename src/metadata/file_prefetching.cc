@@ -64,19 +64,18 @@ void PrefetchFiles(const Tables& tables, std::span<const proto::FileReference* c
     if (!AdvanceCursors(inodes, cursors)) break;
   }
 
+  const ExtentStore::Segments& segments = tables.extents.GetSegments();
   std::vector<const ExtentList*> lists;
   lists.reserve(cursors.size());
   for (const Cursor& cursor : cursors) {
     const Inode& inode = inodes[cursor.slot];
     if (inode.IsDirectory() || inode.GetFile().extents.segments.empty()) continue;
     lists.push_back(&inode.GetFile().extents);
-    __builtin_prefetch(&lists.back()->segments.back());
+    __builtin_prefetch(&segments[lists.back()->segments.back().slot]);
   }
-  for (const ExtentList* list : lists) tables.extents.PrefetchLastSegment(*list);
   for (const ExtentList* list : lists) {
-    const Segment& segment = tables.extents.GetSegments()[list->segments.back().slot];
-    __builtin_prefetch(&segment.extents.front());
-    __builtin_prefetch(&segment.extents.back());
+    __builtin_prefetch(segments[list->segments.back().slot].extents.data());
+    tables.extents.PrefetchLastSegment(*list);
   }
 }
 
