@@ -35,7 +35,7 @@ class Scenarios:
     cluster: ScaleCluster
     operations_per_second: int
     duration_seconds: float
-    peak_queue_depth: int = 128
+    peak_queue_depth: int = 512
 
     def measure_under_load(self, action: Callable[[], object], *options: str) -> Report:
         """Reports the latency of the load, by default the open loop, while `action` runs.
