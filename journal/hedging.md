@@ -37,3 +37,33 @@ probes can name a silent rack first, and only while at most 4 MiB would be sent 
 Each client learns of a slow link separately, and 4% of new chunks include it, so about 1% of appends still wait for one
 stall timeout. The append p99 therefore lies on either side of that step from run to run. Removing the step needs the
 masters to learn of slow links, which is not built.
+
+## Probing before a read
+
+At 82% of the roofline the uplinks were even over a run, but between 44% and 100% busy in any one second. A client sees
+about two replies a second from each rack, which is too few to follow that. A probe of each replica sees the queues as they
+are now. These runs had 200 Mbit/s hosts and 1 MiB requests, on a shared machine, with both variants at the same time.
+
+| 360 MB/s without a fault, seeds 1 and 2 | p99 of all | Read p99 | Append p99 |
+|---|---|---|---|
+| Ranking by history | 865, 852 | 424, 474 | 1,131, 1,000 |
+| And probes (chosen) | 594, 533 | 316, 293 | 705, 627 |
+
+Appends gain most, because reads leave the uplinks that appends cannot avoid. Probes are sent only while large reads take
+20 ms or more, and change the choice only for a lead of 1 ms, so a cluster that is limited by its disks keeps its ranking.
+
+## Sharing slow disks between clients
+
+Clients already send the disks that they avoid with each allocation. The leader now remembers them for 20 s, and such a disk
+loses the comparison between two sampled copysets. That lowers its share of new chunks from 4% to under 1%, and a wrong report
+cannot exclude anything. With one slow link the append p99 was 196, 240 and 185 ms, against 214, 190 and 204 ms without a fault.
+The gain of this change alone is not established: the two paired runs (688 against 694 ms, 544 against 575 ms) were
+dominated by a lack of CPU, which also tripled the read p99.
+
+## The longest wait under high load
+
+With a silent rack at 86% of the roofline, the longest wait is still about a second or more. The append p99 is 2.5 times
+the read p99. The same load on the uplinks without any fault (84%) gives 1.0 to 1.1 s, against 0.2 s at low load, so the limit is
+queueing and not the 0.45 s of failure detection: an append crosses two outgoing uplinks that were fixed when its chunk was
+allocated, and single uplinks are full for a second at a time. Probing and the shared reports were tried. Choosing the order of a
+chain by probes, at its first write, is the untried remedy; it needs a write token that does not fix the order.

@@ -18,6 +18,9 @@ names, and both threads waited for one glibc arena lock (10 to 14% of each).
 
 With a dead timeout of 10 s and a load average above 100, one run declared 474 modelled servers dead. The machine starved
 senders and receivers alike; the cause was not isolated. The default timeout is 5 minutes.
+One possible cause was found later: heartbeats that a master's full socket dropped counted as silence. Its listening time now
+advances in proportion to the datagrams that it received. Stopping it at any drop was rejected, because a master that is always
+overloaded would never declare a death. That run was not repeated, and starved senders are still silent.
 
 ## Allocator
 

@@ -30,4 +30,5 @@ since 30 servers splitting one host's cap would repair at 0.5 MB/s each.
 - At 100 and 400 racks, background copies of up to 460 MB/s ran without any fault. The compaction
   counter was not set at 400 racks, so this is the rebalancer, reacting to disks that hold about
   three chunks each. It stays inside the cap, but it is needless work on a nearly empty cluster, and
-  it competed with the goodput measurement. Not fixed.
+  it competed with the goodput measurement. The tolerance now has a floor of 32 chunks, and open
+  chunks no longer lower the mean length from which it is computed. Only a simulated test confirms this.

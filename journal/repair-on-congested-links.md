@@ -40,6 +40,8 @@ a connection between chunkservers needs no cooperation, so the meter uses that.
 
 ## Result
 
+A [later design](repair-on-fifo-links.md#second-attempt-prevent-the-loss) removed the need for the queue.
+
 The cap and the bound hold under any client load only if the network gives AF11 a queue. On saturated FIFO links at these
 rates, the peak is up to 25.9% and the time is 6 to 42% over the bound.
 

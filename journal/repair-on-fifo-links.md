@@ -56,9 +56,53 @@ Most rows are one run, and the unchanged product varies from 1.06 to 1.42, so sm
 - **Only the last row keeps both.** Its uplinks are 77 to 84% busy at the height of the repair instead of about 97%,
   probably because a fixed share for each server wastes what the less busy ones leave.
 
-## Decision
+## First decision
 
-No prototype is in the product, and their code was discarded. The last row throttles clients when no repair runs, which
+No such prototype is in the product, and their code was discarded. The last row throttles clients when no repair runs, which
 is not acceptable. A usable version needs the leader to detect tasks that are behind their rate and to send every server
 of the congested racks a client rate that follows its demand. The time to react would come out of a margin of 0.2 to
 0.4 s, and that version has not been built or measured.
+
+## Second attempt: prevent the loss
+
+All of the above fought the effects of loss. The uplinks dropped about 9,500 packets during one repair, so the second
+attempt removes the cause. The machine was shared, with a load average of 55 to 185.
+
+Three designs were rejected on paper. A fixed client rate for each server wastes what idle neighbours leave. Rates that
+the leader assigns by demand react in 250 ms or more. A controller that follows `tcpi_rtt` sees too few samples, because a
+server's bytes are spread over many connections.
+
+The chosen rule needs no delay threshold: **a server sends its next slice when the earlier ones are acknowledged, or when
+the last has had its time at a guaranteed rate.** The first condition uses idle bandwidth, and the second protects against
+a slow peer. It applies only while the leader announces repair and the server has seen loss
+([design](../docs/design/chunkserver.md#client-traffic-during-repair)).
+
+| Change, cumulative; twice the roofline | Drops during repair | Uplink use | Time / bound | Peak (%) |
+|---|---|---|---|---|
+| Before | 9,500 | 97% | 1.40 | 26.1 |
+| One slice of 16 KiB in flight | 97 | 93% | 1.01 | 25.01 |
+| Slices of 8 KiB, fetches of 25 ms, window of 24.1%, retransmissions charged, first changes to the scheduler (not separated) | 84 to 136 | 92 to 93% | 0.96, 0.95, 0.94 | 24.4, 24.7, 24.4 |
+| [Wider choice at the tail](repair-scheduling.md#the-tail), bucket at the window's rate | | 84 to 93% | 0.87, 0.96, 0.86 | 24.5, 24.1, 24.4 |
+| 640 bytes of overhead for each fetch instead of 256, two slices in flight | 16 to 67 | 91 to 93% | 0.87, 0.82 | 23.7, 23.7 |
+
+- **Without loss, the scheduler was the limit.** I had expected the second row to meet the bound.
+- **The cap was too tight even without loss.** A fetch of 16 KiB costs 8.5% in headers and acknowledgements and was charged
+  6.6%. Before the last row, the tests peaked at 24.85% twice, and one failed at 25.4% under half the roofline. In eight
+  repetitions the highest peaks were on outgoing host links, which points to retransmissions.
+- Kernel pacing and another congestion control were not needed.
+
+### What it costs clients
+
+With 200 Mbit/s hosts, a silent rack and 86% of the roofline, the p99 of all requests in ms, for seeds 1, 2 and 3:
+
+| Variant | With the limit | Without, in the same minute |
+|---|---|---|
+| One slice in flight | 1,482, 705, 1,567 | 1,025, 528, 792 |
+| Three times the receive window | 1,167, 706, 1,366 | The same runs |
+| Two slices in flight | 2,173, 721, 1,098 | 1,192, 550, 649 |
+| And [read probes](hedging.md#probing-before-a-read) wait behind the slices (chosen) | 805, not run, 872 | Not run |
+
+I first blamed idle time between slices, but the second slice gained nothing measurable. The limit had moved the queue from
+the switch into the server, where the readers' probes did not see it. The limit still seems to cost some p99, and the
+chunkservers use about 7% more CPU. Enabling it without a repair made the fault-free p99 worse (1,893 and 1,178 ms against
+1,248 and 1,047 ms, with one slice and no probes), so it is tied to repair.

@@ -79,3 +79,27 @@ A first lower bound, from greedy peeling of the source graph, missed those sets 
 worse than it is (1.38). A trace of the busiest host showed all of its partners running at their cap.
 
 The whole modelled run at width 200, including 30 million placements, used 85 s of CPU for 4,827 s of repair.
+
+## The tail
+
+The testbed loses about 100 chunks, so its whole repair is a tail: five rounds of 0.8 s fit the bound with a second to
+spare, six barely, and seven do not. A third of its servers share a host and copy at half the rate. The model got shared
+hosts and a task latency of 75 ms. The margin to the bound is in seconds, over 1,000 seeds.
+
+| Variant | Median | 1st percentile | Seeds that miss |
+|---|---|---|---|
+| Before | 0.30 | -0.96 | 246 |
+| Scores that prefer fast tasks, or slow chunks first | 0.26 to 0.27 | -1.00 to -0.81 | 251 to 282 |
+| A task latency of 10 ms | 0.56 | -0.70 | 151 |
+| A late chunk waits for its fastest pair of servers | 0.26 | -0.96 | 284 |
+| 12 substitutes | 0.42 | -0.21 | 19 |
+| 32 substitutes, that wait beyond 1.5 times the backlog, and double weight for host backlogs (chosen) | 1.04 | 0.22 | 0 of 500 |
+
+My guess was the order of the tasks. The cause was the choice of destination: a task that ends frees one outgoing and one
+incoming uplink, and three substitutes rarely include a server behind that one. The wider choice is limited to the last 512
+chunks and to copysets of at most eight chunks. Limiting it to copysets of one chunk left 20% of the seeds missing, and to two
+chunks 3%. The last row came from a search over 64 settings on the same model, so it is tuned to this topology; the medians
+of the other scenarios of `policy_benchmark` stayed or improved by up to 0.04, and their worst seeds moved by -0.03 to +0.04.
+
+Raising the rate of running tasks when budget becomes free was also modelled. It gained 0.03 to 0.06 s at the first
+percentile, and was not built.
