@@ -10,7 +10,7 @@
 namespace rackfs {
 namespace {
 
-// A slice takes this long at the guaranteed rate. Two of them give about 10 ms of queueing.
+// A slice takes this long at the guaranteed rate. The queueing delay is about the same.
 constexpr Duration kSliceDuration = 8ms;
 constexpr uint64_t kMinSliceBytes = 8 * kKiB;
 // The kernel has no notification for acknowledgements.
@@ -208,7 +208,7 @@ uint64_t ClientTrafficLimiter::GetBytesInFlight() const {
 Task<> ClientTrafficLimiter::AdmitSlice(std::shared_ptr<LimitedStream> stream,
                                         uint64_t byte_count) {
   const Semaphore::Permit lock = co_await slice_mutex_.Acquire();
-  while (runtime_.GetTime() < slice_end_time_ && GetBytesInFlight() > GetSliceBytes()) {
+  while (runtime_.GetTime() < slice_end_time_ && GetBytesInFlight() > GetSliceBytes() / 2) {
     co_await runtime_.SleepUntil(std::min(slice_end_time_, runtime_.GetTime() + kPollInterval));
   }
   if (!IsActive()) co_return;

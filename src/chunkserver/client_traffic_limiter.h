@@ -16,10 +16,10 @@ namespace rackfs {
 // packets.
 //
 // While it is active, the streams that are not assured send in slices. The next slice starts when
-// at most one other is unacknowledged, or when the previous one has had its time at the guaranteed
-// rate. So a server uses any idle bandwidth but adds only two slices to a queue, and a slow peer
-// cannot reduce it below the guaranteed rate. The receive windows of those streams share two slices
-// as well. journal/repair-on-fifo-links.md has the measurements.
+// at most half a slice is unacknowledged, or when the previous one has had its time at the
+// guaranteed rate. So a server uses any idle bandwidth but adds little to a queue, and a slow peer
+// cannot reduce it below the guaranteed rate. The receive windows of those streams share two
+// slices. journal/repair-on-fifo-links.md has the measurements.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {

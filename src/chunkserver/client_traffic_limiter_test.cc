@@ -83,7 +83,7 @@ TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowle
   ActivateLimiter();
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
   EXPECT_TRUE(fake_->written_bytes == payload_.GetView());
-  fake_->state.unacknowledged_segment_count = 8;
+  fake_->state.unacknowledged_segment_count = 4;
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
