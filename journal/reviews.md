@@ -179,7 +179,7 @@ Each was read as it landed. Apart from the last two bugs above, reading found no
 | Small files in one frame, and fan-out of a lone frame | A durable frame never returns to pending. A reply still covers the whole prefix of each replica |
 | Zeros ahead of appends; the index with the last frame | No acknowledged sector is rewritten, syncs of one file never overlap, and the length waits for the directory. The shortcut of a seal applies only in the process that wrote the index |
 | The epoch in placement indexes | Deletions are logged only in the current epoch, and requests of older epochs are fenced |
-| The replaced overload test | Its hang limit and goodput reference are stricter. It could pass without any refusal, or against a starved reference; reported to its author |
+| The replaced overload test | Its hang limit and goodput reference are stricter. It could pass without any refusal, or against a starved reference, and now asserts against both. The three masters share 0.1 of a core for stats and 0.3 for updates, where they had 0.15 and 0.3 |
 
 `tests/audit/run.py --duration 4m --seed 2` passed all 18 checks on `a90e617`, with 14,504 operations and 41,500 writes in
 bursts, at a load average of 123 to 189.
@@ -190,9 +190,13 @@ The random scenarios now also replace masters and add bursts against small limit
 masters back to a random instant. That check fails in 31 of 40 seeds if both the masters' detector and the chunkservers'
 fence are disabled, and in none of 120 without the detector alone. The bursts exhaust a quota. The `restore` command remains in directed tests.
 
-One seed reported a false death, and the check was wrong. The leader had declared a server dead after 7.8 s of a pause, and then
+While the speed changes landed, 8,100 seeds ran on eight commits from `030bbdd` to `a90e617`: 5,400 default ones, 1,800 with three
+masters and 900 with a rollback. Before those, 3,900 default seeds passed, and 1 of 1,000 with three masters found the disk bug above.
+
+One of the 8,100 reported a false death, and the check was wrong. The leader had declared a server dead after 7.8 s of a pause, and then
 lacked a quorum for 3 s, so the declaration was chosen after the server had resumed. The check already skipped times without a
-leader. It now also skips those at which the leader has pending entries and applies none. Its limit of 2 s is unchanged.
+leader. It now also skips those at which the leader has pending entries and applies none. Its limit of 2 s is unchanged, and a
+second model has checked the change.
 
 Judged and left:
 
