@@ -69,5 +69,5 @@ throughout, which suggests the same overload; they were not profiled.
 
 Profiles on the shared machine are flat after the changes above: allocation 16%, the kernel 16%, the state machine 11%, the
 refresh of 12,000 servers every 100 ms and their heartbeats 10%, and the rest spread over coroutine frames and Protobuf
-copies. No local change gives the factor of four that the targets need. Not built: connection threads in front of the loop,
-several commits per request, and a server refresh that visits only changed servers.
+copies. No local change gives the factor of four that the targets need. [Batching](master-batching.md),
+[read votes](master-read-votes.md) and [cheaper background work](master-background-work.md) followed.

@@ -28,3 +28,22 @@ and walks and listings prefetch the records of a slice. The two changes were not
 
 **On an idle machine** five masters served after 58.1, 29.2 and 25.6 s. The slow run was the first on a new virtual machine,
 where first-touch page faults are likely to cost more; that was not confirmed.
+
+## Huge pages
+
+The load touches all of the state for the first time, and requests then access it at random. This machine grants transparent
+huge pages only on request, and the earlier trial had used glibc's heap.
+
+| Option | Result |
+|---|---|
+| jemalloc's `thp:always` | Not built: it applies to the whole executable, and an idle chunkserver must stay below 24 MiB |
+| An allocator of huge pages for each table | Not built: most of the memory is in B-tree nodes and vectors |
+| Extent hooks that advise regions of 16 MiB or more, in masters only | **Chosen** |
+
+One master with 15 million chunks, alternately, on the shared machine: 2.83, 3.23 and 3.04 s with huge pages disabled by
+`prctl`, and 2.22, 2.45 and 1.91 s with them. The resident size grew from 1.48 GB to between 1.65 and 1.69 GB. The effect on
+requests was not measured alone.
+
+Of such a start, 1.2 s is the one thread that parses the file, and 0.6 s the parallel indexing and validation. Parsing records
+in parallel was not built. Neither was a shorter log: an eighth of the full-size snapshot is about ten million commits, whose
+replay would take about 30 s more (extrapolated from 3 µs each).

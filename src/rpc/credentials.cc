@@ -6,7 +6,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
-// The EVP interface allocates several times for each signature. See journal/master-request-path.md.
+// The EVP interface allocates several times for each signature. See journal/master-batching.md.
 #define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
