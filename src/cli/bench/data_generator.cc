@@ -35,11 +35,23 @@ Segment LocateSegment(const std::vector<char>& pool, uint64_t stream_key, uint64
           .length = std::min(max_length, kSegmentBytes - start)};
 }
 
-void FillSegment(Segment segment, char* output) {
+template <typename Loop>
+[[gnu::target("avx512bw"), gnu::flatten]] auto RunWithAvx512(Loop loop) {
+  return loop();
+}
+
+// With SSE2 alone, `loop` limits the stream that one thread produces or consumes. The attribute
+// target_clones would crash under ThreadSanitizer.
+template <typename Loop>
+auto RunVectorized(Loop loop) {
+  return __builtin_cpu_supports("avx512bw") ? RunWithAvx512(loop) : loop();
+}
+
+[[gnu::always_inline]] inline void FillSegment(Segment segment, char* output) {
   for (size_t index = 0; index < segment.length; ++index) output[index] = segment.GetByte(index);
 }
 
-bool MatchesSegment(Segment segment, const char* bytes) {
+[[gnu::always_inline]] inline bool MatchesSegment(Segment segment, const char* bytes) {
   char difference = 0;
   for (size_t index = 0; index < segment.length; ++index) {
     difference = static_cast<char>(difference | (bytes[index] ^ segment.GetByte(index)));
@@ -57,7 +69,7 @@ Buffer DataGenerator::GenerateBytes(uint64_t stream_key, uint64_t offset, size_t
   Buffer buffer = Buffer::Allocate(length);
   for (size_t index = 0; index < length;) {
     const Segment segment = LocateSegment(pool_, stream_key, offset + index, length - index);
-    FillSegment(segment, buffer.data() + index);
+    RunVectorized([&] { FillSegment(segment, buffer.data() + index); });
     index += segment.length;
   }
   return buffer;
@@ -67,7 +79,7 @@ bool DataGenerator::VerifyBytes(uint64_t stream_key, uint64_t offset,
                                 std::string_view bytes) const {
   for (size_t index = 0; index < bytes.size();) {
     const Segment segment = LocateSegment(pool_, stream_key, offset + index, bytes.size() - index);
-    if (!MatchesSegment(segment, bytes.data() + index)) return false;
+    if (!RunVectorized([&] { return MatchesSegment(segment, bytes.data() + index); })) return false;
     index += segment.length;
   }
   return true;
