@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <semaphore>
 #include <thread>
 
 #include "common/constants.h"
@@ -10,6 +11,10 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kThreadCount = 4;
+// Each thread holds two buffers outside the memory budget, so the threads that all transfers of a
+// process add to their own are limited.
+constexpr ptrdiff_t kMaxAddedThreadCount = 24;
+std::counting_semaphore<kMaxAddedThreadCount> added_thread_slots(kMaxAddedThreadCount);
 
 // An uploaded segment is contiguous in its chunks, so its size is also that of the extents.
 constexpr uint64_t kMinSegmentBytes = 32 * kMiB;
@@ -57,8 +62,12 @@ absl::Status TransferState::TransferSegments(
   };
   {
     std::vector<std::jthread> threads;
-    while (threads.size() + 1 < std::min(kThreadCount, segments.size())) {
-      threads.emplace_back(run_worker);
+    while (threads.size() + 1 < std::min(kThreadCount, segments.size()) &&
+           added_thread_slots.try_acquire()) {
+      threads.emplace_back([&] {
+        run_worker();
+        added_thread_slots.release();
+      });
     }
     run_worker();
   }
