@@ -105,6 +105,7 @@ def measure_round(arguments: argparse.Namespace) -> Iterator[Sample]:
     yield from measure_roofline(arguments)
     measure_system = measure_rack_loss if arguments.rack_loss else measure_workloads
     for name in arguments.systems or (["rackfs", "ceph"] if arguments.rack_loss else SYSTEMS):
+        time.sleep(arguments.pause_seconds)
         yield from measure_system(name, arguments)
 
 
@@ -134,6 +135,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--size-mib", type=int, default=1024, help="of the file of one stream")
     parser.add_argument("--duration", default="1s", help="of each phase with small operations")
+    parser.add_argument("--pause-seconds", type=float, default=0,
+                        help="before each system, for a disk that slows after a burst of writes")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     parser.add_argument("--rack-loss", action="store_true",
