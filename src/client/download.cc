@@ -111,15 +111,13 @@ absl::Status CopyStream(const ReadStream& stream, uint64_t length, TransferState
 // The download of one version of a file into a partial file.
 class Download {
  public:
-  // `head` reads the first kHeadBytes of the file. `output` is open at `output_path`. It and
-  // `client` must outlive the download.
-  Download(Client& client, ReadStream head, const LocalFile& output, const std::string& output_path,
-           const TransferOptions& options)
+  // `head` reads the first kHeadBytes of the file. `client` and `output` must outlive the download.
+  Download(Client& client, ReadStream head, const LocalFile& output, const TransferOptions& options)
       : client_(client),
         head_(std::move(head)),
         file_(head_.GetFileInfo()),
         output_(output),
-        writer_(output, output_path, file_.size),
+        writer_(output),
         state_(options, file_.size) {}
 
   // Leaves the complete content in `output`, synced.
@@ -256,7 +254,7 @@ absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& sou
   const LocalFile output(descriptor.GetValue(), local_path, options.transfer.stop_token);
   const bool is_resumable = file.size >= options.transfer.min_resumable_bytes;
   absl::Status status =
-      Download(client, head, output, partial_path, options.transfer).FillPartialFile(is_resumable);
+      Download(client, head, output, options.transfer).FillPartialFile(is_resumable);
   const bool keeps_partial_file =
       is_resumable &&
       (IsRetryable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status));
