@@ -32,3 +32,11 @@ A later comparison of the whole product with `baseline`, which has 4 KiB pages, 
 2,193 MB/s against 1,885, 1,969 and 2,169.
 
 With 1,000 writing and then 1,000 reading clients on six chunkservers, the largest server peaked at 110 and 79 MiB in two runs.
+
+## Unmapping at once
+
+The limit of four unused mappings was a mistake. A commit frees a writer's buffers in a burst, so the pool unmapped and mapped
+segments continuously: `init_pages_in_batches` was 29% of all samples of a client that wrote one stream, and most of its
+application thread. Mappings now stay until they have been unused for 5 to 10 s, which cannot raise the peak. In the next
+profile page clearing was 18% of that thread, or about 4% of the client, all of it the first fill of the window. The change in
+throughput was not measured by itself.

@@ -22,7 +22,7 @@ three interleaved rounds, 2 GiB on tmpfs so that the disk hides nothing. Cells a
 **Fan-out** shortens an append by 0.2 ms on tmpfs and by 0.4 ms on the disk (1.82, 1.79, 1.88 against 1.95, 2.24, 2.33).
 One stream loses 15% even on loopback, and on a real link the client could write at only a third of its bandwidth. The chain
 stays. Fan-out for lone small frames only would keep the gain, but a later frame on the chain could overtake such a frame;
-it was not built.
+the last section has that design.
 
 **Frames** of 256 KiB lose a third. 4 MiB gains no throughput, and saves 12% of the CPU time of one writer on the disk
 (2.93, 2.93, 2.77 against 3.33, 3.12, 3.38 s/GiB). It would not fit the smallest chunk, and takes four times the memory per
@@ -42,3 +42,18 @@ With 1 MiB chunks, 16 writers reach 589, 716 and 557 MB/s on the disk, 58% of th
 instead of 4.7. Every frame then also creates a file, syncs the directory, and is sealed by an index write, a sync, a rename
 and another directory sync, on each replica. Sealing a full chunk as part of its last write would remove about half of these
 operations; it was not built, because seals are ordered by the Paxos log.
+
+## Fan-out for lone small frames
+
+A frame of up to 64 KiB now goes to all three replicas at once if the client has no other frame in flight, and the next frame
+waits for it. On a link that limits the client, three sends take as long as three store-and-forward hops, and a busy client
+keeps the chain. Alternating runs of `bench stream` on 16 cores of a shared machine (load average 93):
+
+| | Chain | Fan-out |
+|---|---|---|
+| 64 KiB append p50, tmpfs, ms | 1.42, 1.30, 1.29 | 0.84, 0.88, 0.99 |
+| The same on the disk, which other work kept busy | 3.24, 3.65, 3.36 | 3.34, 3.24, 3.09 |
+| 4 KiB files written per s by 32 clients, tmpfs | 16,260, 16,213, 14,634 | 17,041, 16,870, 16,486 |
+
+What remains of an append is two synced steps in series, the replicas and then the Paxos log. They cannot overlap, because
+the log must never refer to bytes that three racks may not have.

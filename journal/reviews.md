@@ -80,7 +80,8 @@ The includes between modules follow the table in `docs/architecture.md`.
 Judged and left:
 
 - **Local file I/O** exists in the client and in the command line. The first can be stopped and keeps the code of
-  `errno`; the second blocks and returns `Internal`. Merging them would change the codes that commands see.
+  `errno`; the second blocks and returns `Internal`. Merging them would change the codes that commands see. They were merged
+  later, when no command proved to branch on those codes.
 - **Three exponential backoffs and two percentile formulas** were left at first. They are now `common/exponential_backoff.h`
   and `common/percentile.h`.
 - **The audit has its own cluster driver and linearizability checker,** so that it is independent of the tests.

@@ -25,7 +25,7 @@ namespace rackfs {
 // IsRetryable() is true the operation had no effect; after ErrorReason::kOutcomeUnknown, it may
 // have been or may yet be applied.
 //
-// Thread ownership: thread-safe. It runs one event loop thread, and buffers a bounded amount of
+// Thread ownership: thread-safe. It runs one main event loop, and buffers a bounded amount of
 // data however many streams are open.
 class Client {
  public:
