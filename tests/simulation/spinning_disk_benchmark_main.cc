@@ -1,7 +1,7 @@
 // Simulates concurrent streams on three spinning disks, and prints the rate of each disk. Every
 // stream has its own client. A write reaches all three disks, and the reads divide among them.
 //
-//   spinning_disk_benchmark STREAMS_PER_DISK SEED
+//   spinning_disk_benchmark STREAMS_PER_DISK SEED [TEAM_COUNT]
 
 #include <absl/strings/numbers.h>
 
@@ -16,8 +16,6 @@ namespace {
 constexpr uint64_t kDiskBytesPerSecond = 150'000'000;
 constexpr Duration kSeekTime = 8ms;
 constexpr uint64_t kFileBytes = 64 * kMiB;
-
-std::string GetPath(size_t index) { return absl::StrFormat("/file%d", index); }
 
 Task<absl::Status> WriteWholeFile(ClientCore& client, std::string path) {
   const Buffer frame = Buffer::AllocateZeroed(kMiB);
@@ -38,15 +36,20 @@ Task<absl::Status> ReadWholeFile(ClientCore& client, std::string path) {
 }
 
 // Runs `copy_count` streams for each of `file_count` files. Each disk transfers each file once.
-void MeasureStreams(SimulatedCluster& cluster, const char* name, size_t file_count,
-                    size_t copy_count, Task<absl::Status> (*run_stream)(ClientCore&, std::string)) {
+void MeasureStreams(SimulatedCluster& cluster, const std::vector<PresharedKey>& team_keys,
+                    const char* name, size_t file_count, size_t copy_count,
+                    Task<absl::Status> (*run_stream)(ClientCore&, std::string)) {
   SimulatedWorld& world = cluster.GetWorld();
   const TimePoint start_time = world.GetTime();
   std::vector<std::pair<ClientNode, Promise<absl::Status>>> streams;
   for (size_t index = 0; index < file_count * copy_count; ++index) {
-    const ClientNode client = cluster.StartClient(absl::StrFormat("%s%d", name, index));
-    streams.emplace_back(client, StartTask(client.process->GetRuntime(),
-                                           run_stream(*client.core, GetPath(index % file_count))));
+    const size_t file_index = index % file_count;
+    const size_t team_index = file_index % team_keys.size();
+    const ClientNode client =
+        cluster.StartClient(absl::StrFormat("%s%d", name, index), 60s, team_keys[team_index]);
+    const std::string path = absl::StrFormat("/team%d/file%d", team_index, file_index);
+    streams.emplace_back(client,
+                         StartTask(client.process->GetRuntime(), run_stream(*client.core, path)));
   }
   size_t failure_count = 0;
   for (const auto& [client, result] : streams) {
@@ -57,7 +60,7 @@ void MeasureStreams(SimulatedCluster& cluster, const char* name, size_t file_cou
                100 * rate / kDiskBytesPerSecond, failure_count);
 }
 
-void RunBenchmark(size_t stream_count, uint64_t seed) {
+void RunBenchmark(size_t stream_count, uint64_t seed, size_t team_count) {
   SimulatedCluster cluster(
       seed, {.rack_count = kReplicaCount, .chunkservers_per_rack = 1, .master = MasterSettings()});
   const ScopedSimulationLog log(cluster.GetWorld().GetEvents(), spdlog::level::critical);
@@ -67,8 +70,17 @@ void RunBenchmark(size_t stream_count, uint64_t seed) {
     node.disks.front()->GetConditions().seek_time = kSeekTime;
   }
   cluster.GetWorld().RunFor(5s);
-  MeasureStreams(cluster, "write", stream_count, 1, WriteWholeFile);
-  MeasureStreams(cluster, "read", stream_count, kReplicaCount, ReadWholeFile);
+  const ClientNode administrator = cluster.StartClient("administrator");
+  std::vector<PresharedKey> team_keys;
+  team_keys.reserve(team_count);
+  for (size_t index = 0; index < team_count; ++index) {
+    const AccessKey key =
+        administrator.RunTask(administrator.core->CreateTeam(absl::StrFormat("team%d", index)))
+            .value();
+    team_keys.push_back({key.access_key, key.secret_key});
+  }
+  MeasureStreams(cluster, team_keys, "write", stream_count, 1, WriteWholeFile);
+  MeasureStreams(cluster, team_keys, "read", stream_count, kReplicaCount, ReadWholeFile);
 }
 
 }  // namespace
@@ -77,10 +89,12 @@ void RunBenchmark(size_t stream_count, uint64_t seed) {
 int main(int argument_count, char** arguments) {
   size_t stream_count = 0;
   uint64_t seed = 0;
-  if (argument_count != 3 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
-      !absl::SimpleAtoi(arguments[2], &seed)) {
-    absl::FPrintF(stderr, "usage: spinning_disk_benchmark STREAMS_PER_DISK SEED\n");
+  size_t team_count = 1;
+  if (argument_count < 3 || argument_count > 4 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
+      !absl::SimpleAtoi(arguments[2], &seed) ||
+      (argument_count == 4 && !absl::SimpleAtoi(arguments[3], &team_count)) || team_count == 0) {
+    absl::FPrintF(stderr, "usage: spinning_disk_benchmark STREAMS_PER_DISK SEED [TEAM_COUNT]\n");
     return 1;
   }
-  rackfs::RunBenchmark(stream_count, seed);
+  rackfs::RunBenchmark(stream_count, seed, team_count);
 }
