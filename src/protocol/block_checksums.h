@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/constants.h"
+#include "common/experiment.h"
 #include "common/identifiers.h"
 #include "proto/chunkserver.pb.h"
 #include "rackfs/buffer.h"
@@ -14,7 +15,7 @@ namespace rackfs {
 
 // Returns the length of the block at `chunk_offset` in a frame that has `remaining_bytes` left.
 inline uint64_t GetBlockLength(uint64_t chunk_offset, uint64_t remaining_bytes) {
-  return std::min(remaining_bytes, kBlockBytes - chunk_offset % kBlockBytes);
+  return std::min(remaining_bytes, kChecksumBytes - chunk_offset % kChecksumBytes);
 }
 
 // Returns the CRC32C of each block of `frame`, which starts at `chunk_offset`.
