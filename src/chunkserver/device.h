@@ -76,9 +76,6 @@ class Device {
   uint32_t GetQueueLength() const;
   uint64_t GetErrorCount() const { return error_count_; }
 
-  // Written files of the size of a full replica, which new replicas overwrite.
-  std::vector<std::string> spare_paths;
-
  private:
   uint32_t GetClientSlotLimit() const;
   absl::Status HandleError(const absl::Status& error);

@@ -27,7 +27,6 @@ struct ReplicaFile {
   // True if this process wrote and synced every byte below `length` through `file`.
   bool is_synced = false;
   Trailer trailer = Trailer::kNone;
-  bool is_reused = false;
   bool has_damaged_index = false;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/experiment.h"
 #include "protocol/block_checksums.h"
 
 namespace rackfs {
@@ -45,12 +44,12 @@ std::optional<Block> ReplicaIndex::FindBlock(uint64_t chunk_offset) const {
   if (record_index == records_.size()) return std::nullopt;
   const Record& record = records_[record_index];
   const uint64_t start =
-      std::max<uint64_t>(record.chunk_offset, chunk_offset - chunk_offset % kChecksumBytes);
+      std::max<uint64_t>(record.chunk_offset, chunk_offset - chunk_offset % kBlockBytes);
   return Block{.file_offset = record.GetDataFileOffset() + (start - record.chunk_offset),
                .chunk_offset = start,
                .length = static_cast<uint32_t>(GetBlockLength(start, record.GetChunkEnd() - start)),
                .crc32c = GetChecksums(
-                   record_index)[start / kChecksumBytes - record.chunk_offset / kChecksumBytes]};
+                   record_index)[start / kBlockBytes - record.chunk_offset / kBlockBytes]};
 }
 
 uint64_t ReplicaIndex::GetMemoryBytes() const {

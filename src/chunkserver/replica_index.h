@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "rackfs/buffer.h"
 
 namespace rackfs {
@@ -40,7 +39,7 @@ struct Record {
   uint64_t GetFileEnd() const { return RoundUpToSector(GetDataFileOffset() + length); }
   uint64_t GetChunkEnd() const { return uint64_t{chunk_offset} + length; }
   uint64_t GetBlockCount() const {
-    return (GetChunkEnd() - 1) / kChecksumBytes - chunk_offset / kChecksumBytes + 1;
+    return (GetChunkEnd() - 1) / kBlockBytes - chunk_offset / kBlockBytes + 1;
   }
 
   bool operator==(const Record&) const = default;

@@ -40,8 +40,7 @@ Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, ui
     const std::string_view used = stored.substr(start - block.chunk_offset, end - start);
     // Computed before the verification, so that no corruption in between goes undetected.
     const uint32_t used_crc32c = used.size() == stored.size() ? block.crc32c : ComputeCrc32c(used);
-    const bool is_left_to_client = kSkipsVerification && used.size() == stored.size();
-    if (!is_left_to_client && ComputeCrc32c(stored) != block.crc32c) break;
+    if (ComputeCrc32c(stored) != block.crc32c) break;
     char* destination = sectors.data() + data_end;
     if (destination != used.data()) std::memmove(destination, used.data(), used.size());
     data_end += used.size();

@@ -72,7 +72,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
       replica.length == 0
           ? 0
           : replica.index.GetRecords()[replica.index.FindRecord(replica.length - 1)].GetFileEnd();
-  if (!replica.is_synced || replica.is_reused || replica.trailer != Trailer::kNone ||
+  if (!replica.is_synced || replica.trailer != Trailer::kNone ||
       replica.index.GetFileEnd() > file_end) {
     CO_RETURN_IF_ERROR(co_await device.Run(file->Truncate(file_end)));
     replica.index.Truncate(replica.length);

@@ -34,16 +34,6 @@ Task<absl::Status> ReplicaStore::LoadInventory() {
   const absl::Status sync_status = co_await device_.SyncReplicaDirectory();
   CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
                       co_await device_.Run(device_.GetDisk().ListDirectory(kReplicaDirectory)));
-  // Stands in for the files of deleted replicas.
-  const Buffer old_record = Buffer::CopyFrom(std::string(kMiB + kSectorBytes, 'x'));
-  for (uint64_t index = 0; index < kSpareCount; ++index) {
-    const std::string path = absl::StrFormat("%s/spare%d", kReplicaDirectory, index);
-    CO_ASSIGN_OR_RETURN(const auto file, co_await device_.OpenFile(path, OpenMode::kCreateNew));
-    std::vector<Buffer> parts(kSpareMiB, old_record);
-    parts.push_back(old_record.Slice(0, kSectorBytes));
-    CO_RETURN_IF_ERROR(co_await file->WriteAndSync(0, std::move(parts)));
-    device_.spare_paths.push_back(path);
-  }
   const ReplicaListing listing = ParseReplicaDirectory(entries);
   for (const ReplicaName& name : listing.replicas) inventory_[name.chunk_id] = {name};
   for (const std::string& path : listing.obsolete_paths) {

@@ -67,7 +67,7 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
 
 void ReplicaWriter::AppendIndex() {
   // A repeated record may have left the queue, and zeros would follow the index.
-  if (kSkipsEarlyIndex || queue_.empty() || replica_->trailer != Trailer::kNone) return;
+  if (queue_.empty() || replica_->trailer != Trailer::kNone) return;
   queue_.back().parts.push_back(EncodeIndex(replica_->chunk_id, replica_->index));
   replica_->trailer = Trailer::kIndex;
 }
@@ -171,15 +171,8 @@ Task<> ReplicaWriter::SyncDirectory([[maybe_unused]] std::shared_ptr<ReplicaWrit
 
 Task<absl::Status> ReplicaWriter::CreateFile() {
   const ReplicaName name{.chunk_id = replica_->chunk_id};
-  // Old record headers name another chunk, so they are never valid in the new replica.
-  if (!device_.spare_paths.empty()) {
-    std::string path = std::move(device_.spare_paths.back());
-    device_.spare_paths.pop_back();
-    CO_RETURN_IF_ERROR(co_await device_.Run(device_.GetDisk().RenameFile(path, name.FormatPath())));
-    replica_->is_reused = true;
-  }
-  const OpenMode mode = replica_->is_reused ? OpenMode::kReadWrite : OpenMode::kCreateNew;
-  CO_ASSIGN_OR_RETURN(replica_->file, co_await device_.OpenFile(name.FormatPath(), mode));
+  CO_ASSIGN_OR_RETURN(replica_->file,
+                      co_await device_.OpenFile(name.FormatPath(), OpenMode::kCreateNew));
   // The directory sync overlaps the first write and its sync.
   is_syncing_directory_ = true;
   device_.GetRuntime().Spawn(SyncDirectory(shared_from_this()));
@@ -187,7 +180,6 @@ Task<absl::Status> ReplicaWriter::CreateFile() {
 }
 
 Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
-  if (kSkipsZeroFill || replica_->is_reused) return {};
   if (file_end - file_offset > kMaxZeroFilledBatchBytes) small_run_offset_ = file_end;
   if (!queue_.empty() || file_end <= zero_fill_end_ ||
       file_offset < small_run_offset_ + kMinSmallRunBytes || replica_->trailer == Trailer::kIndex) {

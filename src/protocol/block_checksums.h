@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "common/constants.h"
-#include "common/experiment.h"
 #include "common/identifiers.h"
 #include "proto/chunkserver.pb.h"
 #include "rackfs/buffer.h"
@@ -15,7 +14,7 @@ namespace rackfs {
 
 // Returns the length of the block at `chunk_offset` in a frame that has `remaining_bytes` left.
 inline uint64_t GetBlockLength(uint64_t chunk_offset, uint64_t remaining_bytes) {
-  return std::min(remaining_bytes, kChecksumBytes - chunk_offset % kChecksumBytes);
+  return std::min(remaining_bytes, kBlockBytes - chunk_offset % kBlockBytes);
 }
 
 // Returns the CRC32C of each block of `frame`, which starts at `chunk_offset`.

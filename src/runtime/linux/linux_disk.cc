@@ -3,7 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -12,7 +11,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "common/experiment.h"
 #include "common/status.h"
 #include "runtime/linux/buffer_cursor.h"
 #include "runtime/linux/system_call.h"
@@ -65,14 +63,6 @@ struct BlockingFile {
 
   absl::StatusOr<Buffer> ReadRange(uint64_t offset, size_t length) const {
     RETURN_IF_ERROR(ValidateRange(offset, length));
-    if (kMapsReads && length >= 512 * 1024) {
-      void* const address = mmap(nullptr, length, PROT_READ, MAP_PRIVATE | MAP_POPULATE,
-                                 descriptor.GetValue(), static_cast<off_t>(offset));
-      if (address == MAP_FAILED) return MakeDiskError("map", path);
-      mprotect(address, length, PROT_READ | PROT_WRITE);
-      return Buffer({static_cast<char*>(address), [length](char* data) { munmap(data, length); }},
-                    length);
-    }
     const Buffer buffer = Buffer::Allocate(length);
     size_t read_bytes = 0;
     while (read_bytes < length) {
@@ -87,7 +77,7 @@ struct BlockingFile {
     return buffer.Slice(0, read_bytes);
   }
 
-  absl::Status WriteParts(uint64_t offset, std::vector<Buffer> parts, int flags = 0) const {
+  absl::Status WriteParts(uint64_t offset, std::vector<Buffer> parts) const {
     const auto is_aligned = [](const Buffer& part) {
       return IsAligned(reinterpret_cast<uintptr_t>(part.data())) && IsAligned(part.size());
     };
@@ -99,9 +89,9 @@ struct BlockingFile {
     RETURN_IF_ERROR(ValidateRange(offset, cursor.GetRemainingBytes()));
     while (cursor.GetRemainingBytes() > 0) {
       const BufferCursor::IoVectors vectors = cursor.GetIoVectors();
-      const ssize_t result = TEMP_FAILURE_RETRY(pwritev2(descriptor.GetValue(), vectors.data(),
-                                                         static_cast<int>(vectors.size()),
-                                                         static_cast<off_t>(offset), flags));
+      const ssize_t result =
+          TEMP_FAILURE_RETRY(pwritev(descriptor.GetValue(), vectors.data(),
+                                     static_cast<int>(vectors.size()), static_cast<off_t>(offset)));
       RETURN_IF_ERROR(CheckResult(result, "write", path));
       cursor.ConsumeBytes(result);
       offset += result;
@@ -231,8 +221,6 @@ class LinuxFile : public File {
   Task<absl::Status> WriteAndSync(uint64_t offset, std::vector<Buffer> parts) override {
     return RunOperation(pool_, root_, file_,
                         [offset, parts = std::move(parts)](const BlockingFile& file) mutable {
-                          if (kUsesDsync)
-                            return file.WriteParts(offset, std::move(parts), RWF_DSYNC);
                           RETURN_IF_ERROR(file.WriteParts(offset, std::move(parts)));
                           return file.SyncData();
                         });
