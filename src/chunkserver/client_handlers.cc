@@ -90,8 +90,7 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
   const uint64_t offset = request.header.offset();
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,
                       co_await disk.AdmitClientRequest(
-                          server, context, std::max(request.payload.size(), kSectorBytes),
-                          request.header.has_more_frames()));
+                          server, context, std::max(request.payload.size(), kSectorBytes)));
   const std::vector<uint32_t> checksums = ComputeBlockChecksums(offset, request.payload.GetView());
   if (!std::ranges::equal(checksums, request.header.block_crc32cs())) {
     co_return absl::DataLossError(

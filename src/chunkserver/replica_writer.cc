@@ -217,8 +217,7 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   }
   // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
   const bool should_sync = !is_syncing_ && queue_.empty() &&
-                           (last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes ||
-                            replica_->trailer == Trailer::kIndex);
+                           last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
   File& file = *replica_->file;
   Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
                                          : file.Write(file_offset, std::move(parts));

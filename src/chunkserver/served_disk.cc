@@ -64,10 +64,10 @@ void ServedDisk::StartBackgroundTasks() {
 
 Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,
                                                                   RequestContext context,
-                                                                  uint64_t bytes,
-                                                                  bool has_more_frames) {
+                                                                  uint64_t bytes) {
   CO_RETURN_IF_ERROR(monitor.CheckResponsive());
-  client_buffers.SetMaxBytes(ComputeClientBufferLimit(server, *this));
+  const uint64_t max_bytes = ComputeClientBufferLimit(server, *this);
+  client_buffers.SetMaxBytes(max_bytes);
   auto admission = std::make_shared<ClientAdmission>();
   if (!client_buffers
            .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server,
@@ -78,12 +78,12 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
                         client_buffers.GetBytesInFlight()),
         std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
   }
-  uint64_t& deferred_cost = deferred_costs[context.team_id];
-  deferred_cost += std::max(bytes, kBlockBytes);
-  const uint64_t cost =
-      has_more_frames && deferred_cost < kWriteBurstBytes ? 0 : std::exchange(deferred_cost, 0);
+  // The pacer is fair to teams by itself, and a smaller window would split its bursts.
+  client_queue.SetBaseCost(
+      stream_pacer.IsActive(server.runtime.GetTime()) ? max_bytes * 3 / 4 : kQueueLimits.base_cost);
   CO_ASSIGN_OR_RETURN(admission->permit,
-                      co_await client_queue.Acquire(context.team_id, cost, context.deadline));
+                      co_await client_queue.Acquire(context.team_id, std::max(bytes, kBlockBytes),
+                                                    context.deadline));
   co_return admission;
 }
 

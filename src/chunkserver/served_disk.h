@@ -3,7 +3,6 @@
 #include <memory>
 #include <string>
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk_monitor.h"
@@ -32,11 +31,9 @@ struct ServedDisk {
   void StartBackgroundTasks();
 
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
-  // Then waits in `client_queue`. The calls of one team return in order. A frame that
-  // `has_more_frames` passes its cost to the next request, so that a burst leaves the queue whole.
+  // Then waits in `client_queue`. The calls of one team return in order.
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
-                                                        RequestContext context, uint64_t bytes,
-                                                        bool has_more_frames = false);
+                                                        RequestContext context, uint64_t bytes);
 
   // Returns the pause for the writer of `chunk_id` in microseconds.
   uint32_t ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id);
@@ -50,8 +47,6 @@ struct ServedDisk {
   Device device;
   AdmissionController client_buffers;
   FairQueue client_queue;
-  // The cost that the frames of unfinished bursts have not paid in `client_queue` yet.
-  absl::flat_hash_map<TeamId, uint64_t> deferred_costs;
   StreamPacer stream_pacer;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;

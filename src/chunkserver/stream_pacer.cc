@@ -19,6 +19,10 @@ constexpr uint64_t kQueueDivisor = 4;
 // lower until the streams are paced.
 constexpr double kMinEfficiency = 0.77;
 
+// A burst overtakes only those of teams that have this many times as many. Scheduled bursts cannot
+// be moved, so exact round-robin order would overbook the disk even if the teams are equal.
+constexpr uint64_t kRoundsPerBurst = 4;
+
 // With more streams than these bounds allow, admission control refuses the excess.
 constexpr Duration kMaxPause = 8s;
 constexpr size_t kMaxBurstCount = 1024;
@@ -51,11 +55,13 @@ Duration StreamPacer::ScheduleBurst(TimePoint now, TeamId team_id, ChunkId chunk
   const Duration pause =
       drain_time < kMaxPause ? std::chrono::duration_cast<Duration>(drain_time) : kMaxPause;
   if (bursts_.size() < kMaxBurstCount) bursts_.push_back({team_id, chunk_id, now + pause});
+  schedule_end_ = std::max(schedule_end_, now + pause);
   return pause;
 }
 
 uint64_t StreamPacer::CountPrecedingBursts(TeamId team_id) const {
-  const uint64_t round_count = std::ranges::count(bursts_, team_id, &Burst::team_id) + 1;
+  const uint64_t round_count =
+      kRoundsPerBurst * (std::ranges::count(bursts_, team_id, &Burst::team_id) + 1);
   absl::flat_hash_map<TeamId, uint64_t> counts;
   uint64_t preceding_count = 0;
   for (const Burst& burst : bursts_) {

@@ -27,9 +27,12 @@ class StreamPacer {
 
   // Returns the time for which the writer of `chunk_id` should pause before its next burst, which
   // is zero if it need not be paced. The schedule keeps `queued_bytes` well below
-  // `max_queued_bytes`, and alternates between teams.
+  // `max_queued_bytes`, and lets a team with few streams overtake one with many.
   Duration ScheduleBurst(TimePoint now, TeamId team_id, ChunkId chunk_id, uint64_t queued_bytes,
                          uint64_t max_queued_bytes);
+
+  // Returns true while a burst is scheduled.
+  bool IsActive(TimePoint now) const { return now < schedule_end_; }
 
  private:
   struct Burst {
@@ -38,7 +41,7 @@ class StreamPacer {
     TimePoint start_time;
   };
 
-  // Returns the number of bursts that precede another one of `team_id` in round-robin order.
+  // Returns the number of bursts that precede another one of `team_id`.
   uint64_t CountPrecedingBursts(TeamId team_id) const;
 
   const double min_bytes_per_second_;
@@ -47,6 +50,7 @@ class StreamPacer {
   double mean_latency_seconds_ = 0;
   // The bursts that are not due yet.
   std::vector<Burst> bursts_;
+  TimePoint schedule_end_ = TimePoint::min();
 };
 
 }  // namespace rackfs

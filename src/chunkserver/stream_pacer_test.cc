@@ -33,7 +33,7 @@ TEST_F(StreamPacerTest, SpacesBurstsByTheirDiskTimeUpToTheLongestPause) {
 
 TEST_F(StreamPacerTest, TeamDoesNotWaitForAllBurstsOfAnother) {
   for (ChunkId chunk_id = 1; chunk_id < 100; ++chunk_id) ScheduleBurst(1, chunk_id);
-  EXPECT_LT(ScheduleBurst(2, 100), 200ms);
+  EXPECT_LT(ScheduleBurst(2, 100), 500ms);
 }
 
 TEST_F(StreamPacerTest, UsesTheMeasuredRateOfAFasterDisk) {

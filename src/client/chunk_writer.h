@@ -56,6 +56,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // The length that is synced on all replicas.
   uint64_t GetDurableLength() const { return durable_length_; }
   uint64_t GetPendingBytes() const { return length_ - durable_length_; }
+  // True once a disk of the chain has asked for a pause.
+  bool IsCongested() const { return pause_end_ || burst_end_ > 0; }
   TimePoint GetProgressTime() const { return progress_time_; }
 
  private:

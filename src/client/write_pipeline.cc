@@ -164,7 +164,11 @@ std::shared_ptr<ChunkLease> WritePipeline::ChooseChunk(const Frame& frame) {
       max_chain_count_ == 1) {
     return most_recent;
   }
-  if (has_backlog(*least_loaded) && leases_.size() < max_chain_count_) return nullptr;
+  // Another chain would add to the seeks of congested disks.
+  if (has_backlog(*least_loaded) && leases_.size() < max_chain_count_ &&
+      !least_loaded->writer->IsCongested()) {
+    return nullptr;
+  }
   return least_loaded;
 }
 

@@ -48,6 +48,9 @@ class FairQueue {
   // `deadline`. The calls of one flow return in order.
   Task<absl::StatusOr<Permit>> Acquire(uint32_t flow_id, uint64_t cost, TimePoint deadline);
 
+  // Applies from the next request or completion on.
+  void SetBaseCost(uint64_t base_cost) { limits_.base_cost = base_cost; }
+
  private:
   using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
   using SetHook = boost::intrusive::set_base_hook<AutoUnlink>;
@@ -86,7 +89,7 @@ class FairQueue {
   void StartRequest(Request& request);
 
   Runtime& runtime_;
-  const Limits limits_;
+  Limits limits_;
   absl::node_hash_map<uint32_t, Flow> flows_;
   const Flow* last_flow_ = nullptr;
   // The window applies until then.
