@@ -47,6 +47,7 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
   if (static_cast<double>(pending_count_) <
       static_cast<double>(limits_.base_count) + normal_count) {
     backlog_start_time_ = now;
+    previous_excess_count_ = pending_count_ - std::min(pending_count_, limits_.base_count);
     previous_rate_ = recent_admissions_.GetValue(now);
   }
   if (static_cast<double>(pending_count_) >= std::min(refusal_limit_, ComputeQueueLimit(now))) {
@@ -67,7 +68,8 @@ double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
 
   // The backlog of an outage grows at the earlier arrival rate, and that of a flood much faster.
   const Duration age = now - backlog_start_time_;
-  const double outage_count = previous_rate_ * ToSeconds(age);
+  const double outage_count =
+      static_cast<double>(previous_excess_count_) + previous_rate_ * ToSeconds(age);
   const double factor = IsRefusing(now) ? 1 : limits_.first_refusal_factor;
   double limit = factor * (base_count + (has_completions ? delay_limit_ : outage_count));
   if (age < kMaxRecoveryDuration) limit = std::max(limit, factor * base_count + outage_count);

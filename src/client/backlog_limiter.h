@@ -77,6 +77,8 @@ class BacklogLimiter {
   // When the pending operations last passed the limit, and the arrivals per second until then.
   TimePoint backlog_start_time_;
   double previous_rate_ = 0;
+  // The pending operations beyond base_count at that time.
+  uint64_t previous_excess_count_ = 0;
   // The pending operations shortly after that time.
   uint64_t burst_count_ = 0;
   DecayingSum recent_admissions_;

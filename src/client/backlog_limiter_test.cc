@@ -130,6 +130,14 @@ TEST_F(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) 
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
+TEST_F(BacklogLimiterTest, StallOfASlowServerCausesNoRefusal) {
+  batch_interval_ = 100ms;
+  OfferLoad(4s, 8, 0);
+  idle_time_ = world_.GetTime() + 400ms;
+  OfferLoad(4s, 8, 0);
+  EXPECT_EQ(first_.refusal_count, 0);
+}
+
 TEST_F(BacklogLimiterTest, FailoverCausesNoRefusal) {
   OfferLoad(1s, 2, 0);
   idle_time_ = world_.GetTime() + 2s;
