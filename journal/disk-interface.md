@@ -27,8 +27,8 @@ the 1 GiB just written; an archive of 10 TB per machine gets no such hits. Scrub
 **Preallocation** gains nothing here. Its third round failed for lack of space, on a disk that other runs had nearly
 filled: each open chunk takes 258 MiB on three disks, however little it holds.
 
-**Reuse of written files** was not built. Its upper bound is small on this disk: fio overwrote at 2,085, 2,153 and
-2,448 MB/s and appended at 1,769, 2,030 and 2,110, and `replica-format.md` has 0.06 ms per append and the other layouts.
+**Reuse of written files** is measured in `replica-format.md`. Its upper bound for large writes is small on this disk: fio
+overwrote at 2,085, 2,153 and 2,448 MB/s and appended at 1,769, 2,030 and 2,110.
 
 No deployment is known to want a loser, so none has a switch.
 
@@ -41,3 +41,31 @@ that do not affect appends ranged from 1.15 to 1.53 ms, so the gain is about 0.3
 
 What remains of an append is about 16 thread wakeups in sequence and two syncs. Not built: polling instead of sleeping,
 which would cost a core per process, and an acknowledgement without the Paxos commit.
+
+## What limits tmpfs
+
+A profile of the six chunkservers while 16 streams write and then read 1,800 MiB, on 16 cores of a shared machine, with the
+callees included:
+
+| Function | Share of samples |
+|---|---|
+| `shmem_file_write_iter` | 36%: 25% allocates and charges 4 KiB pages, and 6% copies |
+| `shmem_file_read_iter` | 16%: 11% is `folio_mark_accessed`, which moves pages between LRU lists under one lock |
+| `tcp_sendmsg`, `tcp_recvmsg` | 16%, 10% |
+| Futex calls | 5% |
+| First use of huge pages by the buffer pool | 4% |
+| CRC32C | 3% |
+
+I expected the checksums on the event loop to be the limit. They are not: half of the time is the page management of tmpfs,
+which direct I/O to a device does not have, and a quarter is socket copies. Two redesigns of reads are in commit ad884bd,
+which the next commit reverts. Alternating runs with 1 GiB at a load average of 120:
+
+| Design | Read, 1 stream, MB/s | Read, 16 streams |
+|---|---|---|
+| `pread`, verified by the server (chosen) | 4,381, 3,693, 4,699 | 4,224, 5,942, 6,110 |
+| Whole blocks are verified only by the client | 6,039, 3,871, 2,990 | 5,753, 5,720, 6,092 |
+| `mmap` instead of `pread`, which saves a copy | 2,511, 3,201, 3,112 | 2,778, 3,002, 3,082 |
+
+Skipping the verification gains nothing measurable, and the server would no longer find damage by itself. Mapping loses up to
+half. Not built: `sendfile`, which needs the page cache and so would help only tmpfs, and does not work with TLS in user
+space. Reuse of written files would avoid the page allocation, but only on tmpfs and only after deletions.

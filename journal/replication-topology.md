@@ -31,17 +31,11 @@ waiting stream. Long reads do use 4 MiB; see `spinning-disks.md`.
 I expected more connections to lift one reading stream, because the runtime then moves socket copies to other threads. They
 did not, and I have no profile that shows the limit. Each server and the client still check all CRCs on one thread.
 
-## Not built
-
-Another checksum block size. CRCs are 4% of the profile at 64 KiB, so larger blocks could gain nothing. Smaller ones would
-help 4 KiB reads, which now fetch 64 KiB from the device, but would multiply the index that servers keep in memory.
-
 ## Small chunks
 
 With 1 MiB chunks, 16 writers reach 589, 716 and 557 MB/s on the disk, 58% of the median with 256 MiB chunks, at 12 CPU s/GiB
 instead of 4.7. Every frame then also creates a file, syncs the directory, and is sealed by an index write, a sync, a rename
-and another directory sync, on each replica. Sealing a full chunk as part of its last write would remove about half of these
-operations; it was not built, because seals are ordered by the Paxos log.
+and another directory sync, on each replica. `replica-format.md` has the later redesign of the seal, and the checksum block size.
 
 ## Fan-out for lone small frames
 
