@@ -22,8 +22,8 @@ DEAD_TIMEOUT_SECONDS = 3
 SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s"}
 MAX_FAILOVER_SECONDS = 3
 MIN_SATURATION = 0.8
-# The load that saturates the uplinks uses more than two cores.
-MIN_CORE_COUNT = 4
+# The load that saturates the uplinks uses about seven cores.
+MIN_CORE_COUNT = 8
 
 # Holds no master.
 LOST_RACK = "rack12"
@@ -87,18 +87,17 @@ def lose_rack_under_saturation(cluster, during_repair=lambda: None):
     return loss
 
 
-@pytest.mark.marginal
-def test_repair_on_saturated_links_keeps_cap_and_bound():
-    with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
+@pytest.mark.parametrize("topology", [FIFO_TOPOLOGY, QUEUED_TOPOLOGY], ids=["fifo", "queued"])
+def test_repair_on_saturated_links_keeps_cap_and_bound(topology):
+    with run_testbed(topology, SETTINGS) as cluster:
         loss = lose_rack_under_saturation(cluster)
 
     assert loss.traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
     assert loss.repair_seconds <= loss.bound_seconds
 
 
-@pytest.mark.marginal
 def test_repair_keeps_cap_and_bound_across_leader_change():
-    with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
+    with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
         leader = cluster.get_leader()
         loss = lose_rack_under_saturation(cluster, lambda: cluster.signal_nodes(name=leader.name))
         assert cluster.get_leader().name != leader.name
@@ -112,11 +111,6 @@ def test_repair_without_pacing_exceeds_cap():
         loss = lose_rack_under_saturation(cluster)
 
     assert loss.traffic.find_peak_repair_share()[0] > REPAIR_SHARE
-
-
-def test_saturated_fifo_links_cause_no_false_death_and_repair_completes():
-    with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
-        assert lose_rack_under_saturation(cluster).lost_bytes > 0
 
 
 def test_meter_attributes_the_traffic_of_an_idle_cluster_to_repair():
@@ -163,9 +157,8 @@ def test_returning_rack_is_adopted_without_copying():
         assert cluster.find_underreplicated_chunks(list_file_paths(cluster)) == []
 
 
-@pytest.mark.marginal
 def test_rack_that_returns_during_repair_keeps_cap_and_ends_with_three_replicas():
-    with run_testbed(QUEUED_TOPOLOGY, SETTINGS) as cluster:
+    with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
         with start_load(cluster, roofline_fraction=0.5, file_size="6MiB"):
             meter = TrafficMeter(cluster.network)
             cluster.cut_rack_power(LOST_RACK)
@@ -177,4 +170,5 @@ def test_rack_that_returns_during_repair_keeps_cap_and_ends_with_three_replicas(
 
         assert cluster.find_underreplicated_chunks(list_file_paths(cluster)) == []
         assert list_dead_servers(cluster) == list_servers(cluster, LOST_RACK)
+    print(f"peak={traffic.find_peak_repair_share()}")
     assert 0 < traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
