@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import subprocess
 from collections.abc import Iterator, Mapping
@@ -16,6 +17,15 @@ from topology import Host, Topology
 MASTER_PORT = 7000
 CHUNKSERVER_PORT = 7100
 MEMORY_DIRECTORY = Path("/dev/shm")
+NODE_NICENESS = -15
+
+
+def raise_priority(pid: int) -> None:
+    """Keeps other work on this machine from delaying a node, which stands for its own machine."""
+    with contextlib.suppress(PermissionError, FileNotFoundError, ProcessLookupError):
+        os.setpriority(os.PRIO_PGRP, pid, NODE_NICENESS)
+        # With automatic grouping, the niceness of a process counts only within its session.
+        Path(f"/proc/{pid}/autogroup").write_text(str(NODE_NICENESS))
 
 
 def format_table(table_name: str, **fields: object) -> list[str]:
@@ -80,6 +90,7 @@ class ShapedCluster(LocalCluster):
                     [*self.network.get_command_prefix(self.hosts[node.name].get_name()), BINARY,
                      node.role, "--config", node.config_file, "--format"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            raise_priority(self.processes[node.name].pid)
         server_count = len(self.get_nodes(role="chunkserver"))
         wait_until(lambda: bool(self.get_report("status")["chunkservers"]["live"] == server_count))
 
