@@ -106,3 +106,23 @@ I first blamed idle time between slices, but the second slice gained nothing mea
 the switch into the server, where the readers' probes did not see it. The limit still seems to cost some p99, and the
 chunkservers use about 7% more CPU. Enabling it without a repair made the fault-free p99 worse (1,893 and 1,178 ms against
 1,248 and 1,047 ms, with one slice and no probes), so it is tied to repair.
+
+### Repeated runs, and every failure
+
+| Version and conditions | Runs | Failures |
+|---|---|---|
+| Two slices; nodes at the default priority beside benchmarks of a higher one | 10 each of FIFO, AF11, leader change and returning rack | 4: FIFO twice, AF11 and leader change once. Uplinks were 72 to 80% busy, and repair took 1.17 to 1.26 times the bound (1.56 with the failover) |
+| Two slices; nodes at niceness -15 | 5 FIFO | 1: 8.29 s against 8.23 s |
+| Half a slice as the threshold (chosen); niceness -15 | 11 FIFO, 10 AF11, 10 leader change, 10 returning rack | None. The least margins were 0.31 s (FIFO) and 0.11 s (AF11) |
+| The same; nodes at the default priority, clients and other benchmarks at -15 | 4 FIFO | 4: uplinks 71 to 84% busy, 1.14 to 1.27 times the bound |
+
+The cap held in all of them. The last row ran beside two passing runs that differed in the nodes' priority, so the testbed now
+sets that itself. The second slice had raised the overhead of a task to a median of 100 ms, which is why it was cut to half; the
+figures at 100 MB/s, without a fault, and at other loads and rates in `docs/performance.md` are from before that change.
+
+A task's reply could be sent 20 ms before its transfers have averaged out, since the next task starts later than that on a loaded
+network. I built that and removed it unmeasured: with tasks of 0.1 s on an idle network it would exceed the window by 20%.
+
+The margin is about one round of copies, and the model gives a tail: one seed in 500 misses with realistic jitter. At four times the
+rates, with the same 1 MiB chunks, the overhead of a task is a large part of its 0.19 s, and repair took 1.02 and 1.08 times the
+bound (1.54 before). Running such short tasks at a lower rate, so that more of them overlap, is the untried remedy.
