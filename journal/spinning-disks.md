@@ -72,8 +72,8 @@ What failed, and my wrong guesses:
 - One chain per writer gave 67% where three gave 62%. Opening the second chain only after the first acknowledgement would
   keep a fast source from striping its first 96 MiB, and was dropped.
 
-**What limits it.** In a trace of the 64% build, the disk ran at about 73% between the 10th and 28th seconds, at 37% in the first
-five, in which all streams send at once, and at 40% in the last three. Files of 64 MiB weight these phases heavily; longer files
+**What limits it.** In a trace of the 64% build, the disk ran at about 73% between the 10th and 28th seconds, at 40% in the first
+five, in which all streams send at once, and at 38% in the last three. Files of 64 MiB weight these phases heavily; longer files
 were not run. Reads are bounded by their 4 MiB pieces (78%) and the 1 MiB pieces at the start of each file.
 
 **Cost.** A paced stream makes no progress for seconds at a time. Fifty streams cannot share such a disk at 70% with rounds
