@@ -101,5 +101,9 @@ chunks and to copysets of at most eight chunks. Limiting it to copysets of one c
 chunks 3%. The last row came from a search over 64 settings on the same model, so it is tuned to this topology; the medians
 of the other scenarios of `policy_benchmark` stayed or improved by up to 0.04, and their worst seeds moved by -0.03 to +0.04.
 
+I had reasoned that these limits add few copysets. The durability model disagreed: the parts of divided copysets were divided
+again, and after 16 years there were ten times as many copysets instead of under five. The wider choice now also requires
+that the source's copysets average at most two chunks, as on the testbed. Fuller clusters keep three substitutes.
+
 Raising the rate of running tasks when budget becomes free was also modelled. It gained 0.03 to 0.06 s at the first
 percentile, and was not built.

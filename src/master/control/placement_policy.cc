@@ -106,8 +106,11 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max
 
 size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const {
   if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) return kMaxUnrestrictedDiskCount;
-  const uint64_t copyset_bytes = catalog_.GetDisk(source).stored_bytes / (GetScatterWidth() / 2);
-  return 1 + byte_count / (copyset_bytes / options_.substitute_count + 1);
+  return 1 + byte_count / (GetUsualCopysetBytes(source) / options_.substitute_count + 1);
+}
+
+uint64_t PlacementPolicy::GetUsualCopysetBytes(DiskIndex disk) const {
+  return catalog_.GetDisk(disk).stored_bytes / (GetScatterWidth() / 2);
 }
 
 std::optional<DiskList> PlacementPolicy::SampleCopyset() {

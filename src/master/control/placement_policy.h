@@ -58,6 +58,9 @@ class PlacementPolicy {
   // Each one used is a new copyset, so the parts of a divided copyset are not divided again.
   size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
 
+  // Returns the bytes that an undivided copyset of `disk` holds on average.
+  uint64_t GetUsualCopysetBytes(DiskIndex disk) const;
+
  private:
   std::optional<DiskList> SampleCopyset();
 

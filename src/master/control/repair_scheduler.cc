@@ -27,6 +27,9 @@ constexpr double kBacklogToleranceFactor = 1.5;
 constexpr size_t kMaxTailChunkCount = 512;
 constexpr uint64_t kMaxTailCopysetChunkCount = 8;
 constexpr size_t kTailSubstituteCount = 32;
+// On fuller disks, a small copyset is part of a divided one. Dividing it again at every repair
+// would multiply the copysets.
+constexpr uint64_t kMaxUsualCopysetChunkCount = 2;
 
 // Unlike an uplink, a host link runs its tasks one after another.
 constexpr double kHostBacklogWeight = 2;
@@ -167,9 +170,11 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
   if (reachable_count < (request.needs_all_sources ? std::ssize(request.sources) : 1)) return false;
   if (request.priority == RepairPriority::kTrim) return true;
 
-  const bool is_tail =
-      queue_.GetChunkCount() <= kMaxTailChunkCount &&
-      group.total_byte_count <= kMaxTailCopysetChunkCount * group.chunks.begin()->second;
+  const uint64_t chunk_bytes = group.chunks.begin()->second;
+  const bool is_tail = queue_.GetChunkCount() <= kMaxTailChunkCount &&
+                       group.total_byte_count <= kMaxTailCopysetChunkCount * chunk_bytes &&
+                       placement_.GetUsualCopysetBytes(request.sources.front()) <=
+                           kMaxUsualCopysetChunkCount * chunk_bytes;
   if (group.catalog_version != catalog_.GetVersion() || group.has_tail_destinations != is_tail) {
     group.catalog_version = catalog_.GetVersion();
     group.has_tail_destinations = is_tail;
