@@ -28,7 +28,8 @@ def test_purging_most_small_files_frees_their_space(cluster, tmp_path):
     source_directory.mkdir()
     for name, content in contents.items():
         (source_directory / name).write_bytes(content)
-    cluster.run_command("put", "-r", source_directory, "/files")
+    # Each concurrent upload writes its own chunk. --jobs=1 uploads 8 small files at once.
+    cluster.run_command("put", "-r", "--jobs=1", source_directory, "/files")
     kept_names = list(contents)[::10]
     chunk_ids = {cluster.get_report("locate", f"/files/{name}")[0]["chunk_id"]
                  for name in kept_names}
