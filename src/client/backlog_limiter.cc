@@ -19,6 +19,8 @@ constexpr double kIntervalFactor = 0.25;
 constexpr double kSmoothingFactor = 3;
 // The time without a success that is an outage, and not a gap between batches of replies.
 constexpr double kStallFactor = 2.8;
+// The backlog that a client keeps while servers refuse only requests that it can retry.
+constexpr double kShortBacklogFactor = 3;
 
 // A refusal by a server multiplies the limit by the first, and each interval by the second.
 constexpr double kDecreaseFactor = 0.5;
@@ -41,7 +43,10 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
   // Refusing new operations leaves the remaining retries to those that have already waited.
   const uint64_t shortage_count = retry_budget_.GetShortageCount();
   if (std::exchange(shortage_count_, shortage_count) < shortage_count && pending_count_ > 0) {
-    DecreaseRefusalLimit(now);
+    // A client beside a flood also has a few requests refused, but its backlog is short.
+    DecreaseRefusalLimit(
+        now, std::max(kMinRefusalLimit, kShortBacklogFactor * ToSeconds(limits_.target_delay) *
+                                            recent_successes_.GetValue(now)));
   }
   const double normal_count = delay_limit_ == kUnlimited ? 0 : delay_limit_;
   if (static_cast<double>(pending_count_) <
@@ -80,14 +85,13 @@ bool BacklogLimiter::IsInBurst(TimePoint now) const {
   return now - backlog_start_time_ <= kIntervalFactor * limits_.target_delay;
 }
 
-void BacklogLimiter::DecreaseRefusalLimit(TimePoint now) {
+void BacklogLimiter::DecreaseRefusalLimit(TimePoint now, double min_limit) {
   refusal_end_time_ = now + kRefusalDuration;
   // The operations that started before the last decrease do not show its effect.
   if (latest_completed_start_time_ <= decrease_time_) return;
   decrease_time_ = now;
-  refusal_limit_ =
-      std::max(kMinRefusalLimit,
-               kDecreaseFactor * std::min(refusal_limit_, static_cast<double>(pending_count_)));
+  refusal_limit_ = std::max(
+      min_limit, kDecreaseFactor * std::min(refusal_limit_, static_cast<double>(pending_count_)));
 }
 
 void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& status) {
@@ -95,7 +99,7 @@ void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& 
   --pending_count_;
   latest_completed_start_time_ = std::max(latest_completed_start_time_, start_time);
   if (IsOverloaded(status)) {
-    DecreaseRefusalLimit(now);
+    DecreaseRefusalLimit(now, kMinRefusalLimit);
   } else if (!IsRetryable(status)) {
     RecordSuccess(now, now - start_time);
   }
@@ -104,6 +108,7 @@ void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& 
 void BacklogLimiter::RecordSuccess(TimePoint now, Duration latency) {
   ResetIfStalled(now);
   last_success_time_ = now;
+  recent_successes_.AddAmount(now, 1);
   if (!IsRefusing(now) && pending_count_ < limits_.base_count &&
       latency < kFastLatencyFactor * limits_.target_delay) {
     ResetDelayLimit();

@@ -55,7 +55,7 @@ class BacklogLimiter {
   bool AdmitOperation(TimePoint now);
   double ComputeQueueLimit(TimePoint now) const;
   bool IsInBurst(TimePoint now) const;
-  void DecreaseRefusalLimit(TimePoint now);
+  void DecreaseRefusalLimit(TimePoint now, double min_limit);
   void RecordCompletion(TimePoint start_time, const absl::Status& status);
   void RecordSuccess(TimePoint now, Duration latency);
   void ResetIfStalled(TimePoint now);
@@ -82,6 +82,7 @@ class BacklogLimiter {
   // The pending operations shortly after that time.
   uint64_t burst_count_ = 0;
   DecayingSum recent_admissions_;
+  DecayingSum recent_successes_;
   TimePoint last_success_time_;
   TimePoint interval_start_time_;
   uint64_t interval_success_count_ = 0;
