@@ -205,3 +205,37 @@ Judged and left:
   two clocks is slow, expired tokens are valid again. Refusing all tokens instead would stop reads for one wrong clock.
 - **Replicas that wait for `gc.deletion_delay`** count against no quota; the write rate times that delay bounds them.
 - **Three masters do not tolerate an old disk.** Waiting for all three after a power cut would, but then a lost rack stops them.
+
+## Fourth review: changed tests, documented promises and the seal
+
+Model-labelled, by a model that wrote none of the reviewed code or tests.
+
+| Change | Verdict |
+|---|---|
+| `test_zero_copy_read_is_current_or_refused` replaces `test_sendfile_sees_the_write_of_another_client` | Stricter on staleness: it calls no `fstat`, and adds `splice`. It accepts `EINVAL`, as the manual now does, and on Linux 7.3.0 gets only that. So no test covers `sendfile` of mapped pages after a `stat`; in one experiment it was current |
+| `BufferPoolTest` no longer bounds the unused segments to four | The bound was removed from the pool on purpose, and no manual promised it. The test still requires exact sizes, and the release after one idle period of 5 s |
+| `test_purging_most_small_files_frees_their_space` uses `--jobs=1` | As strict: the same eight concurrent uploads as before, and the same assertions. The precondition failed because the default changed: `put -r` now spreads 100 files of 100 kB over 64 chunks |
+| `test_repair_pacing.py` asserts on FIFO links, without the `marginal` mark (`f11531a`) | Stricter. The removed test's `lost_bytes > 0` is implied, because the audit of the disks fails without a lost chunk |
+| Its saturated tests need eight cores instead of four | **Less coverage:** they are skipped on four to seven cores, as they already were on two. `RackRepairTest` checks the cap and the bound in simulation everywhere |
+| Its nodes run at niceness -15 (`cb22958`) | Acceptable: limits and load are unchanged, and the saturation is still asserted. A pass says nothing about servers that lack CPU, which remains a known miss |
+| `StreamPacerTest.TeamDoesNotWaitForAllBurstsOfAnother` allows 500 ms instead of 200 ms (`b9f4542`) | **Weaker, as is the pacer:** a new team now waits for four bursts instead of one. By calculation that is 0.36 s, against 7.3 s without overtaking, so the test still detects the loss of fairness |
+| ThreadSanitizer suppresses `Status::UnrefNonInlined` | Narrow, but it can hide one kind of race, and is incomplete; see below |
+
+**The suppression** was tried on a small program with four cases. An assignment that races with a read of the same `Status` is
+still reported, as is an unrelated race. A `string_view` of `message()` that another thread reads while the last owner is destroyed
+is **not reported**; only AddressSanitizer would see it, when the read comes second. A correct program whose other thread calls
+`message()` on its own copy still gets one false report, in `operator delete` below `Status::Unref`: the suppressed frame is
+absent there, probably because of a tail call. An instrumented build of Abseil would remove both problems.
+
+**The seal and the writer** (zeros ahead of appends, the index with the last frame, the overlapping directory sync) were read for
+lost data, and none was found. Zeros start at the end of the batch that carries them, and never follow an index. The seal's
+shortcut comes after `CheckStoredChecksums`, which fails beyond the durable length, and that length waits for both syncs. A stopped
+writer has an empty queue, so no later sync can confirm data after a failed one. An unsealed file is always scanned and truncated
+after a restart, whatever its trailer.
+
+**The manual's promises** are mapped to checks and tests in `docs/guarantees.md`, which also lists those without one. Of these,
+`O_SYNC`, `O_DSYNC`, `O_DIRECT`, `--read-only` and appends of 1020 KiB from two mounts behaved as documented in one experiment each.
+
+| Finding | Change |
+|---|---|
+| `sendfile` returned old bytes in a case that the manual did not name. A process maps a file through one descriptor and calls `sendfile` on a second one. The mount cannot tell that read from a page fault, and treats the second descriptor as mapped. It then returned `old` after three later writes, although the mapping and the first descriptor were closed | **Not fixed.** `docs/mount.md` names the case. It ends when the descriptor is closed |
