@@ -24,6 +24,10 @@ if(RACKFS_SANITIZERS)
   add_compile_options(-fsanitize=${RACKFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RACKFS_SANITIZERS})
 endif()
+if(RACKFS_SANITIZERS STREQUAL thread)
+  # src/common/status.cc replaces one function of Abseil. The other presets still detect duplicates.
+  add_link_options(LINKER:--allow-multiple-definition)
+endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)

@@ -88,8 +88,11 @@ bool IsRetryable(const absl::Status& status) {
 }  // namespace rackfs
 
 #if __has_feature(thread_sanitizer)
-// Abseil is not instrumented, so ThreadSanitizer misses the atomic decrement that orders the last
-// use of a shared absl::Status on one thread before its deletion on another.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "race:Status::UnrefNonInlined\n"; }
+// Replaces the equivalent definition in Abseil's library, which is not instrumented.
+// ThreadSanitizer would miss the decrement that orders one thread's last use of a shared
+// absl::Status before its deletion by another thread.
+void absl::Status::UnrefNonInlined(uintptr_t rep) {
+  status_internal::StatusRep* const shared_state = RepToPointer(rep);
+  if (shared_state->ref.fetch_sub(1, std::memory_order_acq_rel) == 1) delete shared_state;
+}
 #endif
