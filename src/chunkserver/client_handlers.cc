@@ -257,7 +257,7 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 
 Task<absl::StatusOr<Message<google::protobuf::Empty>>> ProbeLink(
     ServerContext& server, RequestContext /*context*/, Message<google::protobuf::Empty> request) {
-  co_await server.client_traffic_limiter.WaitForQueuedSlices();
+  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
   co_return request;
 }
 

@@ -184,6 +184,17 @@ bool ClientTrafficLimiter::IsActive() const {
   return guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
 }
 
+Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices() {
+  if (probe_count_ >= kMaxProbeCount) {
+    co_return MakeOverloadedError(
+        absl::StrFormat("too many pending link probes: limit=%d", kMaxProbeCount), kSliceDuration);
+  }
+  ++probe_count_;
+  co_await slice_mutex_.Acquire();
+  --probe_count_;
+  co_return absl::OkStatus();
+}
+
 uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
   uint64_t byte_count = 0;
   std::erase_if(assured_senders_, [&](const std::weak_ptr<LimitedStream>& sender) {

@@ -24,6 +24,8 @@ namespace rackfs {
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {
  public:
+  static constexpr uint64_t kMaxProbeCount = 1024;
+
   explicit ClientTrafficLimiter(Runtime& runtime) : runtime_(runtime), slice_mutex_(runtime, 1) {}
 
   // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
@@ -34,8 +36,9 @@ class ClientTrafficLimiter {
 
   bool IsActive() const;
 
-  // Waits as long as a new slice would wait behind the others.
-  Task<> WaitForQueuedSlices() { co_await slice_mutex_.Acquire(); }
+  // Waits as long as a new slice would wait behind the others. Returns an error with kOverloaded
+  // if kMaxProbeCount calls are waiting.
+  Task<absl::Status> WaitForQueuedSlices();
 
   // Returns the bytes that assured streams have retransmitted during repair since the last call.
   uint64_t TakeAssuredRetransmittedBytes();
@@ -53,6 +56,8 @@ class ClientTrafficLimiter {
   uint64_t guaranteed_bytes_per_second_ = 0;
   TimePoint active_until_ = TimePoint::min();
   Semaphore slice_mutex_;
+  // The pending calls of WaitForQueuedSlices().
+  uint64_t probe_count_ = 0;
   // The senders of the latest two slices, and the time at which the latest ends at the guaranteed
   // rate.
   std::array<std::weak_ptr<LimitedStream>, 2> last_senders_;

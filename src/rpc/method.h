@@ -10,7 +10,7 @@ enum class MethodAccess {
   // Any authenticated party may call the method, subject to admission control.
   kClient,
   // Like kClient, but a small request is exempt from admission control, so that a refused client
-  // can call it. The handler must not suspend.
+  // can call it. A handler that suspends must bound its pending calls.
   kClientExempt,
   // Only holders of the cluster key may call the method. It is exempt from admission control,
   // and both sides apply Stream::MarkAsAssured() to its connection.
