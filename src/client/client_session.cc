@@ -19,7 +19,7 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyMutation(
     proto::MutationRequest request, MasterCallOptions options) {
   auto mutation = ApplyWithRetries(std::move(request), options);
   if (options.is_continuation || !options.has_effect) return mutation;
-  return limiter_.RunOperation(std::move(mutation));
+  return masters_.GetMutationLimiter().RunOperation(std::move(mutation));
 }
 
 Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(

@@ -57,7 +57,6 @@ class ClientSession {
   int slow_write_count_ = 0;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;
-  BacklogLimiter limiter_{runtime_, masters_.GetRetryBudget(), BacklogLimiter::kMetadataLimits};
 };
 
 }  // namespace rackfs

@@ -35,6 +35,10 @@ constexpr size_t kLeaderCost = 16;
 // The cost of a call or a batch is 1.
 constexpr FairQueue::Limits kCallWindowLimits = {
     .base_cost = 64, .target_delay = 250ms, .limits_single_flow = true};
+// Applies to the leader while the client refuses mutations. A longer queue at the leader raises its
+// CPU time for each mutation. journal/team-fair-queue.md has the measurements.
+constexpr FairQueue::Limits kOverloadedCallWindowLimits = {
+    .base_cost = 16, .target_delay = 150ms, .limits_single_flow = true};
 
 // A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
 constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
@@ -175,6 +179,12 @@ absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response
     return absl::OkStatus();
   }
   return GetUnloggedError(first);
+}
+
+void MasterClient::UpdateLeaderWindow() {
+  const bool is_overloaded = mutation_limiter_.IsRefusing(runtime_.GetTime());
+  leader_route_.call_window.SetLimits(is_overloaded ? kOverloadedCallWindowLimits
+                                                    : kCallWindowLimits);
 }
 
 // Keeps to one master, and so to one connection, unless that master is busy or failing.

@@ -45,7 +45,7 @@ class MasterClient {
     return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
   }
 
-  const RequestBudget& GetRetryBudget() const { return retry_budget_; }
+  BacklogLimiter& GetMutationLimiter() { return mutation_limiter_; }
 
   // Returns the index of the master at `address`, which is added if it is unknown.
   size_t AddMaster(const Address& address);
@@ -136,6 +136,7 @@ class MasterClient {
     CO_RETURN_IF_ERROR(ValidateStrings(request));
     options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
     Route& route = needs_leader ? leader_route_ : query_route_;
+    if (needs_leader) UpdateLeaderWindow();
     // After an error the deadline has passed, so the call is exhausted.
     FairQueue::Permit permit =
         (co_await route.call_window.Acquire(method.id, 1, *options.deadline)).value_or(nullptr);
@@ -187,6 +188,7 @@ class MasterClient {
   static absl::Status GetUnloggedError(const proto::BatchResponse& response);
   static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
 
+  void UpdateLeaderWindow();
   size_t ChooseQueryMaster();
   void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
 
@@ -202,6 +204,7 @@ class MasterClient {
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
+  BacklogLimiter mutation_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
 };
 
 }  // namespace rackfs

@@ -48,7 +48,8 @@ class FairQueue {
   // `deadline`. The calls of one flow return in order.
   Task<absl::StatusOr<Permit>> Acquire(uint32_t flow_id, uint64_t cost, TimePoint deadline);
 
-  // Applies from the next request or completion on.
+  // These apply from the next request or completion on.
+  void SetLimits(Limits limits) { limits_ = limits; }
   void SetBaseCost(uint64_t base_cost) { limits_.base_cost = base_cost; }
 
  private:
