@@ -1,7 +1,5 @@
 #include "cli/local_cluster/port_range.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,7 +8,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "runtime/linux/system_call.h"
+#include "runtime/linux/port_reservation.h"
 
 namespace rackfs {
 namespace {
@@ -27,29 +25,13 @@ uint32_t GetPortLimit() {
                                                            : first_ephemeral_port;
 }
 
-// Returns an invalid descriptor if `port` is in use.
-FileDescriptor BindPort(int socket_type, uint16_t port) {
-  FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const bool is_bound = bind(descriptor.GetValue(), reinterpret_cast<const sockaddr*>(&address),
-                             sizeof(address)) == 0;
-  return is_bound ? std::move(descriptor) : FileDescriptor(-1);
-}
-
-// A bound TCP socket that does not listen makes the bind() of another launcher fail. SO_REUSEADDR,
-// set afterwards, still lets a server bind, because servers set that option first.
+// The reservations of a free range stay open until the process exits.
 bool TryReserveRange(uint32_t first_port, uint32_t port_count) {
   std::vector<FileDescriptor> reservations;
   for (uint32_t port = first_port; port < first_port + port_count; ++port) {
-    reservations.push_back(BindPort(SOCK_STREAM, port));
-    if (!reservations.back().IsValid() || !BindPort(SOCK_DGRAM, port).IsValid()) return false;
+    if (!reservations.emplace_back(TryReservePort(port)).IsValid()) return false;
   }
-  for (FileDescriptor& reservation : reservations) {
-    const int is_enabled = 1;
-    setsockopt(reservation.ReleaseValue(), SOL_SOCKET, SO_REUSEADDR, &is_enabled,
-               sizeof(is_enabled));
-  }
+  for (FileDescriptor& reservation : reservations) reservation.ReleaseValue();
   return true;
 }
 
