@@ -7,7 +7,9 @@ PYTEST_PATHS ?= tests --ignore tests/package
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-PYTEST := RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs /usr/bin/python3 -m pytest
+# A shell starts background jobs with SIGINT ignored, and tests send that signal to commands.
+PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs \
+  /usr/bin/python3 -m pytest
 
 .PHONY: all configure test test-large test-marginal package test-package lint demo clean
 
