@@ -36,7 +36,9 @@ Task<absl::StatusOr<std::string>> Applier::Propose(std::string command, TimePoin
 
   LogEntry entry{.bytes = std::move(command)};
   const uint64_t memory_bytes = entry.GetMemoryBytes();
-  if (pending_bytes_ + memory_bytes > driver_.GetOptions().settings.max_pending_bytes) {
+  // The first command is always admitted, because no retry would find more capacity.
+  if (pending_bytes_ > 0 &&
+      pending_bytes_ + memory_bytes > driver_.GetOptions().settings.max_pending_bytes) {
     co_return MakeOverloadedError(
         absl::StrFormat("too many uncommitted commands: pending_bytes=%d", pending_bytes_),
         kOverloadRetryDelay);

@@ -26,7 +26,7 @@ if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   endforeach()
 
   # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
-  foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654)
+  foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654 36093)
     add_test(NAME simulation_seed_${seed} COMMAND rackfs_simulate --seed ${seed})
   endforeach()
 endif()
