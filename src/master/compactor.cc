@@ -25,7 +25,8 @@ Task<> Compactor::RunPasses() {
     co_await runtime_.Sleep(std::max(settings_.compaction_interval, slice_count * kPausePerSlice));
     const absl::StatusOr<std::shared_ptr<LeaderTerm>> term = controller_.GetTerm();
     slice_count = 1;
-    if (term.ok()) slice_count = co_await RunPass(**term);
+    // A plan that is made while compaction is paused would be outdated when it resumes.
+    if (term.ok() && GetCompactionRateFraction(**term) > 0) slice_count = co_await RunPass(**term);
   }
 }
 

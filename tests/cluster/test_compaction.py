@@ -1,4 +1,5 @@
 """Compaction on real processes, observed through the command line and the file system."""
+import time
 from pathlib import Path
 
 from local_cluster import generate_bytes, wait_until
@@ -52,7 +53,10 @@ def test_appended_records_become_few_extents(cluster):
     start_cluster(cluster)
     cluster.run_command("background", "--set=rebalance=0%")
     records = [generate_bytes(300, index) for index in range(40)]
-    for record in records:
+    for index, record in enumerate(records):
+        if index == 30:
+            # The file is idle for three intervals. A plan from then would omit the last records.
+            time.sleep(1.5)
         cluster.run_command("append", "--record", "-", "/log", stdin=record)
     assert len(cluster.get_report("locate", "/log")) == len(records)
     checksum = cluster.run_command("checksum", "/log")
