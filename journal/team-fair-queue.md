@@ -52,8 +52,7 @@ think time, and its depth follows the measured speed.
 | The allowance includes the usual backlog | 10 of 10 | 10 of 10 | None, but the lowest goodput was 91 and 92% |
 | The same, three minutes later | 9 of 10 | 9 of 10 | Goodput of 89% (`stat`), and 86 and 89% (`update`). Both tests therefore stay `marginal` |
 
-The loss of `update` was not profiled. It is not batched, and a flood interleaves the requests of its clients where a closed loop
-sends them in runs. Releasing the call window in bursts might recover that.
+`update` is not batched; "The length of the leader's queue" below examines its loss.
 
 The chunkserver tests failed 2 of 12 runs while four retries halved any client's limit down to 8: the steady team was refused 3%
 once, and got a share of 31% once. A floor of 8 plus twice the admissions of a target delay fixed that, but raised the slowest
@@ -65,6 +64,48 @@ The binary of the master series contained up to ten object files that were some 
 16 chunkserver runs used a clean build.
 
 One `write` run had 86% goodput. Its median latency before the flood was 644 ms instead of about 10, so the machine had stalled.
+
+## The length of the leader's queue
+
+Three or four tests ran at once, at a load average of 20 to 195. The variants ran in consecutive groups, not alternately.
+
+A profile of the masters' core during `contention` of `update` (`perf record -e cpu-clock`) had 5,484 samples in the flooded
+masters and 5,590 in the reference ones, of which 877 and 931 were in the kernel. So system calls do not explain the loss, and no
+refusal path was among the top entries. The profile was flat: unresolved symbols 433 against 378,
+`HandleMutation` 140 against 154, `FairQueue::Acquire` 100 against 60. By the window's formula the 18 clients keep about 3,900
+calls at the leader, and the closed loop has about 2,200. Cache misses are the likely cost; the machine has no counters to show it.
+
+| `update` variant | Runs | Goodput in `overload`, mean | In `contention`, mean and range | Steady team's share |
+|---|---|---|---|---|
+| Call window of 64 calls plus 250 ms | 10; one failed | 100% | 96%; 89.5 to 101% | 49 to 50% |
+| Updates in batches | 5 | 96% | 96%; 92 to 101% | 49 to 50% |
+| 64 plus 100 ms | 5 | 100% | 97%; 93 to 100% | 38 to 40% |
+| 16 plus 150 ms | 12 | 104% | 101%; 94 to 106% | 45 to 48% |
+| 8 plus 125 ms while the client refuses mutations | 12 | 104% | 100%; 94.5 to 105% | 43 to 49% |
+| **16 plus 150 ms while the client refuses mutations** (chosen) | 12 | 104% | 99%; 92 to 106% | 48 to 50% |
+| The same, final series | 21 | 101% | 98%; 90.6 to 107% | 47 to 50% |
+
+- The gain is about 3 points, with a standard deviation of 4 for one run. Two runs of the final series were below 92%, so the
+  tests stay `marginal`.
+- The conditional window leaves bursts, failovers and the reference cluster as they were. Its cost: if a commit takes more than
+  150 ms without any queue, a refusing client is limited to about 16 / (latency - 150 ms) calls a second, and can keep refusing.
+- **Wrong guess:** batching. One more case in `IsBatchable` raised the capacity from about 12,000 to 33,000 updates/s, but not the
+  ratio. It was dropped, because `update` is the only flood of unbatched mutations in the tests.
+- Both phases of one run were high or low together. The two clusters have equal quota periods of 20 ms, so their offset is fixed
+  for a run, and one probably always starts with colder caches. With periods of 19.8 and 20.2 ms in a copy of the test, 32 of 32
+  runs passed. The mean in `contention` stayed 98%, the standard deviation fell from 4.1 to 2.0 points, and the lowest goodput was
+  94.3%. The test is unchanged: a change of its timing needs an independent review, and `stat` was not run that way.
+- `stat` passed 7 of 7 runs before the change, which does not affect queries, and 18 of 21 after it, with goodput of 93.7% or more.
+  The failures (refusals at 57 and 158 ms; 1.5% of the steady team refused) were among the six runs whose generator cores that
+  experiment also used.
+- `read` passed 1 run before the change and 8 after it, and `write` 2 and 12. The goodput of 64% did not recur.
+
+## Requests that bypass admission control
+
+A review of `MethodAccess::kClientExempt`, without a flood of real processes: a request has at most 4 KiB, and a connection stops
+reading at 4,096 queued replies. `ScheduleBurst` does not suspend, and records at most 1,024 bursts for each disk. `ProbeLink`
+waits for the client traffic limiter, and its waiters had no bound. Now at most 1,024 wait. That limit is shared by all teams; a
+reader whose probes are refused uses its preferred replica.
 
 ## Failover at 60,000 operations/s
 
