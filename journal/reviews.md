@@ -227,7 +227,7 @@ is **not reported**; only AddressSanitizer would see it, when the read comes sec
 `message()` on its own copy still gets one false report, in `operator delete` below `Status::Unref`: the suppressed frame is
 absent there, probably because of a tail call. An instrumented build of Abseil would remove both problems.
 The suppression was then removed: under ThreadSanitizer, `status.cc` replaces `UnrefNonInlined` with an instrumented
-definition, and the correct program gets no report.
+definition, and the correct program gets no report. The three races, including the `string_view`, are reported.
 
 **The seal and the writer** (zeros ahead of appends, the index with the last frame, the overlapping directory sync) were read for
 lost data, and none was found. Zeros start at the end of the batch that carries them, and never follow an index. The seal's

@@ -1,0 +1,59 @@
+# The independent audit
+
+`docs/guarantees.md` describes the audit and has the current results. This entry records the runs and what they found.
+
+## Runs
+
+Local runs used a shared 32-core virtual machine. In A to C, a probe saw scheduling delays of at most 0.04 s.
+
+| Run | Commit | Seed | Duration | Load average | Operations; writes in bursts | Result |
+|---|---|---|---|---|---|---|
+| A | `36027ff` | 1 | 30 min | 20 to 85 | 180,843; 309,500 | 17 checks pass, `failover_time` fails |
+| B | `b4b0ad3` | 1 | 30 min | 14 to 59 | 207,525; 389,000 | 17 checks pass, `documented_errors` fails |
+| C | `1053536` | 1 | 4 min | 10 to 31 | 28,926; 41,500 | All 18 pass |
+| 400 racks of real machines | `87c875c` | | 5.5 min | 1 to 6 | 16,815; 15,900 | 13 pass, `linearizability` fails, 4 not run |
+| D | `a90e617` | 2 | 4 min | 123 to 189 | 14,504; 41,500 | All 18 pass |
+| 20 racks of real machines | `da395c8` | | 170 s | | 15,387; 41,000 | 14 pass, 4 not run |
+| 400 racks of real machines | `da395c8` | | 190 s | | 13,375; 41,000 | 14 pass, 4 not run |
+| E | `23ff8e8` | 3 | 30 min | 16 to 197 | 160,577; 369,500 | All 18 pass |
+
+## Findings
+
+**A leader that nobody could call was not replaced.** Run A had 13 cluster power cuts, 24 rack power cuts, 50 old or empty disks
+and 53 partitions, but no drains. Its six violations, of up to 37 s, all had this cause. Since `1efd7a3` such a leader steps down.
+
+**A waiting drain undid its cancellation.** In run B this left six of ten servers draining. The rest filled their 3 GiB images
+after 21 minutes, and writes failed for lack of space, which the audit does not accept. The drains were cancelled by hand in
+minute 28, which let a stalled repair finish within its limit. `test_waiting_drain_does_not_undo_cancellation` covers the fix.
+Run E had 12 drains and no such error.
+
+**The mount reported a `rename` as done without doing it,** twice in the first run on real machines, when another client renamed
+the same file at that moment; see `real-machines.md`. `test_only_one_of_two_racing_renames_succeeds` covers the fix, and both
+later runs on real machines passed `linearizability`.
+
+**Run E found nothing,** in its only attempt. Its longest interval without a namespace change was 14.3 s, including the power cuts
+of the whole cluster. It precedes six changes of the source, from `47bee84` to `30eeb4b`. The audit calls neither `sendfile` nor
+`mmap` on the mount; `reviews.md` has the stale read that a separate experiment found there.
+
+## Cases of the earlier runs
+
+| Check | A | B | C |
+|---|---|---|---|
+| `durability` | 355,970 | 440,471 | 49,255 |
+| `three_racks` | 96,480 | 112,917 | 19,947 |
+| `read_integrity` | 72,902 | 83,090 | 11,794 |
+| `append_visibility` | 17,721 | 20,969 | 2,876 |
+| `linearizability` | 9,629 | 11,020 | 1,596 |
+| `exactly_once` | 341,619 | 425,632 | 46,605 |
+| `refusal_has_no_effect` | 174,900 | 210,542 | 27,297 |
+| `failover_time` | **Fail**, 6 of 7,372 | 8,050 | 1,082 |
+| `repair` | 113 | 101 | 19 |
+| `scrub` | 12 | 11 | 1 |
+| `no_false_death` | 1,437 | 1,578 | 210 |
+| `no_hang` | 180,843 | 207,525 | 28,926 |
+| `documented_errors` | 180,843 | **Fail**, 2700 of 207,525 | 28,926 |
+| `no_crash` | 14 | 14 | 14 |
+| `team_isolation` | 1,442 | 1,737 | 217 |
+| `retention` | 1,518 | 1,699 | 242 |
+| `quota` | 1,458 | 1,699 | 249 |
+| `trash` | 1,405 | 1,548 | 260 |
