@@ -81,6 +81,17 @@ Seeds 1 to 14,000 ran at commit 98e3089, and six failed: 7342, and five through 
 none failed; they took 36 CPU minutes with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. No seed of any run
 found lost data or a wrong answer. Seeds 1 to 60 also passed under ASan and UBSan.
 
+## The run after the performance work
+
+27,750 consecutive seeds ran in 30 minutes on a shared 32-core machine. One failed, 36093, without losing data or giving a
+wrong answer. Commit 927ad8f fixed it, and it is now a fixed seed of `make test`.
+
+| Seeds | Commit | Default | `three-masters` | `rollback` | Failed |
+|---|---|---|---|---|---|
+| 30,001 to 34,250 | 23ff8e8 | 3,750 | 250 | 250 | 0 |
+| 34,251 to 39,250 | 29d39ea | 5,000 | 0 | 0 | 1 |
+| 39,251 to 57,750 | 30eeb4b | 17,500 | 500 | 500 | 0 |
+
 ## Not covered
 
 Replacement of a master, restore from a backup, teams and quotas, overload, and the repair bandwidth
