@@ -16,6 +16,7 @@ Local runs used a shared 32-core virtual machine. In A to C, a probe saw schedul
 | 20 racks of real machines | `da395c8` | | 170 s | | 15,387; 41,000 | 14 pass, 4 not run |
 | 400 racks of real machines | `da395c8` | | 190 s | | 13,375; 41,000 | 14 pass, 4 not run |
 | E | `23ff8e8` | 3 | 30 min | 16 to 197 | 160,577; 369,500 | All 18 pass |
+| 100 racks of real machines | `920f543` | | 160 s | | 14,250; 41,000 | 14 pass, 4 not run |
 
 ## Findings
 
@@ -28,7 +29,7 @@ minute 28, which let a stalled repair finish within its limit. `test_waiting_dra
 Run E had 12 drains and no such error.
 
 **The mount reported a `rename` as done without doing it,** twice in the first run on real machines, when another client renamed
-the same file at that moment; see `real-machines.md`. `test_only_one_of_two_racing_renames_succeeds` covers the fix, and both
+the same file at that moment; see `real-machines.md`. `test_only_one_of_two_racing_renames_succeeds` covers the fix, and all three
 later runs on real machines passed `linearizability`.
 
 **Run E found nothing,** in its only attempt. Its longest interval without a namespace change was 14.3 s, including the power cuts

@@ -32,3 +32,34 @@ since 30 servers splitting one host's cap would repair at 0.5 MB/s each.
   three chunks each. It stays inside the cap, but it is needless work on a nearly empty cluster, and
   it competed with the goodput measurement. The tolerance now has a floor of 32 chunks, and open
   chunks no longer lower the mean length from which it is computed. Only a simulated test confirms this.
+
+The first series had these figures at 20, 100 and 400 racks: a worst p99 of 0.48, 0.80 and 1.07 s at 25 MB/s per rack and of
+0.56, 0.99 and 2.81 s at 31, and a longest request of 2.2, 0.7 and 1.0 s when a rack lost power silently at 10 MB/s per rack.
+
+## Second series
+
+The first series left two suspects for the lower goodput at 400 racks: needless rebalancing, and a TLS handshake for nearly
+every request. The rebalancer got a floor of 32 chunks, and a handshake lost one round trip and about 30% of its CPU time
+(`event-loop.md`, `connection-threads.md`). **Both guesses were wrong, or minor:** the worst p99 at 400 racks was 1.13 s at
+25 MB/s per rack and 3.10 s at 31, as before.
+
+The third suspect was the test network, which above 256 machines delays the first packet to a peer after 30 s of silence. I
+expected one datagram from every machine to every other, each 15 s, to remove that delay. It made everything worse:
+
+| 400 racks | Goodput, GB/s | p99 of the median client, s | Worst, s |
+|---|---|---|---|
+| 25 MB/s per rack | 9.88 | 0.62 | 1.13 |
+| The same with those datagrams | 9.71 | 1.33 | 3.08 |
+| 31 MB/s per rack | 12.05 | 1.08 | 3.10 |
+| The same with those datagrams | 9.22 | 9.28 | 18.8 |
+
+Some 33 small datagrams a second cost a machine nothing by themselves, so the network's own cost grows with the number of open
+paths. That points at the network, but does not prove that rackfs adds nothing; no machine was profiled. The rows with
+datagrams also ran later, on fuller disks. The worst of 100 clients is a harsher measure than the worst of 5, so `docs/scale.md`
+now gives the median too.
+
+**Disk audits.** Two minutes after the bit flips at 100 racks, half of the scrub period, 20 chunks had a damaged replica and only
+two intact ones. Five minutes later none had. Four chunks of 60,000 bytes were left with two sealed replicas. That is the size of
+the audit's overwritten registers, and `locate` on all 826 files of the audit found none of them, so they were waiting for deletion.
+At 400 racks, 11 sealed replicas were damaged, each beside three intact ones. So were 213 unsealed files, while no chunk was open;
+they are probably the torn remains of abandoned chunks, and were not examined one by one.
