@@ -120,6 +120,13 @@ The cap held in all of them. The last row ran beside two passing runs that diffe
 sets that itself. The second slice had raised the overhead of a task to a median of 100 ms, which is why it was cut to half; the
 figures at 100 MB/s, without a fault, and at other loads and rates in `docs/performance.md` are from before that change.
 
+**The control without pacing failed once on its precondition:** the uplinks were 78% busy against a minimum of 80%, with a peak of
+63% as expected. That mean began with the load and the power cut. It covered the ramp of the load (41 to 79% in the first 0.5 s) and
+the 3 s before repair, and only 2.3 s of repair, so it neither proved nor refuted that repair ran on saturated links. The test now
+applies the same 80% to the period of the repair. Six runs, two at a time, gave 92 to 94% for that period and 88 to 90% for the
+old one, so the new check has more margin. Three of them used cc43ccf and three 920f543, without a difference. The hypervisor took
+28 to 37% of the CPU time in those runs, which is the suspected cause of the variation. The paced tests keep the whole period.
+
 A task's reply could be sent 20 ms before its transfers have averaged out, since the next task starts later than that on a loaded
 network. I built that and removed it unmeasured: with tasks of 0.1 s on an idle network it would exceed the window by 20%.
 

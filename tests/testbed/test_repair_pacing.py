@@ -77,13 +77,17 @@ def audit_rack_loss(cluster, fault_time, traffic):
     return loss
 
 
-def lose_rack_under_saturation(cluster, during_repair=lambda: None):
+def lose_rack_under_overload(cluster, during_repair=lambda: None):
     if len(os.sched_getaffinity(0)) < MIN_CORE_COUNT:
         pytest.skip(f"saturating the links needs {MIN_CORE_COUNT} cores")
     with start_load(cluster, roofline_fraction=2):
         fault_time, traffic = lose_rack(cluster, during_repair)
-    loss = audit_rack_loss(cluster, fault_time, traffic)
-    assert traffic.get_mean_share("total", SURVIVING_UPLINKS) >= MIN_SATURATION
+    return audit_rack_loss(cluster, fault_time, traffic)
+
+
+def lose_rack_under_saturation(cluster, during_repair=lambda: None):
+    loss = lose_rack_under_overload(cluster, during_repair)
+    assert loss.traffic.get_mean_share("total", SURVIVING_UPLINKS) >= MIN_SATURATION
     return loss
 
 
@@ -108,8 +112,11 @@ def test_repair_keeps_cap_and_bound_across_leader_change():
 
 def test_repair_without_pacing_exceeds_cap():
     with run_testbed(QUEUED_TOPOLOGY, SETTINGS | {"chunkserver.enable_pacing": "false"}) as cluster:
-        loss = lose_rack_under_saturation(cluster)
+        loss = lose_rack_under_overload(cluster)
 
+    # Unpaced repair is shorter than the dead timeout, which would dominate a mean of all samples.
+    repair_period = loss.traffic.select_repair_period()
+    assert repair_period.get_mean_share("total", SURVIVING_UPLINKS) >= MIN_SATURATION
     assert loss.traffic.find_peak_repair_share()[0] > REPAIR_SHARE
 
 

@@ -6,6 +6,7 @@ way. So a connection between chunkservers counts as repair, in both directions, 
 full-sized segment that its listening side sends.
 """
 
+import bisect
 import json
 import subprocess
 from dataclasses import dataclass
@@ -60,6 +61,14 @@ class TrafficRecord:
         seconds = self.samples[-1].end_time - self.samples[0].start_time
         return (sum(self.get_bytes(kind, link) for link in links)
                 / sum(self.bandwidths[link] for link in links) / seconds)
+
+    def select_repair_period(self) -> "TrafficRecord":
+        """Returns the samples from the last before any repair traffic to the first after all."""
+        totals = [sum(sample.wire_bytes["repair", link] for link in self.bandwidths)
+                  for sample in self.samples]
+        first_index = bisect.bisect_right(totals, totals[0]) - 1
+        last_index = bisect.bisect_left(totals, totals[-1])
+        return TrafficRecord(self.bandwidths, self.samples[first_index:last_index + 1])
 
     def find_peak_repair_share(self) -> tuple[float, str]:
         """Returns the highest share of repair in a one-second window, and its link."""
