@@ -241,3 +241,12 @@ after a restart, whatever its trailer.
 | Finding | Change |
 |---|---|
 | `sendfile` returned old bytes in a case that the manual did not name. A process maps a file through one descriptor and calls `sendfile` on a second one. The mount cannot tell that read from a page fault, and treats the second descriptor as mapped. It then returned `old` after three later writes, although the mapping and the first descriptor were closed | **Not fixed.** `docs/mount.md` names the case. It ends when the descriptor is closed |
+
+## Two more changed checks
+
+Model-labelled, by a model that wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| The simulator's check for false deaths skips while the leader's log is stalled (549e148) | Sound. It keeps the time of its previous check, so a death is dated earlier only by the length of the stall |
+| The unpaced control checks saturation over the repair, not over the whole run (43f81ca) | Numerically easier (92 to 94% against 82 to 90%, with the same limit of 80%), but it is the condition that the control needs. Its assertion on the cap is unchanged |

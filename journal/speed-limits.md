@@ -34,6 +34,13 @@ The last has a known cause: the three extra loops of a fast stream, which raised
 first two were not investigated. The repair of a rack on the real masters, at 400 times its speed, went from 35.4 to 43.1 s, probably
 because background work now pauses for clients; in simulated time it takes 1.11 times the minimum.
 
+## The main job
+
+On the machine of the peer comparison, 1,100 MB/s with a killed rack had a p99 of 179, 346 and 339 ms, and 1,400 MB/s did not finish
+within 45 s in any of three runs. The alternation with the baseline is from a second machine. There the baseline's p99 was above 1 s
+at 1,100 MB/s even without a fault, although it had once had 144 ms, so absolute figures of this disk do not carry over between
+machines. The current script cannot drive the baseline's binary; each version ran its own.
+
 ## Full-size metadata, before and after
 
 | Measure | Before | After |
