@@ -39,6 +39,17 @@ chains did not appear on real processes.
 The last step refused small records during a rack failure in an existing test. They share frames, so they now have the limits
 of metadata. The final figures are in `docs/testing.md`.
 
+## Closed loops on a slow cluster
+
+`rackfs_scale large-objects` keeps 1,024 creates pending, and was refused in a test run beside seven other clusters on one disk.
+The limit is 2 × (384 + 0.15 s × the completion rate), which is below 1,024 under 850 completions/s. The allowance for a burst
+did not help, because every batch of replies that took the backlog below the base started a new, smaller burst. A simulated
+closed loop of 2,000 reproduced it once the server slowed to 200 operations/s.
+
+A closed loop cannot start operations faster than they complete, so the refusal was wrong. The limit is now at least the recent
+maximum of pending operations. A flood passes that maximum at once, and a refusal clears it. A loop that is first filled slowly,
+over more than 37 ms on a slow cluster, still looks like a flood, so the tool also retries refusals.
+
 ## Mistakes in the measurement
 
 - `nice` has no effect across scheduler autogroups, so the load generator fell up to 400 ms behind, which counted

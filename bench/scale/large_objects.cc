@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <thread>
 
 #include <nlohmann/json.hpp>
 
@@ -59,14 +60,24 @@ std::string FormatEntryName(uint64_t index) { return absl::StrFormat("entry-%010
 
 absl::Status CreateEntries(Client& client, const std::string& directory, uint64_t entry_count) {
   RETURN_IF_ERROR(client.CreateDirectory(directory).Get().status());
-  std::deque<Future<absl::StatusOr<FileInfo>>> results;
+  std::deque<std::pair<uint64_t, Future<absl::StatusOr<FileInfo>>>> results;
+  const auto start_create = [&](uint64_t index) {
+    results.emplace_back(index, client.OpenOrCreateFile(directory + "/" + FormatEntryName(index)));
+  };
   for (uint64_t index = 0; index < entry_count || !results.empty();) {
     if (index < entry_count && results.size() < kPendingCreateCount) {
-      results.push_back(client.OpenOrCreateFile(directory + "/" + FormatEntryName(index++)));
+      start_create(index++);
       continue;
     }
-    RETURN_IF_ERROR(results.front().Get().status());
+    const uint64_t completed_index = results.front().first;
+    const absl::Status status = results.front().second.Get().status();
     results.pop_front();
+    if (GetReason(status) == ErrorReason::kOverloaded) {
+      std::this_thread::sleep_for(GetRetryDelay(status).value_or(0s));
+      start_create(completed_index);
+    } else {
+      RETURN_IF_ERROR(status);
+    }
   }
   return absl::OkStatus();
 }

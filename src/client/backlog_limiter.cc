@@ -60,6 +60,7 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
     return false;
   }
   ++pending_count_;
+  UpdatePeakCount(now);
   recent_admissions_.AddAmount(now, 1);
   if (IsInBurst(now)) burst_count_ = pending_count_;
   return true;
@@ -78,7 +79,16 @@ double BacklogLimiter::ComputeQueueLimit(TimePoint now) const {
   const double factor = IsRefusing(now) ? 1 : limits_.first_refusal_factor;
   double limit = factor * (base_count + (has_completions ? delay_limit_ : outage_count));
   if (age < kMaxRecoveryDuration) limit = std::max(limit, factor * base_count + outage_count);
-  return std::max(limit, static_cast<double>(burst_count_));
+  return std::max(limit, static_cast<double>(std::max(burst_count_, peak_count_)));
+}
+
+void BacklogLimiter::UpdatePeakCount(TimePoint now) {
+  if (IsRefusing(now)) {
+    peak_count_ = 0;
+  } else if (pending_count_ >= peak_count_ || now - peak_time_ > kMaxRecoveryDuration) {
+    peak_count_ = pending_count_;
+    peak_time_ = now;
+  }
 }
 
 bool BacklogLimiter::IsInBurst(TimePoint now) const {
@@ -96,6 +106,7 @@ void BacklogLimiter::DecreaseRefusalLimit(TimePoint now, double min_limit) {
 
 void BacklogLimiter::RecordCompletion(TimePoint start_time, const absl::Status& status) {
   const TimePoint now = runtime_.GetTime();
+  UpdatePeakCount(now);
   --pending_count_;
   latest_completed_start_time_ = std::max(latest_completed_start_time_, start_time);
   if (IsOverloaded(status)) {

@@ -17,8 +17,8 @@ namespace rackfs {
 // nearly as much as executing it. See journal/client-backlog-limit.md.
 //
 // The limit is `base_count` plus the operations that complete within `target_delay`, so clients
-// that share a queue converge to equal rates. An instantaneous burst, or a failover at a
-// constant arrival rate, causes no refusal.
+// that share a queue converge to equal rates. An instantaneous burst, a closed loop, or a
+// failover at a constant arrival rate causes no refusal.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class BacklogLimiter {
@@ -54,6 +54,7 @@ class BacklogLimiter {
 
   bool AdmitOperation(TimePoint now);
   double ComputeQueueLimit(TimePoint now) const;
+  void UpdatePeakCount(TimePoint now);
   bool IsInBurst(TimePoint now) const;
   void DecreaseRefusalLimit(TimePoint now, double min_limit);
   void RecordCompletion(TimePoint start_time, const absl::Status& status);
@@ -81,6 +82,9 @@ class BacklogLimiter {
   uint64_t previous_excess_count_ = 0;
   // The pending operations shortly after that time.
   uint64_t burst_count_ = 0;
+  // The recent maximum of pending operations. A closed loop returns to it, and a flood exceeds it.
+  uint64_t peak_count_ = 0;
+  TimePoint peak_time_;
   DecayingSum recent_admissions_;
   DecayingSum recent_successes_;
   TimePoint last_success_time_;

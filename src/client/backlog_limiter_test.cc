@@ -15,6 +15,7 @@ class BacklogLimiterTest : public ::testing::Test {
  protected:
   struct LoadClient {
     BacklogLimiter& limiter;
+    int pending_count = 0;
     int success_count = 0;
     int refusal_count = 0;
     Duration max_latency{};
@@ -28,7 +29,7 @@ class BacklogLimiterTest : public ::testing::Test {
   Task<absl::StatusOr<bool>> CallServer() {
     const TimePoint now = runtime_.GetTime();
     if (idle_time_ - now > max_queue_delay_) co_return MakeOverloadedError("server", 0s);
-    idle_time_ = std::max(idle_time_, now) + Duration(1ms) / kCapacityPerMs;
+    idle_time_ = std::max(idle_time_, now) + service_time_;
     co_await runtime_.SleepUntil(idle_time_ + batch_interval_ -
                                  idle_time_.time_since_epoch() % batch_interval_);
     co_return true;
@@ -36,7 +37,9 @@ class BacklogLimiterTest : public ::testing::Test {
 
   Task<> RecordOperation(LoadClient& client) {
     const TimePoint start_time = runtime_.GetTime();
+    ++client.pending_count;
     const auto result = co_await client.limiter.RunOperation(CallServer());
+    --client.pending_count;
     ++(result.ok() ? client.success_count : client.refusal_count);
     client.max_latency = std::max(client.max_latency, runtime_.GetTime() - start_time);
   }
@@ -47,6 +50,13 @@ class BacklogLimiterTest : public ::testing::Test {
         runtime_.Spawn(RecordOperation(count < second_per_ms ? second_ : first_));
       }
       world_.RunFor(1ms);
+    }
+  }
+
+  // Keeps `depth` operations of the first client pending.
+  void RunClosedLoop(Duration duration, int depth) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1ms) {
+      OfferLoad(1ms, depth - first_.pending_count, 0);
     }
   }
 
@@ -66,6 +76,7 @@ class BacklogLimiterTest : public ::testing::Test {
   LoadClient first_ = CreateClient();
   LoadClient second_ = CreateClient();
   TimePoint idle_time_;
+  Duration service_time_ = Duration(1ms) / kCapacityPerMs;
   Duration batch_interval_ = 1ms;
   Duration max_queue_delay_ = 1h;
 };
@@ -112,13 +123,28 @@ TEST_F(BacklogLimiterTest, BurstIsNotRefused) {
 
 TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedAtItsStart) {
   batch_interval_ = 100ms;
-  int started_count = 0;
-  while (first_.success_count < 20'000) {
-    const int start_count = 2000 + first_.success_count - started_count;
-    started_count += start_count;
-    OfferLoad(1ms, start_count, 0);
-    ASSERT_EQ(first_.refusal_count, 0);
+  RunClosedLoop(3s, 2000);
+  EXPECT_GT(first_.success_count, 20'000);
+  EXPECT_EQ(first_.refusal_count, 0);
+}
+
+TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedWhenTheServerSlowsDown) {
+  for (const Duration batch_interval : {1ms, 50ms, 300ms, 7000ms}) {
+    batch_interval_ = batch_interval;
+    for (const Duration service_time : {100us, 5000us}) {
+      service_time_ = service_time;
+      RunClosedLoop(12s, 2000);
+      ASSERT_EQ(first_.refusal_count, 0);
+    }
   }
+}
+
+TEST_F(BacklogLimiterTest, EarlierBurstDoesNotRaiseTheLimitOfAFlood) {
+  OfferLoad(1ms, 20'000, 0);
+  world_.RunFor(3s);
+  OfferLoad(12s, 1, 0);
+  OfferLoad(1s, 2 * kCapacityPerMs, 0);
+  EXPECT_GT(first_.refusal_count, 0);
 }
 
 TEST_F(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) {
