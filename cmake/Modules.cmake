@@ -20,18 +20,28 @@ function(rackfs_add_module name)
   endif()
 endfunction()
 
-# rackfs_add_fuzzer(NAME SOURCES file... DEPENDS target...)
+# rackfs_add_fuzzer(NAME RUNS count SOURCES file... DEPENDS target...)
 #
-# With RACKFS_BUILD_FUZZERS, builds NAME_fuzzer.cc as a libFuzzer program that CTest runs for a short
-# time. SOURCES are compiled again, with coverage instrumentation.
+# With RACKFS_BUILD_FUZZERS, builds NAME_fuzzer.cc as a libFuzzer program that CTest runs on the same
+# RUNS inputs each time. SOURCES are compiled again, with coverage instrumentation.
+#
+# A fixed seed alone does not fix the inputs, because addresses affect the stack depth, the traced
+# comparisons and the coverage of hash tables. LeakSanitizer still runs at exit.
 function(rackfs_add_fuzzer name)
   if(NOT RACKFS_BUILD_FUZZERS)
     return()
   endif()
-  cmake_parse_arguments(PARSE_ARGV 1 fuzzer "" "" "SOURCES;DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 fuzzer "" RUNS "SOURCES;DEPENDS")
   add_executable(${name}_fuzzer ${name}_fuzzer.cc ${fuzzer_SOURCES})
-  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer -fno-sanitize-coverage=stack-depth)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzzer PRIVATE ${fuzzer_DEPENDS})
-  add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer -seed=1 -max_total_time=20)
+
+  # Containers can forbid disabling address space randomization.
+  execute_process(COMMAND setarch --addr-no-randomize true RESULT_VARIABLE exit_status ERROR_QUIET)
+  if(exit_status EQUAL 0)
+    set(launcher setarch --addr-no-randomize)
+  endif()
+  add_test(NAME ${name}_fuzzer COMMAND ${launcher} $<TARGET_FILE:${name}_fuzzer>
+           -seed=1 -runs=${fuzzer_RUNS} -use_cmp=0 -detect_leaks=0 -timeout=1200)
 endfunction()

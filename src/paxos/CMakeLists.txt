@@ -4,6 +4,6 @@ add_subdirectory(testing)
 add_executable(paxos_benchmark paxos_benchmark_main.cc)
 target_link_libraries(paxos_benchmark PRIVATE rackfs_paxos rackfs_linux_runtime)
 
-foreach(parser log_format snapshot_format)
-  rackfs_add_fuzzer(${parser} SOURCES ${parser}.cc memory_log.cc DEPENDS rackfs_paxos)
-endforeach()
+rackfs_add_fuzzer(log_format RUNS 250000 SOURCES log_format.cc memory_log.cc DEPENDS rackfs_paxos)
+rackfs_add_fuzzer(snapshot_format RUNS 1000000
+  SOURCES snapshot_format.cc memory_log.cc DEPENDS rackfs_paxos)

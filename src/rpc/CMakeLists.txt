@@ -3,4 +3,4 @@ rackfs_add_module(rpc DEPENDS rackfs_runtime TEST_DEPENDS rackfs_simulated_runti
 add_executable(rpc_benchmark rpc_benchmark_main.cc)
 target_link_libraries(rpc_benchmark PRIVATE rackfs_rpc rackfs_linux_runtime rackfs_allocator)
 
-rackfs_add_fuzzer(frame SOURCES frame.cc DEPENDS rackfs_runtime)
+rackfs_add_fuzzer(frame RUNS 1000000 SOURCES frame.cc DEPENDS rackfs_runtime)
