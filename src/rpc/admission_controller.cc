@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <queue>
 #include <tuple>
+#include <vector>
 
 #include "common/status.h"
 
@@ -30,7 +31,6 @@ AdmissionController::Ticket::~Ticket() {
 void AdmissionController::Ticket::FinishHandler(uint64_t reply_bytes) {
   if (controller_ == nullptr) return;
   if (usage_[kRunning] > 0) {
-    team_->traffic.transferred_bytes += request_bytes_ + reply_bytes;
     controller_->transferred_bytes_.Increment(static_cast<double>(request_bytes_ + reply_bytes));
   }
   controller_->SetUsage(*this, {reply_bytes, /*kWaiting*/ 0, /*kRunning*/ 0});
@@ -52,7 +52,7 @@ AdmissionController::AdmissionController(Runtime& runtime, Limits limits)
 absl::Status AdmissionController::Reserve(TeamId team_id, uint64_t request_bytes, bool is_forwarded,
                                           Ticket& ticket) {
   Team& team = teams_[team_id];
-  team.traffic.team_id = team_id;
+  team.team_id = team_id;
   ticket.team_ = &team;
   ticket.request_bytes_ = request_bytes;
   const TimePoint now = runtime_.GetTime();
@@ -74,20 +74,12 @@ void AdmissionController::Schedule(Ticket& ticket, uint64_t reply_bytes, Callbac
     StartRequest(ticket, reply_bytes, callback);
     return;
   }
-  queues_[ticket.team_->traffic.team_id].push_back({.ticket = &ticket,
-                                                    .reply_bytes = reply_bytes,
-                                                    .expiry = runtime_.GetTime() + max_queue_delay_,
-                                                    .callback = std::move(callback)});
+  queues_[ticket.team_->team_id].push_back({.ticket = &ticket,
+                                            .reply_bytes = reply_bytes,
+                                            .expiry = runtime_.GetTime() + max_queue_delay_,
+                                            .callback = std::move(callback)});
   dispatcher_wakeup_.NotifyOne();
   if (!std::exchange(is_dispatcher_running_, true)) runtime_.Spawn(RunDispatcher());
-}
-
-std::vector<TeamTraffic> AdmissionController::GetTeamTraffic() const {
-  std::vector<TeamTraffic> traffic;
-  traffic.reserve(teams_.size());
-  for (const auto& [team_id, team] : teams_) traffic.push_back(team.traffic);
-  std::ranges::sort(traffic, {}, &TeamTraffic::team_id);
-  return traffic;
 }
 
 bool AdmissionController::HasCapacity(Resource resource, const Ticket& ticket,
@@ -129,19 +121,17 @@ bool AdmissionController::CanStart(const Ticket& ticket, uint64_t reply_bytes) c
 }
 
 void AdmissionController::StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback) {
-  ++ticket.team_->traffic.admitted_request_count;
   admitted_requests_.Increment();
   SetUsage(ticket, {ticket.request_bytes_ + reply_bytes, /*kWaiting*/ 0, /*kRunning*/ 1});
   callback(absl::OkStatus());
 }
 
-absl::Status AdmissionController::RefuseRequest(Team& team) {
-  ++team.traffic.refused_request_count;
+absl::Status AdmissionController::RefuseRequest(const Team& team) {
   refused_requests_.Increment();
   return MakeOverloadedError(
       absl::StrFormat("server is overloaded: team_id=%d team_requests=%d/%d team_bytes=%d/%d",
-                      team.traffic.team_id, team.usage[kRunning], capacity_[kRunning],
-                      team.usage[kBytes], capacity_[kBytes]),
+                      team.team_id, team.usage[kRunning], capacity_[kRunning], team.usage[kBytes],
+                      capacity_[kBytes]),
       std::max(max_queue_delay_, kMinRetryDelay));
 }
 

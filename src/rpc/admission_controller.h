@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
@@ -16,15 +15,6 @@
 #include "runtime/synchronization.h"
 
 namespace rackfs {
-
-// Cumulative counters of one team at one server.
-struct TeamTraffic {
-  TeamId team_id = kAdministratorTeamId;
-  uint64_t admitted_request_count = 0;
-  uint64_t refused_request_count = 0;
-  // The request and reply bytes of the admitted requests.
-  uint64_t transferred_bytes = 0;
-};
 
 // Shares the memory and the handlers of a server between teams. A request passes two steps:
 // Reserve() before its bytes are buffered, and Schedule() before its handler starts.
@@ -40,8 +30,8 @@ class AdmissionController {
   using Usage = std::array<uint64_t, kResourceCount>;
 
   struct Team {
+    TeamId team_id = kAdministratorTeamId;
     Usage usage{};
-    TeamTraffic traffic;
   };
 
  public:
@@ -87,9 +77,6 @@ class AdmissionController {
   // `ticket` must stay alive until then.
   void Schedule(Ticket& ticket, uint64_t reply_bytes, Callback callback);
 
-  // Returns the counters of each team, sorted by team id.
-  std::vector<TeamTraffic> GetTeamTraffic() const;
-
   // Applies to later requests.
   void SetMaxBytes(uint64_t max_bytes) { capacity_[kBytes] = max_bytes; }
 
@@ -108,7 +95,7 @@ class AdmissionController {
   uint64_t GetReserve(Resource resource, const Ticket& ticket) const;
   bool CanStart(const Ticket& ticket, uint64_t reply_bytes) const;
   void StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback);
-  absl::Status RefuseRequest(Team& team);
+  absl::Status RefuseRequest(const Team& team);
   void SetUsage(Ticket& ticket, Usage usage);
 
   // Runs while requests are queued.

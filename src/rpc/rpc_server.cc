@@ -99,8 +99,6 @@ RpcServer::~RpcServer() = default;
 
 absl::Status RpcServer::Start() { return connections_->StartListening(); }
 
-std::vector<TeamTraffic> RpcServer::GetTeamTraffic() const { return admission_.GetTeamTraffic(); }
-
 void RpcServer::AddMethod(uint16_t method_id, std::unique_ptr<MethodHandler> handler) {
   RACKFS_CHECK(methods_.emplace(method_id, std::move(handler)).second);
 }

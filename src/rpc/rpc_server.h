@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -58,9 +57,6 @@ class RpcServer {
 
   // Starts listening. Returns an error if the address cannot be bound.
   absl::Status Start();
-
-  // Returns the cumulative counters of each team that has called a kClient method, by team id.
-  std::vector<TeamTraffic> GetTeamTraffic() const;
 
  private:
   class ConnectionSet;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "rpc/frame.h"
 #include "rpc/testing.h"
 
@@ -8,6 +9,7 @@ namespace {
 
 using absl::StatusCode;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 class RpcServerTest : public RpcTest {
  protected:
@@ -55,21 +57,33 @@ TEST_F(RpcServerTest, StartsHandlersInCallOrderAlsoThroughTheQueue) {
 }
 
 TEST_F(RpcServerTest, OnlyServersMayCallServerMethodsOrChargeAnotherTeam) {
-  StartServer();
+  StartServer({.max_requests_in_flight = 1});
+  const prometheus::Counter& admitted_requests = GetCounter(
+      "rackfs_rpc_admitted_requests_total", "Client requests that admission control admitted.");
+  const prometheus::Counter& transferred_bytes = GetCounter(
+      "rackfs_rpc_transferred_bytes_total", "Request and reply bytes of admitted client requests.");
+  const double initial_request_count = admitted_requests.Value();
+  const double initial_bytes = transferred_bytes.Value();
   ExpectError(Call(client_, {.method = kServerEcho}), StatusCode::kPermissionDenied,
               ErrorReason::kNone);
   EXPECT_TRUE(started_labels_.empty());
   ASSERT_OK(Call(client_, {.team_id = 9}));
   EXPECT_EQ(last_context_.team_id, 1);
   EXPECT_FALSE(last_context_.principal.is_server);
+  EXPECT_LT(transferred_bytes.Value() - initial_bytes, kKiB);
 
   RpcClient& server_client = CreateClient(keys_.GetServerKey());
   EXPECT_OK(Call(server_client, {.method = kServerEcho}));
   ASSERT_OK(Call(server_client, {.payload = Buffer::AllocateZeroed(kMiB), .team_id = 9}));
   EXPECT_EQ(last_context_.team_id, 9);
-  EXPECT_THAT(server_->GetTeamTraffic(),
-              ElementsAre(::testing::FieldsAre(1, 1, 0, ::testing::Lt(kKiB)),
-                          ::testing::FieldsAre(9, 1, 0, ::testing::Gt(2 * kMiB))));
+  EXPECT_EQ(admitted_requests.Value() - initial_request_count, 2);
+  EXPECT_GT(transferred_bytes.Value() - initial_bytes, 2 * kMiB);
+
+  // A refusal names the team that admission control has charged.
+  StartCall(client_, {.handler_delay = 5s});
+  world_.RunFor(1s);
+  EXPECT_THAT(Call(client_, {.team_id = 9}).status().ToString(), HasSubstr("team_id=1 "));
+  EXPECT_THAT(Call(server_client, {.team_id = 9}).status().ToString(), HasSubstr("team_id=9 "));
 }
 
 TEST_F(RpcServerTest, UnknownMethodLeavesTheConnectionUsable) {
