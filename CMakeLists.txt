@@ -37,10 +37,9 @@ enable_testing()
 foreach(directory
     proto src/common src/runtime src/rpc src/protocol src/paxos src/metadata/cluster src/metadata
     src/chunkserver src/master/control src/master
-    src/client src/http src/monitoring src/s3 src/fuse src/cli tests/simulation tests/audit bench/peers bench/scale)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+    src/client src/http src/monitoring src/s3 src/fuse src/cli
+    tests/simulation tests/audit bench/peers bench/scale)
+  add_subdirectory(${directory})
 endforeach()
 
 include(cmake/Packaging.cmake)

@@ -22,10 +22,6 @@ int CountToleratedRackFailures(const proto::ClusterStatus::Chunks& chunks) {
   return chunks.under_replicated() > 0 ? 1 : 2;
 }
 
-bool IsVoting(const proto::ClusterStatus::Master& master) {
-  return master.is_reachable() && master.is_recovered();
-}
-
 int CountToleratedMasterFailures(const proto::ClusterStatus& status) {
   const int majority = status.masters_size() / 2 + 1;
   return std::max<int>(0, std::ranges::count_if(status.masters(), IsVoting) - majority);
@@ -150,6 +146,10 @@ Json ConvertMessageToJson(const Message& message) {
 }
 
 }  // namespace
+
+bool IsVoting(const proto::ClusterStatus::Master& master) {
+  return master.is_reachable() && master.is_recovered();
+}
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Chunks& chunks = status.chunks();

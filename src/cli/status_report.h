@@ -9,6 +9,9 @@
 
 namespace rackfs {
 
+// Returns true if `master` is reachable and has recovered.
+bool IsVoting(const proto::ClusterStatus::Master& master);
+
 // Returns the sentence that states whether the data is safe.
 std::string FormatSafety(const proto::ClusterStatus& status);
 

@@ -225,8 +225,7 @@ absl::StatusOr<FileInfo> DownloadToDescriptor(Client& client, const FileReferenc
                    WaitForResult(client.OpenReadStream(source, range), options.stop_token));
   const uint64_t length = GetRangeEnd(range, stream.GetFileInfo().size) - range.offset;
   TransferState state(options, length);
-  const LocalFile output(descriptor, absl::StrFormat("descriptor %d", descriptor),
-                         options.stop_token);
+  const LocalFile output = LocalFile::FromDescriptor(descriptor, options.stop_token);
   output.EnlargePipeBuffer();
   uint64_t written_bytes = 0;
   absl::Status status = CopyStream(stream, length, state, [&](std::string_view bytes) {

@@ -85,6 +85,11 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   co_return absl::DataLossError(absl::StrFormat("checksum mismatch at %s", replica.address()));
 }
 
+// Returns true if `error`, from a chunkserver, says that its replica cannot supply the bytes.
+bool IsReplicaDamage(const absl::Status& error) {
+  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error);
+}
+
 // Keeps in `error` the failure that decides what happens after all replicas have failed.
 void MergeReplicaError(const absl::Status& failure, absl::Status& error) {
   const auto get_rank = [](const absl::Status& status) {
@@ -107,10 +112,6 @@ bool HaveSameReplicas(const proto::LocatedExtent& first, const proto::LocatedExt
 }
 
 }  // namespace
-
-bool IsReplicaDamage(const absl::Status& error) {
-  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error);
-}
 
 Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
                                                                   ExtentPointer extent,

@@ -105,7 +105,4 @@ Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext&
                                                                   FileRange chunk_range,
                                                                   bool verify_data);
 
-// Returns true if `error`, from a chunkserver, says that its replica cannot supply the bytes.
-bool IsReplicaDamage(const absl::Status& error);
-
 }  // namespace rackfs

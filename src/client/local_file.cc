@@ -24,6 +24,10 @@ absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
 
 int64_t ToUnixTimeNs(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
+LocalFile LocalFile::FromDescriptor(int descriptor, std::stop_token stop_token) {
+  return {descriptor, absl::StrCat("descriptor ", descriptor), std::move(stop_token)};
+}
+
 absl::StatusOr<struct stat> LocalFile::GetAttributes() const {
   struct stat attributes = {};
   if (fstat(descriptor_, &attributes) != 0) return MakeLocalError("cannot stat", name_);

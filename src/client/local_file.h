@@ -42,6 +42,9 @@ class LocalFile {
   LocalFile(int descriptor, std::string name, std::stop_token stop_token = {})
       : descriptor_(descriptor), name_(std::move(name)), stop_token_(std::move(stop_token)) {}
 
+  // For a descriptor without a path, whose number then appears in errors.
+  static LocalFile FromDescriptor(int descriptor, std::stop_token stop_token);
+
   int GetDescriptor() const { return descriptor_; }
   const std::string& GetName() const { return name_; }
   absl::StatusOr<struct stat> GetAttributes() const;

@@ -208,10 +208,6 @@ class Upload {
   TransferState state_;
 };
 
-LocalFile WrapDescriptor(int descriptor, const TransferOptions& options) {
-  return {descriptor, absl::StrFormat("descriptor %d", descriptor), options.stop_token};
-}
-
 }  // namespace
 
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
@@ -235,7 +231,7 @@ Future<absl::StatusOr<FileInfo>> Client::UploadFile(std::string local_path, Publ
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, PublishOptions target,
                                                     TransferOptions options) {
   return loop_->StartTransfer([=](Client& client) -> absl::StatusOr<FileInfo> {
-    const LocalFile source = WrapDescriptor(descriptor, options);
+    const LocalFile source = LocalFile::FromDescriptor(descriptor, options.stop_token);
     ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
     return Upload(source, attributes, options).CreateFile(client, target, /*staging_key=*/"");
   });
@@ -244,7 +240,7 @@ Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, PublishOptio
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, FileWriter writer,
                                                     TransferOptions options) {
   return loop_->StartTransfer([=](Client& /*client*/) -> absl::StatusOr<FileInfo> {
-    const LocalFile source = WrapDescriptor(descriptor, options);
+    const LocalFile source = LocalFile::FromDescriptor(descriptor, options.stop_token);
     ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
     return Upload(source, attributes, options).WriteSequentially(writer);
   });

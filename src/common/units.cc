@@ -8,22 +8,23 @@
 
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-constexpr std::string_view kWhitespace = " \t\r\n";
-constexpr std::string_view kNumberCharacters = "0123456789._";
-constexpr std::string_view kPrefixLetters = "kmgtp";
+constexpr absl::string_view kNumberCharacters = "0123456789._";
+constexpr absl::string_view kPrefixLetters = "kmgtp";
 constexpr int kMaxDigitCount = 20;
 
 struct DurationUnit {
   // Separated by spaces. The first is used for formatting.
-  std::string_view names;
+  absl::string_view names;
   Duration duration;
 };
 
@@ -44,25 +45,12 @@ struct Decimal {
   absl::uint128 denominator = 1;
 };
 
-std::string_view TrimWhitespace(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(kWhitespace), text.size()));
-  return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
-}
-
-std::string ToLowercase(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
-
-bool ConsumeSuffix(std::string_view& text, std::string_view suffix) {
-  if (!text.ends_with(suffix)) return false;
-  text.remove_suffix(suffix.size());
-  return true;
-}
-
 // Removes the leading number, and the whitespace around it, from `text`.
-absl::StatusOr<Decimal> ConsumeNumber(std::string_view& text) {
-  text = TrimWhitespace(text);
-  const std::string_view number = text.substr(0, text.find_first_not_of(kNumberCharacters));
-  text = TrimWhitespace(text.substr(number.size()));
-  if (text.starts_with(',')) {
+absl::StatusOr<Decimal> ConsumeNumber(absl::string_view& text) {
+  text = absl::StripAsciiWhitespace(text);
+  const absl::string_view number = text.substr(0, text.find_first_not_of(kNumberCharacters));
+  text = absl::StripAsciiWhitespace(text.substr(number.size()));
+  if (absl::StartsWith(text, ",")) {
     return absl::InvalidArgumentError(
         "a comma is ambiguous; use a decimal point and no thousands separator");
   }
@@ -91,10 +79,10 @@ absl::StatusOr<uint64_t> ScaleNumber(Decimal value, uint64_t multiplier, uint64_
 }
 
 // Returns the multiplier of a lowercase SI or IEC prefix such as "", "k" or "mi".
-std::optional<uint64_t> FindPrefixMultiplier(std::string_view prefix) {
+std::optional<uint64_t> FindPrefixMultiplier(absl::string_view prefix) {
   if (prefix.empty()) return 1;
-  const uint64_t base = ConsumeSuffix(prefix, "i") ? 1024 : 1000;
-  if (prefix.size() != 1 || kPrefixLetters.find(prefix) == std::string_view::npos) {
+  const uint64_t base = absl::ConsumeSuffix(&prefix, "i") ? 1024 : 1000;
+  if (prefix.size() != 1 || kPrefixLetters.find(prefix) == absl::string_view::npos) {
     return std::nullopt;
   }
   uint64_t multiplier = base;
@@ -102,12 +90,13 @@ std::optional<uint64_t> FindPrefixMultiplier(std::string_view prefix) {
   return multiplier;
 }
 
-absl::StatusOr<uint64_t> ParseSizeValue(std::string_view text) {
+absl::StatusOr<uint64_t> ParseSizeValue(absl::string_view text) {
   ASSIGN_OR_RETURN(const Decimal number, ConsumeNumber(text));
-  const std::string unit = ToLowercase(text);
-  std::string_view prefix = unit;
-  const bool has_byte_suffix =
-      ConsumeSuffix(prefix, "bytes") || ConsumeSuffix(prefix, "byte") || ConsumeSuffix(prefix, "b");
+  const std::string unit = absl::AsciiStrToLower(text);
+  absl::string_view prefix = unit;
+  const bool has_byte_suffix = absl::ConsumeSuffix(&prefix, "bytes") ||
+                               absl::ConsumeSuffix(&prefix, "byte") ||
+                               absl::ConsumeSuffix(&prefix, "b");
   const std::optional<uint64_t> multiplier = FindPrefixMultiplier(prefix);
   if (!multiplier) {
     return absl::InvalidArgumentError("expected a unit such as B, kB, KiB, MB, MiB, GiB or TiB");
@@ -125,24 +114,26 @@ absl::StatusOr<uint64_t> ParseSizeValue(std::string_view text) {
 
 // Removes the trailing byte or bit symbol from the lowercase `unit`, and returns its size in bits.
 // `original_unit` has the original letter case, which distinguishes "MB/s" from "Mb/s".
-std::optional<uint64_t> ConsumeRateSymbol(std::string_view& unit, std::string_view original_unit) {
-  const bool has_ps_suffix =
-      !ConsumeSuffix(unit, "/s") && !ConsumeSuffix(unit, "/sec") && ConsumeSuffix(unit, "ps");
-  if (ConsumeSuffix(unit, "bits") || ConsumeSuffix(unit, "bit")) return 1;
-  if (ConsumeSuffix(unit, "bytes") || ConsumeSuffix(unit, "byte")) return 8;
-  if (!ConsumeSuffix(unit, "b")) return std::nullopt;
-  if (unit.ends_with('i')) return 8;
+std::optional<uint64_t> ConsumeRateSymbol(absl::string_view& unit,
+                                          absl::string_view original_unit) {
+  const bool has_ps_suffix = !absl::ConsumeSuffix(&unit, "/s") &&
+                             !absl::ConsumeSuffix(&unit, "/sec") &&
+                             absl::ConsumeSuffix(&unit, "ps");
+  if (absl::ConsumeSuffix(&unit, "bits") || absl::ConsumeSuffix(&unit, "bit")) return 1;
+  if (absl::ConsumeSuffix(&unit, "bytes") || absl::ConsumeSuffix(&unit, "byte")) return 8;
+  if (!absl::ConsumeSuffix(&unit, "b")) return std::nullopt;
+  if (absl::EndsWith(unit, "i")) return 8;
   if (original_unit[unit.size()] == 'B') {
-    return original_unit.ends_with("PS") ? std::nullopt : std::optional<uint64_t>(8);
+    return absl::EndsWith(original_unit, "PS") ? std::nullopt : std::optional<uint64_t>(8);
   }
   if (has_ps_suffix || absl::ascii_isupper(original_unit[0])) return 1;
   return std::nullopt;
 }
 
-absl::StatusOr<uint64_t> ParseRateValue(std::string_view text) {
+absl::StatusOr<uint64_t> ParseRateValue(absl::string_view text) {
   ASSIGN_OR_RETURN(Decimal number, ConsumeNumber(text));
-  const std::string unit = ToLowercase(text);
-  std::string_view prefix = unit;
+  const std::string unit = absl::AsciiStrToLower(text);
+  absl::string_view prefix = unit;
   const std::optional<uint64_t> symbol_bits = ConsumeRateSymbol(prefix, text);
   const std::optional<uint64_t> multiplier = FindPrefixMultiplier(prefix);
   if (!symbol_bits || !multiplier) {
@@ -153,26 +144,26 @@ absl::StatusOr<uint64_t> ParseRateValue(std::string_view text) {
   return ScaleNumber(number, *multiplier, std::numeric_limits<uint64_t>::max());
 }
 
-absl::StatusOr<Duration> FindDurationUnit(std::string_view text) {
-  const std::string name = ToLowercase(text);
+absl::StatusOr<Duration> FindDurationUnit(absl::string_view text) {
+  const std::string name = absl::AsciiStrToLower(text);
   for (const DurationUnit& unit : kDurationUnits) {
-    for (const absl::string_view unit_name : absl::StrSplit(std::string(unit.names), ' ')) {
+    for (const absl::string_view unit_name : absl::StrSplit(unit.names, ' ')) {
       if (unit_name == name) return unit.duration;
     }
   }
   return absl::InvalidArgumentError("expected a unit: ms, s, m, h, d or w");
 }
 
-absl::StatusOr<Duration> ParseDurationValue(std::string_view text) {
+absl::StatusOr<Duration> ParseDurationValue(absl::string_view text) {
   // Leaves room to add a duration to any current time without overflow.
   constexpr Duration kMaxDuration = 100 * 366 * 24h;
-  if (TrimWhitespace(text) == "0") return Duration::zero();
+  if (absl::StripAsciiWhitespace(text) == "0") return Duration::zero();
   Duration total{};
   do {
     ASSIGN_OR_RETURN(const Decimal number, ConsumeNumber(text));
-    const std::string_view unit_name = text.substr(0, text.find_first_of(kNumberCharacters));
+    const absl::string_view unit_name = text.substr(0, text.find_first_of(kNumberCharacters));
     text.remove_prefix(unit_name.size());
-    ASSIGN_OR_RETURN(const Duration unit, FindDurationUnit(TrimWhitespace(unit_name)));
+    ASSIGN_OR_RETURN(const Duration unit, FindDurationUnit(absl::StripAsciiWhitespace(unit_name)));
     ASSIGN_OR_RETURN(const uint64_t nanoseconds,
                      ScaleNumber(number, unit.count(), (kMaxDuration - total).count()));
     total += Duration(nanoseconds);
@@ -180,9 +171,9 @@ absl::StatusOr<Duration> ParseDurationValue(std::string_view text) {
   return total;
 }
 
-absl::StatusOr<double> ParseFractionValue(std::string_view text) {
+absl::StatusOr<double> ParseFractionValue(absl::string_view text) {
   ASSIGN_OR_RETURN(Decimal number, ConsumeNumber(text));
-  if (ConsumeSuffix(text, "%")) number.denominator *= 100;
+  if (absl::ConsumeSuffix(&text, "%")) number.denominator *= 100;
   if (!text.empty() || number.numerator > number.denominator) {
     return absl::InvalidArgumentError("expected a value from 0 to 1, or from 0% to 100%");
   }
@@ -190,8 +181,9 @@ absl::StatusOr<double> ParseFractionValue(std::string_view text) {
 }
 
 template <typename T>
-absl::StatusOr<T> AddInputToError(absl::StatusOr<T> result, std::string_view kind,
-                                  std::string_view text) {
+absl::StatusOr<T> ParseValue(absl::StatusOr<T> (*parse_text)(absl::string_view),
+                             std::string_view kind, std::string_view text) {
+  absl::StatusOr<T> result = parse_text({text.data(), text.size()});
   if (result.ok()) return result;
   return AddContext(result.status(), absl::StrFormat("invalid %s \"%.100s\"", kind, text));
 }
@@ -210,19 +202,19 @@ std::string FormatScaled(double value, double base, std::span<const std::string_
 }  // namespace
 
 absl::StatusOr<uint64_t> ParseSize(std::string_view text) {
-  return AddInputToError(ParseSizeValue(text), "size", text);
+  return ParseValue(ParseSizeValue, "size", text);
 }
 
 absl::StatusOr<uint64_t> ParseRate(std::string_view text) {
-  return AddInputToError(ParseRateValue(text), "rate", text);
+  return ParseValue(ParseRateValue, "rate", text);
 }
 
 absl::StatusOr<Duration> ParseDuration(std::string_view text) {
-  return AddInputToError(ParseDurationValue(text), "duration", text);
+  return ParseValue(ParseDurationValue, "duration", text);
 }
 
 absl::StatusOr<double> ParseFraction(std::string_view text) {
-  return AddInputToError(ParseFractionValue(text), "fraction", text);
+  return ParseValue(ParseFractionValue, "fraction", text);
 }
 
 std::string FormatSize(uint64_t bytes) {

@@ -83,8 +83,7 @@ class MasterStateTool {
           kAdministerMethod, leader_hint.value_or(members[attempt % members.size()].address),
           request, {.deadline = runtime_.GetTime() + 5s});
       const absl::Status& status = reply.status();
-      const bool is_retryable = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
-                                absl::IsUnknown(status);
+      const bool is_retryable = IsRetryable(status) || absl::IsUnknown(status);
       if (!is_retryable || runtime_.GetTime() >= deadline) co_return status;
       leader_hint = GetLeaderHint(status);
       co_await runtime_.Sleep(100ms);

@@ -3,6 +3,7 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "cli/status_report.h"
 #include "client/administration.h"
 #include "common/constants.h"
 #include "common/status.h"
@@ -21,7 +22,7 @@ constexpr Duration kDefaultStableDuration = 5s;
 std::optional<std::string> FindProblem(const proto::ClusterStatus& status) {
   if (!status.freeze_reason().empty()) return "the cluster is frozen: " + status.freeze_reason();
   for (const proto::ClusterStatus::Master& master : status.masters()) {
-    if (master.is_reachable() && master.is_recovered()) continue;
+    if (IsVoting(master)) continue;
     return "master " + master.name() + " is unreachable or has not caught up";
   }
   if (const uint32_t count = status.chunkservers().suspect(); count > 0) {
