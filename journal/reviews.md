@@ -250,3 +250,30 @@ Model-labelled, by a model that wrote neither change.
 |---|---|
 | The simulator's check for false deaths skips while the leader's log is stalled (549e148) | Sound. It keeps the time of its previous check, so a death is dated earlier only by the length of the stall |
 | The unpaced control checks saturation over the repair, not over the whole run (43f81ca) | Numerically easier (92 to 94% against 82 to 90%, with the same limit of 80%), but it is the condition that the control needs. Its assertion on the cap is unchanged |
+
+## Fifth review: structure
+
+Model-reviewed. Scripts checked the whole tree for the include graph, repeated runs of lines, symbols and Protobuf fields without
+a user, and the names and links in the manual. `common`, `s3`, the commands and nodes of `cli`, and the client's transfers,
+streams and sessions were also read. No bug that loses data or returns wrong bytes was found.
+
+Every include outside tests and benchmarks points down the table in `docs/architecture.md`. `s3` and `fuse` include no private
+client header; they take only utilities from `common` and `runtime/linux`.
+
+| Finding | Change |
+|---|---|
+| The RPC server kept counters for each team that only one test read | Removed. The test checks the metrics, and the team that a refusal names |
+| `units.cc` had its own trimming, lowercasing and suffix removal | Abseil's functions, which also accept a vertical tab or form feed as whitespace |
+| Whether a master votes, whether an error is retryable and the name of a bare descriptor were each written twice | One function each |
+| CMake skipped a missing subdirectory silently | It is an error |
+| No test covered the sync of a download | `test_download_survives_a_local_power_cut`. It fails without the sync of the file, and without that of the directory |
+| The cluster tests searched the logs for `check failed`, but `RACKFS_CHECK` prints `invariant violated` | The pattern has both |
+
+Judged and left:
+
+- **Two polynomial multiplications.** That of `common/crc32c.cc` has 32 bits and is on every read's path; that of the gateway
+  serves three polynomials of up to 64 bits.
+- **`AddHint` repeats the copy of the payloads in `AddContext`,** which is three lines.
+- **About a hundred function names are a bare verb,** such as `Stream::Read`. Most are methods whose class is the noun.
+- **A retryable error after an idempotent first step.** `background --set` exits with 75 if only its final status query fails,
+  and an S3 put of a key that ends in `/` can return 503 after it has created the directory. Repeating either is safe.
