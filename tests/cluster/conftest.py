@@ -14,7 +14,8 @@ from local_cluster import GIB, CommandLine, LocalCluster
 from loop_file_system import LoopFileSystem
 from s3_gateway import Gateway
 
-CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|[Cc]heck failed|terminate called")
+CRASH_PATTERN = re.compile(
+    r"Sanitizer|runtime error:|[Cc]heck failed|invariant violated|terminate called")
 
 
 def pytest_runtest_setup(item):
