@@ -155,6 +155,19 @@ class LocalCluster(CommandLine):
         return [(node, replica) for node, disk in zip(nodes, json.loads(result.stdout), strict=True)
                 for replica in disk["replicas"]]
 
+    def wait_for_sealed_replicas(self, path: str, offset: int) -> list[Path]:
+        """Returns the three files that hold byte `offset` of `path`, after their last rename."""
+        [chunk_id] = [extent["chunk_id"] for extent in self.get_report("locate", path)
+                      if 0 <= offset - extent["offset"] < extent["length"]]
+
+        def find_sealed_files() -> list[Path]:
+            files = [Path(node.data_directory, replica["path"])
+                     for node, replica in self.audit_disks()
+                     if replica["chunk_id"] == chunk_id and replica["is_sealed"]]
+            return files if len(files) == 3 else []
+
+        return wait_until(find_sealed_files)
+
     def find_underreplicated_chunks(self, paths: Iterable[str]) -> list[str]:
         """Returns the chunks of `paths` that the disks do not hold intact in three racks."""
         required_lengths: dict[str, int] = {}

@@ -9,7 +9,9 @@ def test_default_workloads_report_every_phase_and_remove_their_files(cluster):
                             "small_write", "small_read"]
     assert report["read_3"]["latency"]["count"] == 3
     assert report["write_1"]["bytes_per_second"] > 0
-    assert report["append"]["operations_per_second"] > 0
+    # The rate is rounded, so it is 0 if the only append takes more than 2 s.
+    assert (report["append"]["operations_per_second"] > 0
+            or report["append"]["latency"]["max_ms"] > 1000)
     assert cluster.list_names("/") == []
 
 

@@ -2,7 +2,6 @@
 
 import json
 import os
-from pathlib import Path
 
 import pytest
 
@@ -17,16 +16,7 @@ def replica_files(cluster):
     """Stores /file, and returns the three files that hold its byte DAMAGED_OFFSET."""
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
     cluster.write_file("/file", CONTENT)
-    [chunk_id] = [extent["chunk_id"] for extent in cluster.get_report("locate", "/file")
-                  if 0 <= DAMAGED_OFFSET - extent["offset"] < extent["length"]]
-
-    def find_sealed_files():
-        files = [Path(node.data_directory, replica["path"])
-                 for node, replica in cluster.audit_disks()
-                 if replica["chunk_id"] == chunk_id and replica["is_sealed"]]
-        return files if len(files) == 3 else None
-
-    return wait_until(find_sealed_files)
+    return cluster.wait_for_sealed_replicas("/file", DAMAGED_OFFSET)
 
 
 def flip_bit(replica_file, file_offset):

@@ -69,12 +69,15 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     page.wait_for_text("#headline", "every chunk is in three racks")
     wait_until(lambda: len(page.get_texts(".rack.live")) == 5)
 
+    # The page polls, so it can miss a repair at the full rate, which takes a few seconds.
+    cluster.run_command("background", "--set", "repair=5%")
     cluster.signal_nodes(rack=leader.rack)
 
     page.wait_for_text("#headline", "degraded")
     page.wait_for_text(".rack.down", leader.rack)
     wait_until(lambda: page.get_texts("#traffic .legend .orange") != ["repair 0 B/s"])
     page.save_screenshot("rack_loss")
+    cluster.run_command("background", "--set", "repair=100%")
     page.wait_for_text("#headline", "every chunk is in three racks")
     metrics = get_metrics(cluster.get_leader().http_address)
     assert metrics['rackfs_cluster_chunkservers{state="dead"}'] == 2

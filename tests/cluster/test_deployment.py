@@ -43,7 +43,8 @@ def test_replaced_disks_are_refilled_after_format(deployed_cluster):
         cluster.run_command("format", "--config", node.config_file, "--allow-root-file-system")
         cluster.start_node(node.name)
 
-    cluster.wait_until_healthy()
+    # The default of --for exceeds the time for which the stopped server still counts as live.
+    cluster.run_command("wait-healthy")
     assert cluster.find_underreplicated_chunks(["/file"]) == []
     assert cluster.read_file("/file") == CONTENT
 

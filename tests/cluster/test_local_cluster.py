@@ -58,7 +58,9 @@ def test_restart_keeps_data_addresses_and_settings(cluster):
     assert [node.address for node in cluster.get_nodes()] == addresses
     assert cluster.read_file("/before") == CONTENT
     cluster.write_file("/after", CONTENT)
-    assert len(cluster.get_report("locate", "/after")) == 3
+    # A writer that leaves a stalled chain uses an additional chunk.
+    assert max(extent["chunk_offset"] + extent["length"]
+               for extent in cluster.get_report("locate", "/after")) == MIB
     assert cluster.get_report("status")["scrub"]["period_seconds"] == 3600
 
 

@@ -1,7 +1,6 @@
 """Backup, restore and replacement of masters."""
 
 import shutil
-import socket
 from pathlib import Path
 
 from local_cluster import MIB, generate_bytes, wait_until
@@ -100,8 +99,8 @@ def test_one_surviving_master_recovers_cluster(cluster):
 def test_master_is_replaced_under_load(cluster):
     cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")
     old = cluster.get_leader()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    # No other socket can take the old master's port on another loopback address.
+    address = old.address.replace("127.0.0.1", "127.0.0.2")
     identity, separator, rest = Path(old.config_file).read_text().partition("masters = [")
     identity = identity.replace(f'http_address = "{old.http_address}"', "")
     (cluster.directory / "config/new.toml").write_text(

@@ -176,7 +176,9 @@ def test_dashboard_does_not_ask_another_host_for_the_key_without_https(cluster):
 def test_status_counts_a_faulty_disk_until_it_is_replaced(cluster):
     cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
     [node] = cluster.get_nodes(name="chunkserver4")
-    shutil.rmtree(node.data_directory)
+    # A running server can create its fence file again during the removal.
+    with cluster.pause_nodes(name=node.name):
+        shutil.rmtree(node.data_directory)
     cluster.write_file("/file", generate_bytes(32 * MIB))
 
     wait_until(lambda: b"Failed or unhealthy: 1 disk" in cluster.run_command("status"))

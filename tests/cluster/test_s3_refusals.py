@@ -8,7 +8,6 @@ import socket
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -140,8 +139,8 @@ def test_read_that_fails_midway_is_shorter_than_its_content_length(cluster):
     cluster.run_command("mkdir", "/bucket")
     cluster.write_file("/bucket/key", CONTENT)
     damaged_offset = 2 * MIB + 100
-    for node, replica in cluster.audit_disks():
-        with open(Path(node.data_directory, replica["path"]), "r+b") as file:
+    for replica_file in cluster.wait_for_sealed_replicas("/bucket/key", damaged_offset):
+        with open(replica_file, "r+b") as file:
             file.seek(file.read().index(CONTENT[damaged_offset:damaged_offset + 32]))
             file.write(bytes(32))
 
