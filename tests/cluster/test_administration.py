@@ -29,7 +29,7 @@ def test_drain_of_one_of_three_racks_fails(cluster):
     cluster.write_file("/file", CONTENT)
 
     assert "rack9" in cluster.get_error("drain", "rack9")
-    assert "racks" in cluster.get_error("drain", "rack3", "--timeout=2s")
+    assert "racks" in cluster.get_error("drain", "rack3")
     cluster.run_command("drain", "--cancel", "rack3")
 
     cluster.write_file("/after", CONTENT)

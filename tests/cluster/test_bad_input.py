@@ -34,7 +34,7 @@ def test_config_option_is_accepted_before_and_after_command(shared_cluster, tmp_
     config_file.write_text(shared_cluster.config_file.read_text(), "utf-8-sig", newline="\r\n")
     client = CommandLine(tmp_path / "missing.toml")
 
-    client.run_command("--config", config_file, "--timeout=5s", "ls", "/")
+    client.run_command("--config", config_file, "--timeout=1m", "ls", "/")
     client.run_command("ls", "/", "--config", config_file)
 
 

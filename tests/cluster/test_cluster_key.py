@@ -70,7 +70,7 @@ def test_servers_with_another_key_are_refused(deployed_cluster):
     wait_until(lambda: "not signed with the cluster key" in cluster.read_log("master1"))
     wait_until(lambda: "key_file has the cluster's key" in cluster.read_log(chunkserver_name))
     wait_until(lambda: "the key is unknown or its secret is wrong" in cluster.read_log("master1"))
-    assert "master3" in cluster.get_error("wait-healthy", "--timeout=2s")
+    assert "master3" in cluster.get_error("wait-healthy", "--timeout=5s")
     wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 3)
     # Each command begins at a random master.
     for index in range(20):

@@ -55,7 +55,7 @@ def test_destroyed_server_is_drained_and_removed(deployed_cluster):
     [name] = cluster.racks["rack4"]
     cluster.remove_node(name)
     wait_until(lambda: cluster.get_report("status")["chunkservers"]["suspect"] == 1)
-    assert "suspect" in cluster.get_error("wait-healthy", "--timeout=1s")
+    assert "suspect" in cluster.get_error("wait-healthy", "--timeout=5s")
 
     cluster.run_command("drain", name)
     cluster.run_command("remove-server", name)

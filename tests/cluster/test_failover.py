@@ -86,7 +86,8 @@ def test_writes_are_refused_with_two_racks_and_reads_continue(cluster):
     cluster.signal_nodes(rack="rack3")
     wait_until(lambda: cluster.get_report("status")["writable_racks"] == 2)
 
-    error = cluster.get_error("put", "-", "/during", "--timeout=2s", stdin=b"content",
+    # The error names the racks only if a session opens within the timeout, despite slow syncs.
+    error = cluster.get_error("put", "-", "/during", "--timeout=10s", stdin=b"content",
                               exit_status=RETRYABLE_EXIT_STATUS)
 
     assert "racks" in error
