@@ -275,5 +275,5 @@ Judged and left:
   serves three polynomials of up to 64 bits.
 - **`AddHint` repeats the copy of the payloads in `AddContext`,** which is three lines.
 - **About a hundred function names are a bare verb,** such as `Stream::Read`. Most are methods whose class is the noun.
-- **A retryable error after an idempotent first step.** `background --set` exits with 75 if only its final status query fails,
-  and an S3 put of a key that ends in `/` can return 503 after it has created the directory. Repeating either is safe.
+- **A retryable error after an idempotent first step.** An S3 put of a key that ends in `/` can return 503 after it has
+  created the directory. Repeating it is safe. `background --set` had the same defect, and now exits with another status than 75.

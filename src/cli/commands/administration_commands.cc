@@ -110,8 +110,14 @@ void AddBackgroundCommand(Command& root) {
       "--set", "Set repair, rebalance, scrub or deletion to a rate from 0% (paused) to 100%");
   SetClientAction(command, [&](Client& client) -> absl::Status {
     if (!rates.empty()) RETURN_IF_ERROR(UpdateBackgroundPolicy(client, rates));
-    ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, {}).Get());
-    PrintLine(FormatBackgroundPolicy(status.background_policy()));
+    const absl::StatusOr<proto::ClusterStatus> status = GetClusterStatus(client, {}).Get();
+    // A retryable error would claim that the command had no effect.
+    if (!status.ok() && !rates.empty()) {
+      return absl::AbortedError(absl::StrFormat("the rates are set, but reading them failed: %s",
+                                                status.status().ToString()));
+    }
+    RETURN_IF_ERROR(status.status());
+    PrintLine(FormatBackgroundPolicy(status->background_policy()));
     return absl::OkStatus();
   });
 }
