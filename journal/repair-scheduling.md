@@ -107,3 +107,40 @@ that the source's copysets average at most two chunks, as on the testbed. Fuller
 
 Raising the rate of running tasks when budget becomes free was also modelled. It gained 0.03 to 0.06 s at the first
 percentile, and was not built.
+
+## Idle time between tasks
+
+`test_rack_loss_is_invisible_to_clients_and_repaired_within_bound` (ten servers, 20 MB/s hosts, 1 MiB chunks) missed its bound in 2
+of 12 runs, by 0.12 and 0.27 s, while other tests kept the shared disk busy. On tmpfs it passed 24 of 24, with margins of 0.21 to
+0.61 s. A trace showed about twelve tasks for each host. Each left its links idle for its start command (2 to 46 ms) and for its last
+sync and reply (up to 44 ms).
+
+The model, with 256 chunks and 300 seeds, gives these ratios as median / 98th percentile. The last column is the testbed at four
+times its rates, with 1,600 chunks and 100 seeds.
+
+| Variant | Task latency 8 ms | 30 ms | 60 ms | Testbed, 60 ms |
+|---|---|---|---|---|
+| A task lasts a quarter of the backlog (unchanged) | 1.14 / 1.23 | 1.21 / 1.29 | 1.30 / 1.38 | 1.25 / 1.31 |
+| A third | 1.14 / 1.23 | 1.20 / 1.28 | 1.27 / 1.36 | 1.24 / 1.29 |
+| Half | 1.17 / 1.26 | 1.21 / 1.30 | 1.26 / 1.35 | 1.23 / 1.27 |
+| Half, and short tasks at down to a quarter of the rate | 1.18 / 1.26 | 1.21 / 1.29 | 1.27 / 1.35 | 1.20 / 1.26 |
+
+I expected longer tasks to remove the loss. They trade it for an uneven end, so none of these was kept.
+
+| Option | Verdict |
+|---|---|
+| Release hosts and disks at the nominal end | Not built. Tasks would pile up on a slow server |
+| Log the next task early, and hold its request until the budget is free | Not built. It needs a second budget, and a late task blocks free resources |
+| Start every task's limiter 20 ms in the past | Not built. It adds 2% to a window, and saturated uplinks already peak at 24.7% |
+| **Let a short task run 25% faster, if its uplinks have room** | Chosen. The hosts' and disks' token buckets hold exactly the idle time, up to 50 ms, and still enforce their windows |
+
+Eight pairs of simultaneous runs on the busy disk had margins of 0.28 to 0.75 s (median 0.62) with the headroom, and 0.12 to 0.47 s
+(median 0.41) without it. In the simulator, with one seed, the time beyond the bound in seconds was:
+
+| Mean sync latency of every disk | 1 ms | 10 ms | 20 ms | 30 ms | 50 ms |
+|---|---|---|---|---|---|
+| Without headroom | -0.41 | -0.31 | 0.09 | 0.49 | 1.50 |
+| With it | -0.81 | -0.71 | -0.41 | 0.19 | 1.00 |
+
+The peak on a link was 22.7% in all ten. With 1 MiB chunks, syncs of 30 ms still miss the bound, and a repair that the uplinks
+limit gains nothing.

@@ -47,8 +47,9 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
       disk_(disk),
       request_(request),
       deadline_(deadline),
-      request_limiter_(server.runtime,
-                       GetRepairRateLimit(server.options.settings, request.bytes_per_second())),
+      request_limiter_(server.runtime, GetRepairRateLimit(server.options.settings,
+                                                          request.bytes_per_second() +
+                                                              request.headroom_bytes_per_second())),
       // A slow request gets small records, so that it holds little of the buffer budget.
       record_bytes_(std::min(
           disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),

@@ -29,6 +29,16 @@ TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfHosts) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfHostsDespiteSlowSyncs) {
+  StartWithBandwidth({.host_bandwidth = 20'000'000});
+  for (const ServerNode& node : cluster_->GetNodes()) {
+    node.disks.front()->GetConditions().sync_latency = 20ms;
+  }
+  EXPECT_LE(MeasureRackRepair(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
 TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfUplinks) {
   StartWithBandwidth(kSlowUplinks);
   EXPECT_LE(MeasureRackRepair(), 0);

@@ -54,6 +54,28 @@ void BandwidthBudget::ReleaseRate(const ResourceList& resources, uint64_t bytes_
   for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
 }
 
+bool BandwidthBudget::ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
+  const ResourceList uplinks = SelectUplinks(resources);
+  if (GetAvailableRate(uplinks, /*fraction=*/0.5) < bytes_per_second) return false;
+  for (const Resource& uplink : uplinks) reserved_rates_[uplink.id] += bytes_per_second;
+  return true;
+}
+
+void BandwidthBudget::ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
+  for (const Resource& uplink : SelectUplinks(resources)) {
+    reserved_rates_[uplink.id] -= bytes_per_second;
+  }
+}
+
+ResourceList BandwidthBudget::SelectUplinks(ResourceList resources) {
+  const auto others = std::ranges::remove_if(resources, [](const Resource& resource) {
+    const auto kind = static_cast<Kind>(resource.id % static_cast<uint32_t>(Kind::kCount));
+    return kind != Kind::kRackOut && kind != Kind::kRackIn;
+  });
+  resources.erase(others.begin(), others.end());
+  return resources;
+}
+
 Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
   const auto make_resource = [&](uint32_t index, uint64_t bandwidth) {
     const double fraction = kind == Kind::kDisk ? kDiskFraction : kLinkFraction;

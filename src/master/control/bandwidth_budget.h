@@ -50,11 +50,17 @@ class BandwidthBudget {
   void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
   void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
 
+  // Adds `bytes_per_second` to a reservation, only on the uplinks among its `resources`. Returns
+  // false, without effect, if that would take one of them above half of its capacity.
+  bool ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
+  void ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
+
   size_t GetReservationCount() const { return reservation_count_; }
 
  private:
   enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
 
+  static ResourceList SelectUplinks(ResourceList resources);
   Resource GetResource(Kind kind, DiskIndex disk) const;
 
   const DiskCatalog& catalog_;

@@ -13,6 +13,11 @@ constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
 
+// Longer tasks lose too little time to their log commands and syncs to need headroom.
+constexpr Duration kMaxHeadroomTaskDuration = 2s;
+
+uint64_t ComputeHeadroom(uint64_t bytes_per_second) { return bytes_per_second / 4; }
+
 Duration GetTaskTimeout(const RepairTask& task) {
   return GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second);
 }
@@ -86,7 +91,18 @@ void RepairDispatcher::BeginTask(const RepairTask& task) {
   for (const ChunkId chunk_id : task.chunk_ids) dependencies_.tracker.BeginTask(chunk_id);
 }
 
+void RepairDispatcher::ReserveHeadroom(RepairTask& task) {
+  // Chunkservers enforce only the whole cap, not an operator's fraction of it.
+  if (GetRateFractions()[static_cast<size_t>(task.request.priority)] < 1) return;
+  if (task.GetNominalDuration() > kMaxHeadroomTaskDuration) return;
+  const uint64_t headroom = ComputeHeadroom(task.bytes_per_second);
+  if (dependencies_.budget.ReserveHeadroom(task.resources, headroom)) {
+    task.headroom_bytes_per_second = headroom;
+  }
+}
+
 void RepairDispatcher::ReleaseBudget(const RepairTask& task) {
+  dependencies_.budget.ReleaseHeadroom(task.resources, task.headroom_bytes_per_second);
   dependencies_.budget.ReleaseRate(task.resources, task.bytes_per_second);
   RequestPass();
 }
@@ -112,6 +128,7 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
     co_return;
   }
   owned_task_ids_.insert(*task_id);
+  ReserveHeadroom(task);
   const OutcomesByChunk outcomes = co_await RequestCopies(task, *task_id);
   ReleaseBudget(task);
   co_await LogTaskEnd(*task_id, outcomes);
@@ -127,6 +144,7 @@ Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, Lo
   request.set_disk_id(context_.GetDiskId(*task.destination));
   request.set_placement_log_index(context_.AddEpochToIndex(task_id));
   request.set_bytes_per_second(task.bytes_per_second);
+  request.set_headroom_bytes_per_second(task.headroom_bytes_per_second);
   const auto& logged_tasks = context_.GetState().GetRepairTasks();
   if (const auto logged_task = logged_tasks.find(task_id); logged_task != logged_tasks.end()) {
     for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
@@ -228,7 +246,9 @@ void RepairDispatcher::AdoptLoggedTasks() {
     RepairTask task = {
         .destination = servers.FindDisk(logged_task.disk_id()),
         .chunk_ids = {logged_task.chunk_ids().begin(), logged_task.chunk_ids().end()},
-        .bytes_per_second = logged_task.bytes_per_second()};
+        // Headroom is not logged, so every task may have it.
+        .bytes_per_second =
+            logged_task.bytes_per_second() + ComputeHeadroom(logged_task.bytes_per_second())};
     for (const DiskId disk_id : logged_task.source_disk_ids()) {
       if (const auto source = servers.FindDisk(disk_id)) task.sources.push_back(*source);
     }

@@ -38,6 +38,8 @@ class RepairDispatcher {
   Task<> RunPass();
   RepairScheduler::RateFractions GetRateFractions() const;
   void BeginTask(const RepairTask& task);
+  // Lets a short copy recover the time for which its hosts and disks were idle since the last one.
+  void ReserveHeadroom(RepairTask& task);
   void ReleaseBudget(const RepairTask& task);
   void EndTask(const RepairTask& task, const OutcomesByChunk& outcomes);
 

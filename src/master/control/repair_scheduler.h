@@ -23,6 +23,8 @@ struct RepairTask {
   // Reserved on each of `resources`. The caller releases it when the task has ended.
   uint64_t bytes_per_second = 0;
   ResourceList resources;
+  // Reserved in addition on the uplinks among `resources`.
+  uint64_t headroom_bytes_per_second = 0;
 
   Duration GetNominalDuration() const {
     return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));

@@ -93,6 +93,22 @@ TEST_F(RepairSchedulerTest, BatchesSmallChunksAndSplitsTheLinkOfASharedHost) {
   EXPECT_THAT(tasks[0].chunk_ids, SizeIs(5));
 }
 
+TEST_F(RepairSchedulerTest, HeadroomTakesAtMostHalfOfAnUplinkAndNothingOfAHost) {
+  const ResourceList resources = budget_.ListResources({0}, 1);
+  const ResourceList uplink = {budget_.ListOutgoingResources(0).back()};
+  const uint64_t host_rate = budget_.GetAvailableRate(resources, 1);
+  const uint64_t headroom = uplink[0].capacity / 2 - 1000;
+  budget_.ReserveRate(resources, 1000);
+
+  EXPECT_FALSE(budget_.ReserveHeadroom(resources, headroom + 1));
+  EXPECT_TRUE(budget_.ReserveHeadroom(resources, headroom));
+  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), 0);
+  EXPECT_EQ(budget_.GetAvailableRate(resources, 1), host_rate - 1000);
+
+  budget_.ReleaseHeadroom(resources, headroom);
+  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), headroom);
+}
+
 TEST(RepairTailTest, FewChunksOnSharedHostsMeetTheBoundDespiteSlowDispatch) {
   ClusterModel::Options options = {
       .rack_sizes = std::vector<size_t>(12, 6),
