@@ -46,3 +46,17 @@ comes near the 6 to 7 GB/s at which the library now reads tmpfs. `bench/tradeoff
 
 Three replicas of 100 GB do not fit this machine, so `bench/tradeoffs.py large` keeps them on zram and uses compressible data.
 It checks correctness and memory at that size. Its rates say nothing about rackfs.
+
+## A race between the transfer thread and `exit`
+
+The thread of a transfer is detached, and uses OpenSSL if it borrows the event loop. OpenSSL frees a thread's state when that
+thread exits, and its global state in `exit`, without synchronizing the two. ThreadSanitizer reported this in 1 of 1,826
+commands that ran while servers were terminated at random. The thread now calls `OPENSSL_thread_stop` before it sets its result.
+
+The window is too short for a test of `rackfs`: delays of the thread's exit reproduced nothing in 360 runs of `put`. A separate
+program, whose detached thread exits within 256 µs of the return from `main`, shows it:
+
+| Failures in 300 runs | Without the call | With it |
+|---|---|---|
+| ThreadSanitizer | 221 reports | 0 |
+| No sanitizer | One abort and one segmentation fault | 0 |

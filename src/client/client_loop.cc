@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include <openssl/crypto.h>
+
 namespace rackfs {
 
 void ClientLoop::Stop() {
@@ -37,6 +39,9 @@ Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(
       Client client(std::move(loop), /*owns_loop=*/false);
       result = std::exchange(transfer, nullptr)(client);
     }
+    // Otherwise the thread would free its OpenSSL state as it exits, concurrently with the cleanup
+    // that OpenSSL runs in exit().
+    OPENSSL_thread_stop();
     source.SetResult(std::move(result));
   }).detach();
   return future;
