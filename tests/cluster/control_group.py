@@ -7,7 +7,6 @@ from pathlib import Path
 
 CGROUP_ROOT = Path("/sys/fs/cgroup")
 IS_VERSION_2 = (CGROUP_ROOT / "cgroup.controllers").exists()
-CPU_PERIOD_MICROSECONDS = 20_000
 
 
 def can_create_groups():
@@ -31,17 +30,17 @@ class ControlGroups:
         for name, value in [*values.items(), *(("cgroup.procs", pid) for pid in pids)]:
             (directory / name).write_text(str(value))
 
-    def limit_cpu(self, pids, core_fraction, cores):
+    def limit_cpu(self, pids, core_fraction, cores, period_microseconds=20_000):
         """Confines the processes to `cores` and to one quota, which a high weight guarantees."""
         for pid in pids:
             for thread in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread.name), cores)
-        quota = round(core_fraction * CPU_PERIOD_MICROSECONDS)
+        quota = round(core_fraction * period_microseconds)
         self.create_group("cpu", pids, {
-            "cpu.max": f"{quota} {CPU_PERIOD_MICROSECONDS}", "cpu.weight": 10_000
+            "cpu.max": f"{quota} {period_microseconds}", "cpu.weight": 10_000
         } if IS_VERSION_2 else {
-            "cpu.cfs_period_us": CPU_PERIOD_MICROSECONDS, "cpu.cfs_quota_us": quota,
+            "cpu.cfs_period_us": period_microseconds, "cpu.cfs_quota_us": quota,
             "cpu.shares": 100_000})
 
     def limit_disk(self, pid, directory, bytes_per_second):

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import statistics
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,8 +17,8 @@ from local_cluster import GIB, KIB, MIB
 pytestmark = [pytest.mark.root, pytest.mark.timed,
               pytest.mark.skipif(not can_create_groups(), reason="needs writable cgroups")]
 
-# The masters share a quota on one core, and the load generator has the other cores.
-MASTER_CORE, *GENERATOR_CORES = sorted(os.sched_getaffinity(0), reverse=True)
+# With equal periods, one cluster would run directly after the other for the whole test.
+QUOTA_PERIODS_MICROSECONDS = [19_800, 20_200]
 MASTER_CORE_FRACTIONS = {"stat": 0.1, "update": 0.3}
 DISK_BYTES_PER_SECOND = 40 * MIB
 CHUNKSERVER_MEMORY_LIMIT = 64 * MIB
@@ -27,6 +28,7 @@ MAX_LATENCY_MS = 8000
 # Two teams flood, through 16 clients and through 2. The fair share is a half.
 MIN_CONTENDED_SHARE = 0.35
 FLOOD_PHASES = ["overload", "contention"]
+NORMAL_PHASES = ["before", "recovery", "after"]
 TEAMS = ["flooding", "steady"]
 
 
@@ -55,12 +57,20 @@ def reference_cluster(second_cluster, create_file_system, control_groups):
     second_cluster.stop_nodes()
 
 
+def count_device_interrupts(core):
+    header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
+    column_index = 1 + header.index(f"CPU{core}")
+    return sum(int(row[column_index]) for row in rows if row[0].rstrip(":").isdigit())
+
+
 def get_peak_memory_bytes(node):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) * KIB
 
 
-def time_commands(cluster, benchmark):
+def time_commands(cluster, benchmark, cores):
     """Writes and reads as a third team until `benchmark` ends, and returns the longest time."""
+    # The commands inherit the affinity of this thread, and would evict the masters' cached data.
+    os.sched_setaffinity(0, cores)
     durations = []
     while benchmark.poll() is None:
         content = str(len(durations)).encode()
@@ -72,22 +82,26 @@ def time_commands(cluster, benchmark):
     return max(durations)
 
 
-def check_overload(cluster, control_groups, operation, reference_cluster=None):
-    options = ["--reference-config", reference_cluster.config_file] if reference_cluster else []
+def check_overload(cluster, control_groups, operation, generator_cores, reference_cluster=None):
+    options = (["--reference-config", reference_cluster.config_file, "--duration=9s"]
+               if reference_cluster else [])
     nodes = cluster.get_nodes()
     initial_memory = [get_peak_memory_bytes(node) for node in nodes]
     with cluster.start_command("bench", "overload", operation, *options, "--json",
                                stdout=subprocess.PIPE) as benchmark:
-        control_groups.limit_cpu([benchmark.pid], len(GENERATOR_CORES), GENERATOR_CORES)
+        control_groups.limit_cpu([benchmark.pid], len(generator_cores), generator_cores)
         with ThreadPoolExecutor() as executor:
             # The commands use part of the capacity, so the reference cluster runs them too.
-            command_seconds, *_ = executor.map(lambda target: time_commands(target, benchmark),
-                                               filter(None, [cluster, reference_cluster]))
+            command_seconds, *_ = executor.map(
+                lambda target: time_commands(target, benchmark, generator_cores),
+                filter(None, [cluster, reference_cluster]))
         report = json.loads(benchmark.stdout.read())
     memory_growth = max(get_peak_memory_bytes(node) - initial_bytes
                         for node, initial_bytes in zip(nodes, initial_memory))
-    capacities = [report["capacity_per_second"],
-                  *(report[phase]["capacity_per_second"] for phase in FLOOD_PHASES)]
+    capacities = {phase: report[phase]["capacity_per_second"]
+                  for phase in FLOOD_PHASES + NORMAL_PHASES}
+    normal_capacity = statistics.mean([report["capacity_per_second"],
+                                       *(capacities[phase] for phase in NORMAL_PHASES)])
     print(f"capacities={capacities} memory_growth_mib={memory_growth // MIB} "
           f"command_seconds={command_seconds:.2f}")
     for phase in ["before", *FLOOD_PHASES, "recovery", "after"]:
@@ -102,8 +116,8 @@ def check_overload(cluster, control_groups, operation, reference_cluster=None):
         assert max(team[outcome]["max_ms"] or 0 for team in teams
                    for outcome in ["successes", "refusals"]) < MAX_LATENCY_MS
         goodput = sum(team["goodput_per_second"] for team in teams)
-        assert report[phase]["capacity_per_second"] > 0.5 * report["capacity_per_second"]
-        assert goodput > 0.9 * report[phase]["capacity_per_second"]
+        assert capacities[phase] > 0.5 * normal_capacity
+        assert goodput > 0.9 * capacities[phase]
     steady = report["overload"]["steady"]
     assert steady["refusals"]["count"] <= 0.01 * steady["successes"]["count"]
     goodputs = [report["contention"][team]["goodput_per_second"] for team in TEAMS]
@@ -121,14 +135,16 @@ def check_overload(cluster, control_groups, operation, reference_cluster=None):
 def test_masters_refuse_quickly_and_keep_goodput(cluster, reference_cluster, control_groups,
                                                  operation):
     """The speed of a core drifts, so equal masters on that core measure the capacity meanwhile."""
-    for confined_cluster in [cluster, reference_cluster]:
+    # The kernel can charge an interrupt to the running process, and so to the masters' quota.
+    master_core, *generator_cores = sorted(os.sched_getaffinity(0), key=count_device_interrupts)
+    for confined_cluster, period in zip([cluster, reference_cluster], QUOTA_PERIODS_MICROSECONDS):
         control_groups.limit_cpu([node.pid for node in confined_cluster.get_nodes(role="master")],
-                                 MASTER_CORE_FRACTIONS[operation], [MASTER_CORE])
-    check_overload(cluster, control_groups, operation, reference_cluster)
+                                 MASTER_CORE_FRACTIONS[operation], [master_core], period)
+    check_overload(cluster, control_groups, operation, generator_cores, reference_cluster)
 
 
 @pytest.mark.parametrize("operation", ["read", "write"])
 def test_chunkservers_refuse_quickly_and_keep_goodput(cluster, control_groups, operation):
     for node in cluster.get_nodes(role="chunkserver"):
         control_groups.limit_disk(node.pid, node.data_directory, DISK_BYTES_PER_SECOND)
-    check_overload(cluster, control_groups, operation)
+    check_overload(cluster, control_groups, operation, sorted(os.sched_getaffinity(0))[:-1])

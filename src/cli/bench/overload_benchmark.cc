@@ -1,6 +1,8 @@
 #include "cli/bench/overload_benchmark.h"
 
 #include <algorithm>
+#include <atomic>
+#include <deque>
 #include <future>
 #include <latch>
 #include <map>
@@ -21,13 +23,18 @@ constexpr double kFloodLoad = 10;
 // A flood uses more clients if one thread would have to generate more than this.
 constexpr double kArrivalsPerClientSecond = 100'000;
 
-// The closed loop keeps at least this many operations pending, and enough for this latency.
+// The closed loop keeps at least this many operations pending, and enough for this latency. With
+// fewer, its batches are smaller and it underestimates the capacity.
 constexpr double kMinMetadataPendingCount = 2048;
 constexpr double kMinDataPendingCount = 64;
 constexpr Duration kSaturatedLatency = 200ms;
 
 constexpr Duration kWarmUpDuration = 500ms;
 constexpr Duration kRecoveryDuration = 5s;
+
+// The offered load follows the reference cluster's throughput over this many samples.
+constexpr Duration kSampleInterval = 100ms;
+constexpr size_t kSampleCount = 10;
 
 // Bounds the memory of the records.
 constexpr double kMaxFloodOperationCount = 3e7;
@@ -47,12 +54,6 @@ struct Phase {
   TimePoint start_time;
   Duration duration;
   std::array<TeamLoad, kOverloadTeamNames.size()> loads;
-};
-
-struct SaturatedLoad {
-  double operations_per_second;
-  // The pending operations that saturate the cluster.
-  double pending_count;
 };
 
 Task<> RunClientTask(Task<> task, std::latch& completion) {
@@ -90,24 +91,33 @@ Json SummarizePhase(const std::vector<OperationRecord>& records, TimePoint start
           {"failure_count", latencies[kFailure].size()}};
 }
 
-// Gives each team half of `pending_count`. `client` and `phases` must outlive the task.
+double ComputePendingCount(OverloadOperation operation, double capacity) {
+  return std::max(TransfersData(operation) ? kMinDataPendingCount : kMinMetadataPendingCount,
+                  capacity * ToSeconds(kSaturatedLatency));
+}
+
+// Gives each team half of the pending operations. The arguments must outlive the task.
 Task<> SaturateCluster(OverloadClient& client, size_t team_index, size_t client_index,
-                       const std::vector<Phase>& phases, double pending_count) {
+                       const std::vector<Phase>& phases, OverloadOperation operation,
+                       const std::atomic<double>& capacity) {
   for (const Phase& phase : phases) {
-    const double queue_depth =
-        pending_count / 2 * phase.loads[team_index].GetClientShare(client_index);
+    const double share = phase.loads[team_index].GetClientShare(client_index) / 2;
+    if (share == 0) continue;
+    const std::function<uint64_t()> get_queue_depth = [&] {
+      return static_cast<uint64_t>(std::ceil(share * ComputePendingCount(operation, capacity)));
+    };
     co_await client.GetRuntime().SleepUntil(phase.start_time);
-    co_await client.RunClosedLoop(static_cast<uint64_t>(std::ceil(queue_depth)),
-                                  phase.start_time + phase.duration);
+    co_await client.RunClosedLoop(get_queue_depth, phase.start_time + phase.duration);
   }
 }
 
 absl::StatusOr<std::vector<OperationRecord>> RunClosedLoops(const OverloadTeams& teams,
                                                             const std::vector<Phase>& phases,
-                                                            double pending_count) {
+                                                            OverloadOperation operation,
+                                                            const std::atomic<double>& capacity) {
   RETURN_IF_ERROR(
       RunOnClients(teams, [&](OverloadClient& client, size_t team_index, size_t client_index) {
-        return SaturateCluster(client, team_index, client_index, phases, pending_count);
+        return SaturateCluster(client, team_index, client_index, phases, operation, capacity);
       }));
   std::vector<OperationRecord> records = TakeTeamRecords(teams.front());
   std::ranges::copy(TakeTeamRecords(teams.back()), back_inserter(records));
@@ -115,39 +125,61 @@ absl::StatusOr<std::vector<OperationRecord>> RunClosedLoops(const OverloadTeams&
 }
 
 absl::Status RunOpenLoops(const OverloadTeams& teams, const std::vector<Phase>& phases,
-                          double capacity) {
+                          const std::atomic<double>& capacity) {
   return RunOnClients(teams, [&](OverloadClient& client, size_t team_index, size_t client_index) {
     std::vector<ArrivalInterval> intervals;
     for (const Phase& phase : phases) {
       const TeamLoad& load = phase.loads[team_index];
       intervals.push_back({phase.start_time + phase.duration,
-                           capacity * load.capacity_multiple * load.GetClientShare(client_index)});
+                           load.capacity_multiple * load.GetClientShare(client_index)});
     }
-    return client.RunOpenLoop(std::move(intervals));
+    return client.RunOpenLoop(std::move(intervals), capacity);
   });
 }
 
+uint64_t CountSuccesses(const OverloadTeams& teams) {
+  uint64_t count = 0;
+  for (const OverloadTeam& team : teams) {
+    for (const auto& client : team) count += client->GetSuccessCount();
+  }
+  return count;
+}
+
+// Keeps `capacity` at the recent throughput of `reference_teams`, if any, until `load` has ended.
+void TrackCapacity(const OverloadTeams& reference_teams, const std::future<absl::Status>& load,
+                   std::atomic<double>& capacity) {
+  std::deque<std::pair<TimePoint, uint64_t>> samples;
+  do {
+    const TimePoint now = std::chrono::steady_clock::now();
+    const uint64_t count = CountSuccesses(reference_teams);
+    samples.emplace_back(now, count);
+    if (samples.size() <= kSampleCount) continue;
+    const auto [first_time, first_count] = samples.front();
+    samples.pop_front();
+    if (count > first_count) {
+      capacity = static_cast<double>(count - first_count) / ToSeconds(now - first_time);
+    }
+  } while (load.wait_for(kSampleInterval) == std::future_status::timeout);
+}
+
 absl::StatusOr<double> MeasureThroughput(const OverloadTeams& teams, uint64_t flooding_client_count,
-                                         double pending_count, Duration duration) {
+                                         OverloadOperation operation, double estimate,
+                                         Duration duration) {
   const Phase phase = {.start_time = std::chrono::steady_clock::now(),
                        .duration = kWarmUpDuration + duration,
                        .loads = {TeamLoad{.client_count = flooding_client_count},
                                  TeamLoad{.client_count = kPrimaryClientCount}}};
-  ASSIGN_OR_RETURN(const auto records, RunClosedLoops(teams, {phase}, pending_count));
+  const std::atomic<double> capacity = estimate;
+  ASSIGN_OR_RETURN(const auto records, RunClosedLoops(teams, {phase}, operation, capacity));
   return ComputeGoodput(records, phase.start_time + kWarmUpDuration, duration);
 }
 
-absl::StatusOr<SaturatedLoad> MeasureCapacity(const OverloadTeams& teams,
-                                              OverloadOperation operation, Duration duration) {
-  const double min_count =
-      TransfersData(operation) ? kMinDataPendingCount : kMinMetadataPendingCount;
+absl::StatusOr<double> MeasureCapacity(const OverloadTeams& teams, OverloadOperation operation,
+                                       Duration duration) {
   // This estimate also opens the connections and sessions of all clients.
-  ASSIGN_OR_RETURN(const double estimate,
-                   MeasureThroughput(teams, teams.front().size(), min_count, kWarmUpDuration));
-  const double pending_count = std::max(min_count, estimate * ToSeconds(kSaturatedLatency));
-  ASSIGN_OR_RETURN(const double rate,
-                   MeasureThroughput(teams, kPrimaryClientCount, pending_count, duration));
-  return SaturatedLoad{rate, pending_count};
+  ASSIGN_OR_RETURN(const double estimate, MeasureThroughput(teams, teams.front().size(), operation,
+                                                            /*estimate=*/0, kWarmUpDuration));
+  return MeasureThroughput(teams, kPrimaryClientCount, operation, estimate, duration);
 }
 
 std::vector<Phase> PlanPhases(double capacity, uint64_t client_count, Duration duration) {
@@ -199,9 +231,8 @@ absl::Status RunOverloadPhases(const OverloadTeams& teams, const OverloadTeams& 
   // The two clusters can share a machine, so the reference cluster is busy in every measurement.
   auto reference_warm_up = std::async(std::launch::async, MeasureCapacity,
                                       std::cref(reference_teams), operation, duration / 3);
-  ASSIGN_OR_RETURN(const SaturatedLoad capacity, MeasureCapacity(teams, operation, duration / 3));
+  ASSIGN_OR_RETURN(const double rate, MeasureCapacity(teams, operation, duration / 3));
   RETURN_IF_ERROR(reference_warm_up.get().status());
-  const double rate = capacity.operations_per_second;
   report["capacity_per_second"] = std::round(rate);
   if (rate == 0 || kFloodLoad * rate * ToSeconds(duration) > kMaxFloodOperationCount) {
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -210,9 +241,12 @@ absl::Status RunOverloadPhases(const OverloadTeams& teams, const OverloadTeams& 
   }
 
   const std::vector<Phase> phases = PlanPhases(rate, teams.front().size(), duration);
+  std::atomic<double> capacity = rate;
   auto reference_run = std::async(std::launch::async, RunClosedLoops, std::cref(reference_teams),
-                                  phases, capacity.pending_count);
-  absl::Status status = RunOpenLoops(teams, phases, rate);
+                                  std::cref(phases), operation, std::cref(capacity));
+  auto load = std::async(std::launch::async, RunOpenLoops, std::cref(teams), std::cref(phases),
+                         std::cref(capacity));
+  TrackCapacity(reference_teams, load, capacity);
   ASSIGN_OR_RETURN(const std::vector<OperationRecord> reference_records, reference_run.get());
   for (const Phase& phase : phases) {
     report[phase.name]["capacity_per_second"] =
@@ -227,7 +261,7 @@ absl::Status RunOverloadPhases(const OverloadTeams& teams, const OverloadTeams& 
           SummarizePhase(records, phase.start_time, phase.duration);
     }
   }
-  return status;
+  return load.get();
 }
 
 }  // namespace rackfs

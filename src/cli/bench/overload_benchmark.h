@@ -25,7 +25,8 @@ absl::Status RunOnClients(const OverloadTeams& teams,
 
 // Measures the capacity, offers the load of each phase, and adds the results to `report`.
 // `reference_teams` are either empty or equal clients of an equal cluster, which they saturate
-// meanwhile to measure the capacity of each phase. `duration` is that of the first flood.
+// meanwhile to measure the capacity; the offered load then follows that measurement. `duration` is
+// that of the first flood.
 absl::Status RunOverloadPhases(const OverloadTeams& teams, const OverloadTeams& reference_teams,
                                OverloadOperation operation, Duration duration, Json& report);
 

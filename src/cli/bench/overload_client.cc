@@ -30,13 +30,18 @@ OverloadClient::OverloadClient(const ClientConfig& config, std::string path, Buf
       content_(std::move(content)),
       client_(GetRuntime(), config) {}
 
-Task<> OverloadClient::RunClosedLoop(uint64_t queue_depth, TimePoint end_time) {
+Task<> OverloadClient::RunClosedLoop(const std::function<uint64_t()>& get_queue_depth,
+                                     TimePoint end_time) {
   TaskGroup group(GetRuntime());
-  for (uint64_t count = 0; count < queue_depth; ++count) group.Spawn(RepeatOperation(end_time));
+  while (status_.ok() && GetRuntime().GetTime() < end_time && !stop_token_.stop_requested()) {
+    group.Spawn(RecordOperationWithBackoff());
+    co_await group.WaitForCapacity(get_queue_depth());
+  }
   co_await group.Join();
 }
 
-Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
+Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals,
+                                   const std::atomic<double>& capacity) {
   Runtime& runtime = GetRuntime();
   std::mt19937_64 random(std::random_device{}());
   TaskGroup group(runtime);
@@ -44,8 +49,8 @@ Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
   uint64_t arrival_count = 0;
   for (const ArrivalInterval& interval : intervals) {
     std::exponential_distribution<double> gap;
-    while (interval.operations_per_second > 0 && !stop_token_.stop_requested() &&
-           (time += FromSeconds(gap(random) / interval.operations_per_second)) <
+    while (interval.capacity_multiple > 0 && !stop_token_.stop_requested() &&
+           (time += FromSeconds(gap(random) / (interval.capacity_multiple * capacity))) <
                interval.end_time) {
       if (time > runtime.GetTime()) co_await runtime.SleepUntil(time);
       if (++arrival_count % kArrivalsPerYield == 0) co_await runtime.Yield();
@@ -57,13 +62,11 @@ Task<> OverloadClient::RunOpenLoop(std::vector<ArrivalInterval> intervals) {
   co_await group.Join();
 }
 
-Task<> OverloadClient::RepeatOperation(TimePoint end_time) {
-  while (status_.ok() && GetRuntime().GetTime() < end_time && !stop_token_.stop_requested()) {
-    co_await RecordOperation(GetRuntime().GetTime());
-    // A local refusal does not suspend.
-    if (records_.back().result == OperationRecord::Result::kRefusal)
-      co_await GetRuntime().Sleep(kRefusalDelay);
-  }
+Task<> OverloadClient::RecordOperationWithBackoff() {
+  co_await RecordOperation(GetRuntime().GetTime());
+  // A local refusal does not suspend.
+  if (records_.back().result == OperationRecord::Result::kRefusal)
+    co_await GetRuntime().Sleep(kRefusalDelay);
 }
 
 Task<> OverloadClient::RecordOperation(TimePoint start_time) {
@@ -75,6 +78,8 @@ Task<> OverloadClient::RecordOperation(TimePoint start_time) {
   } else if (!status.ok()) {
     result = kFailure;
     status_.Update(status);
+  } else {
+    ++success_count_;
   }
   records_.push_back({start_time, GetRuntime().GetTime(), result});
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <deque>
+#include <functional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -28,7 +31,7 @@ struct OperationRecord {
 // The Poisson arrivals that follow the previous interval. The rate may be zero.
 struct ArrivalInterval {
   TimePoint end_time;
-  double operations_per_second;
+  double capacity_multiple;
 };
 
 // A client with its own thread, which repeats one operation of the client library on one file.
@@ -45,16 +48,21 @@ class OverloadClient {
 
   Task<> CloseSession() { (co_await client_.Close()).IgnoreError(); }
 
-  Task<> RunClosedLoop(uint64_t queue_depth, TimePoint end_time);
-  Task<> RunOpenLoop(std::vector<ArrivalInterval> intervals);
+  // `get_queue_depth` must return a positive number, and outlive the task.
+  Task<> RunClosedLoop(const std::function<uint64_t()>& get_queue_depth, TimePoint end_time);
+  // `capacity` is in operations per second. It must stay positive, and outlive the task.
+  Task<> RunOpenLoop(std::vector<ArrivalInterval> intervals, const std::atomic<double>& capacity);
 
-  std::vector<OperationRecord> TakeRecords() { return std::exchange(records_, {}); }
+  // Any thread may call this at any time.
+  uint64_t GetSuccessCount() const { return success_count_; }
+
+  std::deque<OperationRecord> TakeRecords() { return std::exchange(records_, {}); }
 
   // The first error that is not a refusal.
   const absl::Status& GetStatus() const { return status_; }
 
  private:
-  Task<> RepeatOperation(TimePoint end_time);
+  Task<> RecordOperationWithBackoff();
   Task<> RecordOperation(TimePoint start_time);
   Task<absl::Status> RunOperation();
 
@@ -64,7 +72,9 @@ class OverloadClient {
   const std::stop_token stop_token_;
   const Buffer content_;
   ClientCore client_;
-  std::vector<OperationRecord> records_;
+  // The reallocation of a vector would delay the arrivals.
+  std::deque<OperationRecord> records_;
+  std::atomic<uint64_t> success_count_ = 0;
   absl::Status status_;
 };
 
