@@ -43,10 +43,14 @@ bool BacklogLimiter::AdmitOperation(TimePoint now) {
   // Refusing new operations leaves the remaining retries to those that have already waited.
   const uint64_t shortage_count = retry_budget_.GetShortageCount();
   if (std::exchange(shortage_count_, shortage_count) < shortage_count && pending_count_ > 0) {
-    // A client beside a flood also has a few requests refused, but its backlog is short.
-    DecreaseRefusalLimit(
-        now, std::max(kMinRefusalLimit, kShortBacklogFactor * ToSeconds(limits_.target_delay) *
-                                            recent_successes_.GetValue(now)));
+    const double short_count =
+        std::max(kMinRefusalLimit, kShortBacklogFactor * ToSeconds(limits_.target_delay) *
+                                       recent_successes_.GetValue(now));
+    // A client beside a flood also has a few requests refused, but its backlog is short. It must
+    // not enter the refusing state, whose queue limit can be below `short_count`.
+    if (IsRefusing(now) || static_cast<double>(pending_count_) >= short_count) {
+      DecreaseRefusalLimit(now, short_count);
+    }
   }
   const double normal_count = delay_limit_ == kUnlimited ? 0 : delay_limit_;
   if (static_cast<double>(pending_count_) <

@@ -72,7 +72,7 @@ class BacklogLimiterTest : public ::testing::Test {
   SimulatedWorld world_;
   SimulatedProcess& process_ = world_.StartProcess("client");
   Runtime& runtime_ = process_.GetRuntime();
-  RequestBudget budget_{runtime_, {.capacity = 1}};
+  RequestBudget budget_{runtime_, {.capacity = 1024}};
   LoadClient first_ = CreateClient();
   LoadClient second_ = CreateClient();
   TimePoint idle_time_;
@@ -99,6 +99,18 @@ TEST_F(BacklogLimiterTest, ClientBelowItsShareIsNotRefusedBesideAFlood) {
   second_.refusal_count = 0;
   OfferLoad(2s, 10 * kCapacityPerMs, 3);
   EXPECT_EQ(second_.refusal_count, 0);
+}
+
+TEST_F(BacklogLimiterTest, RetriesCauseNoRefusalWhileTheBacklogIsShort) {
+  OfferLoad(3s, 4, 0);
+  // The server keeps a standing queue of 300 ms.
+  service_time_ = 250us;
+  idle_time_ = world_.GetTime() + 300ms;
+  OfferLoad(6s, 4, 0);
+  for (int count = 0; count < 8; ++count) budget_.TryConsumeToken();
+  ASSERT_GT(budget_.GetShortageCount(), 0u);
+  OfferLoad(2s, 4, 0);
+  EXPECT_EQ(first_.refusal_count, 0);
 }
 
 TEST_F(BacklogLimiterTest, TwoFloodsConvergeToEqualRates) {
