@@ -100,6 +100,43 @@ calls at the leader, and the closed loop has about 2,200. Cache misses are the l
   experiment also used.
 - `read` passed 1 run before the change and 8 after it, and `write` 2 and 12. The goodput of 64% did not recur.
 
+## A more accurate measurement
+
+On ten reserved cores, `stat` passed 10 of 12 runs, and its goodput ranged from 87 to 163% of the reference. The runs below were
+made one at a time, in consecutive groups, while the machine's other cores were busy. Most changes were not measured alone.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The offered load was a multiple of the initial capacity | In one failure the reference fell from 68,584 to 34,345/s, so the normal load of `after` was an overload | The load follows the reference's last second |
+| The reference's queue depth came from a cold estimate of 0.5 s, and its throughput rises with the depth | 2,176 pending operations (75 ms) gave a goodput of 109 and 115%; 8,192 gave 95 to 104%; 24,000 (over 500 ms) gave 87 to 93% | The depth follows the measured capacity, at the 200 ms that were intended |
+| The masters had the highest core, which served all disk interrupts of the machine | 23 million interrupts, and no `CONFIG_IRQ_TIME_ACCOUNTING`. The capacity was 29,000 to 46,000/s there, and 45,000 to 100,000/s in the next runs on another core, but fell again later | The core with the fewest device interrupts |
+| The third team's commands also ran on that core | The dynamic linker alone had 5% of its samples | They run on the generator's cores |
+| The check that the reference keeps half its capacity compared it with one early sample | Ratios of 0.501 and 0.510 from drift alone | It compares with the mean of that sample and the three normal phases |
+| Intervals of 0.5 s differ by 10% or more between the clusters | Throughput and CPU time sampled every 100 ms; both used their whole quota | Floods of 9 and 6 s instead of 6 and 4 s, and periods of 19.8 and 20.2 ms |
+
+The failure at 87% in `contention` was not reproduced with the intended depth, and its cause is not established. Its slowest
+operations, at 1.3 s, were not stalls: passing runs have the same.
+
+"Capacity" thus means the throughput at 200 ms of queueing. With a queue of over 500 ms the reference is about 8% faster, and
+`stat` failed two of two runs at 10% of a core. The flood's batches hold 105 to 120 queries and the reference's 125, and the
+first two seconds of a flood reach only about 90%.
+
+| Rejected option | Result |
+|---|---|
+| A refusing client sends only full batches | 91 to 99% in `overload` against 92 to 98%, four runs each: no gain |
+| `stat` at 15% of a core | 93 to 100%, four runs: no clear gain, and more load on the generator |
+| Equal depth for each reference client instead of each team | 92 to 108% in `overload` and 99 to 116% in `contention`, seven runs: no better |
+
+**Wrong guess:** duplicate attempts. The flood sends almost none.
+
+**A product bug.** A `read` run refused 20 of the steady team's 937 operations, each within 1 ms. Five retries set the limiter's
+refusing state, although the backlog was below the floor that protects such a client. The queue limit of that state is lower than
+the floor: about 38 against 67 operations, with about 41 pending. The limiter now ignores retries below the floor unless it is
+already refusing. The cause was deduced from the run's figures, and `RetriesCauseNoRefusalWhileTheBacklogIsShort` reproduces it.
+
+**Control.** With `BacklogLimiter` admitting everything, `update` fails: refusals take 66 s at p99, successes up to 74 s, the
+median in `after` is 62 s, and a master grows by 137 MiB.
+
 ## Requests that bypass admission control
 
 A review of `MethodAccess::kClientExempt`, without a flood of real processes: a request has at most 4 KiB, and a connection stops
