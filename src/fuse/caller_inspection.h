@@ -18,6 +18,11 @@ namespace rackfs {
 // that the caller serves. If the mappings stay locked for a second, the result is therefore true.
 bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode);
 
+// Returns true if `thread_id` blocks in sendfile(), splice() or copy_file_range(). Waits about a
+// second for a running thread to block. Returns false if this process may not attach to it with
+// ptrace.
+bool IsInSpliceCall(pid_t thread_id);
+
 // Identifies one call of read() or pread().
 struct ReadCall {
   pid_t thread_id = 0;
@@ -25,6 +30,8 @@ struct ReadCall {
   FileDescriptor counters;
   // Linux increments this count of the thread whenever such a call returns.
   uint64_t completed_call_count = 0;
+  // The `count` parameter of the call.
+  uint64_t length = 0;
 };
 
 // Returns the call in which `thread_id` is blocked. Returns nullopt if it is in another system call

@@ -1,6 +1,8 @@
 // The operations of FileSystem on open files.
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <climits>
 
 #include "common/metrics.h"
@@ -79,12 +81,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
-  if (file->lock_owner == 0 && !descriptor.is_mapped) {
-    ReleaseReceiverRole();
-    if (!HasMappedFile(fuse_req_ctx(request)->pid, device_, descriptor.file_id)) {
-      return absl::InvalidArgumentError("only memory mappings may use the page cache");
-    }
-    descriptor.is_mapped = true;
+  if (file->lock_owner == 0 && !VerifyMapping(descriptor, fuse_req_ctx(request)->pid)) {
+    return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }
   descriptor.writes->Drain();
   // No thread waits for the read-ahead of the page cache.
@@ -96,6 +94,18 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
                       [request](Buffer data) { ReplyWithData(request, {std::move(data)}); });
   }
   return absl::OkStatus();
+}
+
+bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) const {
+  // A call's read-ahead is decided before its last request, and thus before the call returns.
+  const BlockingLock lock(descriptor.inspection_mutex);
+  if (!descriptor.is_mapped) {
+    ReleaseReceiverRole();
+    // The mapping in /proc can belong to another descriptor.
+    descriptor.is_mapped =
+        HasMappedFile(thread_id, device_, descriptor.file_id) && !IsInSpliceCall(thread_id);
+  }
+  return descriptor.is_mapped;
 }
 
 absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, const char* data,
@@ -140,6 +150,21 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   }
   DetachDescriptor(*file);
   fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+// Without this operation the kernel would use its cached size. A file is reported without holes.
+absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, off_t offset,
+                                        int whence, fuse_file_info* /*file*/) {
+  DrainWrites(inode);
+  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)), [=](const FileInfo& file) {
+    const auto size = static_cast<off_t>(file.size);
+    if (offset < 0 || offset >= size) {
+      fuse_reply_err(request, ENXIO);
+    } else {
+      fuse_reply_lseek(request, whence == SEEK_DATA ? offset : size);
+    }
+  });
   return absl::OkStatus();
 }
 

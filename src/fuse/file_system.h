@@ -16,6 +16,7 @@
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
 #include "fuse/replies.h"
+#include "fuse/request_loop.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
 
@@ -80,6 +81,8 @@ class FileSystem {
   absl::Status SyncFile(fuse_req_t request, fuse_ino_t inode, int is_data_only,
                         fuse_file_info* file);
   absl::Status ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
+                              fuse_file_info* file);
 
   // Waits for the pending replies, and completes the writes of the descriptors that are still open
   // when the mount ends.
@@ -95,6 +98,7 @@ class FileSystem {
     ReadCursor reads{client, FileReference::FromId(file_id)};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
+    FifoMutex inspection_mutex{};
   };
 
   FileReference GetReference(fuse_ino_t inode) const {
@@ -107,6 +111,9 @@ class FileSystem {
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      fuse_file_info file);
+
+  // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
+  bool VerifyMapping(Descriptor& descriptor, pid_t thread_id) const;
 
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 

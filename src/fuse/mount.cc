@@ -26,12 +26,19 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
   if (!status.ok()) ReplyWithError(request, status);
 }
 
+// After ENOSYS or EOPNOTSUPP the kernel would copy from its page cache, which can be stale. EINVAL
+// selects the caller's read().
+template <typename... Parameters>
+void RefuseCopy(fuse_req_t request, Parameters... /*parameters*/) {
+  ReplyWithError(request, absl::InvalidArgumentError("copy_file_range is not supported"));
+}
+
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_write = kMiB;
-  // ReadCursor recognizes a sequential reader by the order of its requests. The kernel clears
-  // set-user-ID bits itself. FUSE_CAP_AUTO_INVAL_DATA stays, because mmap() uses the page cache
-  // despite direct I/O.
-  connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_HANDLE_KILLPRIV);
+  // The kernel clears set-user-ID bits itself. Two defaults must stay: FUSE_CAP_AUTO_INVAL_DATA,
+  // because mmap() uses the page cache despite direct I/O, and FUSE_CAP_ASYNC_DIO, without which
+  // io_uring fills the rest of a short read by reading the same offset again.
+  connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
 }
 
 constexpr fuse_lowlevel_ops kOperations = {
@@ -57,6 +64,8 @@ constexpr fuse_lowlevel_ops kOperations = {
     .releasedir = DispatchOperation<&FileSystem::ReleaseDirectory>,
     .statfs = DispatchOperation<&FileSystem::GetCapacity>,
     .create = DispatchOperation<&FileSystem::CreateFile>,
+    .copy_file_range = RefuseCopy,
+    .lseek = DispatchOperation<&FileSystem::SeekDataOrHole>,
 };
 
 absl::Status RunSession(fuse_session* session, FileSystem& file_system,

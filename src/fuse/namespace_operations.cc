@@ -74,6 +74,12 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
                                        int field_mask, fuse_file_info* file) {
   DrainWrites(inode);
   if ((field_mask & FUSE_SET_ATTR_SIZE) != 0) {
+    // After a failed asynchronous write the kernel truncates the file to its cached size, which
+    // would discard the appends of other clients. Its request is identical to that of ftruncate().
+    if (file != nullptr) {
+      const Descriptor& descriptor = descriptors_.GetHandle(*file);
+      RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
+    }
     RETURN_IF_ERROR(WaitForResult(client_.Truncate(GetReference(inode), values->st_size)).status());
   }
   FileUpdate update = BuildUpdate(*values, field_mask);

@@ -4,7 +4,6 @@
 
 #include "common/constants.h"
 #include "common/status.h"
-#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -59,7 +58,8 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
                                                               pid_t thread_id) {
   // Only a new confirmation can tell whether the file ends where the stream does.
   if (confirmed_call_ && confirmed_call_->thread_id == thread_id &&
-      offset + length <= stream_->GetFileInfo().size && IsInProgress(*confirmed_call_)) {
+      offset + length <= stream_->GetFileInfo().size && IsInProgress(*confirmed_call_) &&
+      CompleteCallConfirmation()) {
     return TakeBytes(length);
   }
 
@@ -72,7 +72,12 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
   }
   confirmed_call_.reset();
   if (length >= kMinSplitRequestBytes) {
-    if (auto call = FindReadCall(thread_id)) confirmed_call_.emplace(*std::move(call));
+    if (auto call = FindReadCall(thread_id); call && call->length > length) {
+      confirmed_call_.emplace(*std::move(call));
+      // If this request is asynchronous, `call` is another one and can be newer than
+      // `confirmation`.
+      call_confirmation_ = client_.GetFileInfo(file_);
+    }
   }
   std::optional<std::vector<Buffer>> parts = TakeBytes(length);
   const absl::StatusOr<FileInfo> current = confirmation.Get();
@@ -82,6 +87,13 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
     return std::nullopt;
   }
   return parts;
+}
+
+bool ReadCursor::CompleteCallConfirmation() {
+  auto confirmation = std::exchange(call_confirmation_, std::nullopt);
+  if (!confirmation) return true;
+  const absl::StatusOr<FileInfo> current = WaitForResult(*std::move(confirmation));
+  return current.ok() && current->rewrite_version == stream_->GetFileInfo().rewrite_version;
 }
 
 std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t length) {

@@ -140,4 +140,17 @@ void ReleaseReceiverRole() {
   if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();
 }
 
+void FifoMutex::Lock() {
+  MutexLock lock(mutex_);
+  const uint64_t ticket = next_ticket_++;
+  if (ticket != holder_ticket_) ReleaseReceiverRole();
+  while (ticket != holder_ticket_) holder_change_.wait(lock);
+}
+
+void FifoMutex::Unlock() {
+  const MutexLock lock(mutex_);
+  ++holder_ticket_;
+  holder_change_.notify_all();
+}
+
 }  // namespace rackfs

@@ -2,6 +2,9 @@
 
 #include <fuse_lowlevel.h>
 
+#include <condition_variable>
+#include <cstdint>
+
 #include <absl/status/status.h>
 
 #include "common/mutex.h"
@@ -26,19 +29,32 @@ Result WaitForResult(Future<Result> future) {
   return future.Get();
 }
 
-// Locks a mutex whose holder may block.
-class ABSL_SCOPED_LOCKABLE BlockingLock {
+// A mutex whose holder may block. The kernel sends the parts of an asynchronous read or write
+// without waiting for replies, so waiters acquire it in the order of their requests.
+class ABSL_LOCKABLE FifoMutex {
  public:
-  explicit BlockingLock(Mutex& mutex) ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex)
-      : lock_(mutex, std::try_to_lock) {
-    if (lock_.owns_lock()) return;
-    ReleaseReceiverRole();
-    lock_.lock();
-  }
-  ~BlockingLock() ABSL_UNLOCK_FUNCTION() = default;
+  // If it must wait, releases the receiver role after it has joined the queue.
+  void Lock() ABSL_EXCLUSIVE_LOCK_FUNCTION();
+  void Unlock() ABSL_UNLOCK_FUNCTION();
 
  private:
-  std::unique_lock<std::mutex> lock_;
+  Mutex mutex_;
+  std::condition_variable holder_change_;
+  uint64_t next_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t holder_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+class ABSL_SCOPED_LOCKABLE BlockingLock {
+ public:
+  explicit BlockingLock(FifoMutex& mutex) ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex) : mutex_(mutex) {
+    mutex_.Lock();
+  }
+  BlockingLock(const BlockingLock&) = delete;
+  BlockingLock& operator=(const BlockingLock&) = delete;
+  ~BlockingLock() ABSL_UNLOCK_FUNCTION() { mutex_.Unlock(); }
+
+ private:
+  FifoMutex& mutex_;
 };
 
 }  // namespace rackfs

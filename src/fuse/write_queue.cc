@@ -4,7 +4,6 @@
 
 #include "common/constants.h"
 #include "common/status.h"
-#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/mutex.h"
+#include "fuse/request_loop.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
@@ -45,7 +45,7 @@ class WriteQueue {
   Client& client_;
   const FileReference file_;
 
-  Mutex mutex_;
+  FifoMutex mutex_;
   // Set during a sequential run, with the offset at which the run continues.
   std::optional<FileWriter> writer_ ABSL_GUARDED_BY(mutex_);
   std::optional<uint64_t> next_offset_ ABSL_GUARDED_BY(mutex_);

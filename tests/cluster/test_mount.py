@@ -1,6 +1,5 @@
 """The FUSE mount, driven by system calls and by unmodified programs."""
 
-import concurrent.futures
 import contextlib
 import ctypes
 import errno
@@ -17,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import MIB, generate_bytes, wait_until
+import io_uring
+from local_cluster import KIB, MIB, generate_bytes, wait_until
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK),
                                 reason="needs access to /dev/fuse")
@@ -42,6 +42,21 @@ def run_mount(cluster, mount_point, *options):
 def mount(shared_cluster, directory, tmp_path):
     with run_mount(shared_cluster, tmp_path / "mount", "--path", directory) as mount_point:
         yield mount_point
+
+
+@pytest.fixture
+def other_mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as mount_point:
+        yield mount_point
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags):
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 def run_program(*arguments, **options):
@@ -88,7 +103,7 @@ def test_directory_operations_have_posix_results(mount):
         assert file.read() == b"content"
 
 
-def test_only_one_of_two_racing_renames_succeeds(shared_cluster, directory, mount, tmp_path):
+def test_only_one_of_two_racing_renames_succeeds(mount, other_mount):
     def rename_file(mount_point, index, delay_seconds):
         time.sleep(delay_seconds)
         with contextlib.suppress(FileNotFoundError):
@@ -96,8 +111,7 @@ def test_only_one_of_two_racing_renames_succeeds(shared_cluster, directory, moun
             return 1
         return 0
 
-    with (run_mount(shared_cluster, tmp_path / "other", "--path", directory) as other_mount,
-          concurrent.futures.ThreadPoolExecutor(2) as executor):
+    with ThreadPoolExecutor(2) as executor:
         for index in range(400):
             (mount / f"{index}.new").touch()
             # The delays move the second rename's two lookups across the first one's commit.
@@ -175,7 +189,9 @@ def test_append_does_not_overwrite_another_clients_append(shared_cluster, direct
     assert shared_cluster.read_file(f"{directory}/log") == b"first,second,third"
 
 
-def test_fsync_and_close_report_unacknowledged_writes(cluster, tmp_path):
+def test_fsync_and_close_report_unacknowledged_writes(memory_cluster, tmp_path):
+    # On a disk, the syncs of other tests could delay the first write beyond the timeout.
+    cluster = memory_cluster
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     with run_mount(cluster, tmp_path / "mount", "--timeout=3s") as mount:
         descriptor = os.open(mount / "file", os.O_CREAT | os.O_WRONLY)
@@ -186,6 +202,127 @@ def test_fsync_and_close_report_unacknowledged_writes(cluster, tmp_path):
         assert get_errno(os.fsync, descriptor) == errno.EIO
         assert get_errno(os.close, descriptor) == errno.EIO
     assert cluster.read_file("/file") == b"acknowledged"
+
+
+@pytest.mark.parametrize("sync_flag", [os.O_SYNC, os.O_DSYNC], ids=["O_SYNC", "O_DSYNC"])
+def test_synchronous_write_is_visible_when_it_returns(mount, other_mount, sync_flag):
+    # The reader is not a command, because a child process flushes the descriptors that it closes.
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY | sync_flag) as descriptor:
+        os.write(descriptor, b"first,")
+        assert (other_mount / "file").read_bytes() == b"first,"
+        os.write(descriptor, b"second")
+        assert (other_mount / "file").read_bytes() == b"first,second"
+
+
+@pytest.mark.parametrize("sync_flag", [os.O_SYNC, os.O_DSYNC], ids=["O_SYNC", "O_DSYNC"])
+def test_synchronous_write_fails_without_acknowledgement(memory_cluster, tmp_path, sync_flag):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    memory_cluster.write_file("/file", b"acknowledged")
+    memory_cluster.signal_nodes(rack="rack3", role="chunkserver")
+    with run_mount(memory_cluster, tmp_path / "mount", "--timeout=3s") as mount:
+        descriptor = os.open(mount / "file", os.O_WRONLY | sync_flag)
+        assert get_errno(os.write, descriptor, b"refused") == errno.EIO
+        assert get_errno(os.close, descriptor) == errno.EIO
+    assert memory_cluster.read_file("/file") == b"acknowledged"
+
+
+def test_direct_io_needs_no_alignment_and_is_current(mount, other_mount):
+    content = generate_bytes(2 * MIB + 5)
+    read_end, write_end = os.pipe()
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR | os.O_DIRECT) as descriptor:
+        assert os.write(descriptor, content) == len(content)
+        os.fsync(descriptor)
+        assert (other_mount / "file").read_bytes() == content
+        with open(other_mount / "file", "ab") as file:
+            file.write(b"appended")
+        assert os.pread(descriptor, 3 * MIB, 1) == content[1:] + b"appended"
+        assert os.sendfile(write_end, descriptor, len(content), 100) == len(b"appended")
+        assert os.read(read_end, 100) == b"appended"
+    os.close(read_end)
+    os.close(write_end)
+
+
+def test_read_only_mount_refuses_every_change(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"content")
+    shared_cluster.run_command("mkdir", f"{directory}/directory")
+    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory,
+                   "--read-only") as mount:
+        for function, *arguments in [
+                (os.open, mount / "file", os.O_WRONLY),
+                (os.open, mount / "file", os.O_RDONLY | os.O_TRUNC),
+                (os.open, mount / "new", os.O_CREAT),
+                (os.truncate, mount / "file", 0),
+                (os.chmod, mount / "file", 0o600),
+                (os.utime, mount / "file"),
+                (os.rename, mount / "file", mount / "new"),
+                (os.unlink, mount / "file"),
+                (os.symlink, "file", mount / "new"),
+                (os.mkdir, mount / "new"),
+                (os.rmdir, mount / "directory")]:
+            assert get_errno(function, *arguments) == errno.EROFS, (function, arguments)
+        assert (mount / "file").read_bytes() == b"content"
+    assert shared_cluster.list_names(directory) == ["directory", "file"]
+
+
+def test_largest_appends_of_two_mounts_are_atomic(mount, other_mount):
+    record_bytes = 1020 * KIB
+    records = [generate_bytes(record_bytes, index) for index in range(24)]
+    (mount / "log").touch()
+    barrier = threading.Barrier(2, timeout=60)
+
+    def append_records(mount_point, own_records):
+        with open_descriptor(mount_point / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for record in own_records:
+                barrier.wait()
+                assert os.write(descriptor, record) == record_bytes
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_records, (mount, other_mount), (records[:12], records[12:])))
+    content = (mount / "log").read_bytes()
+    indexes = [records.index(content[offset:offset + record_bytes])
+               for offset in range(0, len(content), record_bytes)]
+    assert [index for index in indexes if index < 12] == list(range(12))
+    assert [index for index in indexes if index >= 12] == list(range(12, 24))
+
+
+def test_asynchronous_read_stops_at_the_end_of_the_file(mount):
+    content = generate_bytes(8 * MIB + 5)
+    (mount / "file").write_bytes(content)
+    with open_descriptor(mount / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+        assert io_uring.read_range(descriptor, 100, 8 * MIB) == content[8 * MIB:]
+        assert io_uring.read_range(descriptor, 16 * MIB, 0) == content
+
+
+def test_large_asynchronous_append_keeps_its_order(mount):
+    content = generate_bytes(24 * MIB)
+    flags = os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DIRECT
+    with open_descriptor(mount / "file", flags) as descriptor:
+        assert io_uring.write_range(descriptor, content, 0) == len(content)
+    assert (mount / "file").read_bytes() == content
+
+
+def test_failed_asynchronous_write_keeps_another_clients_append(mount, other_mount):
+    (mount / "file").write_bytes(b"first,")
+    descriptor = os.open(mount / "file", os.O_WRONLY | os.O_DIRECT | os.O_SYNC)
+    with open(other_mount / "file", "ab") as file:
+        file.write(b"second")
+    # The offset exceeds the maximum file size.
+    assert get_errno(io_uring.write_range, descriptor, b"refused", 1 << 60) == errno.EINVAL
+    assert get_errno(os.close, descriptor) == errno.EINVAL
+    assert (other_mount / "file").read_bytes() == b"first,second"
+
+
+def test_seek_to_data_or_hole_ignores_the_cached_size(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    with (run_mount(shared_cluster, tmp_path / "mount", "--path", directory,
+                    "--metadata-cache=1h") as mount,
+          open_descriptor(mount / "file", os.O_RDONLY) as descriptor):
+        assert os.fstat(descriptor).st_size == 3
+        shared_cluster.run_command("append", "-", f"{directory}/file", stdin=b"new")
+        assert os.lseek(descriptor, 4, os.SEEK_DATA) == 4
+        assert os.lseek(descriptor, 0, os.SEEK_HOLE) == 6
+        for offset, whence in itertools.product((-1, 6), (os.SEEK_DATA, os.SEEK_HOLE)):
+            assert get_errno(os.lseek, descriptor, offset, whence) == errno.ENXIO
 
 
 def create_tree(root):
@@ -202,23 +339,26 @@ def assert_trees_are_equal(expected, actual):
                        "--dry-run", "--modify-window=1", f"{expected}/", f"{actual}/") == b""
 
 
-def run_cp(local, mount):
+def run_cp(local, mount, wait_for_fault):
     run_program("cp", "--archive", local / "tree", mount)
+    wait_for_fault()
     assert_trees_are_equal(local / "tree", mount / "tree")
 
 
-def run_rsync(local, mount):
+def run_rsync(local, mount, wait_for_fault):
     run_program("rsync", "--archive", local / "tree", mount)
+    wait_for_fault()
     assert_trees_are_equal(local / "tree", mount / "tree")
 
 
-def run_tar(local, mount):
+def run_tar(local, mount, wait_for_fault):
     run_program("tar", "--create", "--file", mount / "tree.tar", "--directory", local, "tree")
     run_program("tar", "--extract", "--file", mount / "tree.tar", "--directory", mount)
+    wait_for_fault()
     assert_trees_are_equal(local / "tree", mount / "tree")
 
 
-def run_ffmpeg(local, mount):
+def run_ffmpeg(local, mount, wait_for_fault):
     ffmpeg = ["ffmpeg", "-nostdin", "-loglevel", "error"]
     frame_checksums = []
     for path in (mount / "video.mp4", local / "video.mp4"):
@@ -226,14 +366,18 @@ def run_ffmpeg(local, mount):
                     "mpeg4", "-q:v", "1", "-threads", "1", "-movflags", "+faststart", path)
         frame_checksums.append(
             run_program(*ffmpeg, "-ss", "45", "-i", path, "-frames:v", "5", "-f", "framemd5", "-"))
+    wait_for_fault()
     assert filecmp.cmp(mount / "video.mp4", local / "video.mp4", shallow=False)
     assert frame_checksums[0] == frame_checksums[1]
 
 
-def run_fio(local, mount):
-    run_program("fio", f"--directory={mount}", "--verify=crc32c", "--verify_fatal=1",
-                "--name=sequential", "--rw=write", "--bs=1M", "--size=64M",
-                "--name=random", "--rw=randwrite", "--bs=64k", "--size=16M", cwd=local)
+def run_fio(local, mount, wait_for_fault):
+    arguments = [f"--directory={mount}", "--verify=crc32c", "--verify_fatal=1",
+                 "--name=sequential", "--rw=write", "--bs=1M", "--size=64M",
+                 "--name=random", "--rw=randwrite", "--bs=64k", "--size=16M"]
+    run_program("fio", *arguments, cwd=local)
+    wait_for_fault()
+    run_program("fio", "--verify_only", *arguments, cwd=local)
 
 
 @pytest.mark.parametrize("run_workload", [run_cp, run_rsync, run_tar, run_ffmpeg, run_fio])
@@ -247,11 +391,11 @@ def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
         for node in lost_nodes:
             os.kill(node.pid, signal.SIGKILL)
 
-    with run_mount(cluster, tmp_path / "mount") as mount:
-        killer = threading.Thread(target=kill_rack_after_first_commit)
-        killer.start()
-        run_workload(tmp_path, mount)
-        assert not killer.is_alive()
+    with run_mount(cluster, tmp_path / "mount") as mount, ThreadPoolExecutor(1) as executor:
+        # The fault is concurrent with the program, and always precedes the final verification.
+        run_workload(tmp_path, mount, executor.submit(kill_rack_after_first_commit).result)
+    # A killed process remains until its pending sync returns.
+    wait_until(lambda: len(cluster.get_nodes(pid=None)) >= len(lost_nodes))
     assert len(cluster.get_nodes(pid=None)) == len(lost_nodes)
 
 
@@ -288,11 +432,20 @@ def read_with_splice(descriptor, write_end):
     return os.splice(descriptor, write_end, 100, offset_src=0)
 
 
+def map_file(path):
+    with open(path, "rb") as file:
+        return mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+
+
 @pytest.mark.parametrize("send_content", [read_with_sendfile, read_with_splice])
-def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, send_content):
+# Only root may inspect the caller's system call under every Yama setting.
+@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=pytest.mark.root)])
+def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, send_content,
+                                              is_mapped):
     shared_cluster.write_file(f"{directory}/file", b"old")
     read_end, write_end = os.pipe()
-    with open(mount / "file", "rb", buffering=0) as file:
+    with (map_file(mount / "file") if is_mapped else contextlib.nullcontext(),
+          open(mount / "file", "rb", buffering=0) as file):
         for content in (b"old", b"new", b"longer"):
             shared_cluster.run_command("write", "-", f"{directory}/file", "--offset=0",
                                        stdin=content)
@@ -303,6 +456,16 @@ def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, 
                 assert os.pread(file.fileno(), 100, 0) == content
     os.close(read_end)
     os.close(write_end)
+
+
+def test_copy_file_range_does_not_use_the_pages_of_a_mapping(shared_cluster, directory, mount):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    with (open_descriptor(mount / "file", os.O_RDONLY) as source,
+          open_descriptor(mount / "copy", os.O_CREAT | os.O_WRONLY) as destination,
+          map_file(mount / "file") as mapping):
+        assert mapping[:] == b"old"
+        shared_cluster.run_command("write", "-", f"{directory}/file", "--offset=0", stdin=b"new")
+        assert get_errno(os.copy_file_range, source, destination, 100) == errno.EINVAL
 
 
 def test_programs_copy_without_sendfile(mount, tmp_path):

@@ -1,0 +1,49 @@
+"""Single reads and writes through io_uring, with the library that rackfs itself links."""
+
+import ctypes
+import os
+import struct
+
+import pytest
+
+READ_OPCODE = 22
+WRITE_OPCODE = 23
+# At least sizeof(struct io_uring).
+RING_BYTES = 1024
+# opcode, flags, ioprio, fd, off, addr and len of struct io_uring_sqe, which has 64 bytes.
+SUBMISSION_FORMAT = "BBHiQQI36x"
+# The offset of `res` in struct io_uring_cqe.
+RESULT_OFFSET = 8
+
+
+def run_request(opcode, descriptor, buffer, offset):
+    """Returns the number of transferred bytes, or raises OSError."""
+    library = ctypes.CDLL("liburing.so.2")
+    library.io_uring_get_sqe.restype = ctypes.c_void_p
+    ring = ctypes.create_string_buffer(RING_BYTES)
+    if library.io_uring_queue_init(1, ring, 0) != 0:
+        pytest.skip("needs io_uring")
+    try:
+        submission = struct.pack(SUBMISSION_FORMAT, opcode, 0, 0, descriptor, offset,
+                                 ctypes.addressof(buffer), len(buffer))
+        ctypes.memmove(library.io_uring_get_sqe(ring), submission, len(submission))
+        assert library.io_uring_submit(ring) == 1
+        completion = ctypes.c_void_p()
+        assert library.io_uring_wait_cqes(ring, ctypes.byref(completion), 1, None, None) == 0
+        result = ctypes.c_int.from_address(completion.value + RESULT_OFFSET).value
+    finally:
+        library.io_uring_queue_exit(ring)
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
+def read_range(descriptor, length, offset):
+    buffer = ctypes.create_string_buffer(length)
+    byte_count = run_request(READ_OPCODE, descriptor, buffer, offset)
+    return buffer[:byte_count]
+
+
+def write_range(descriptor, content, offset):
+    buffer = ctypes.create_string_buffer(content, len(content))
+    return run_request(WRITE_OPCODE, descriptor, buffer, offset)
