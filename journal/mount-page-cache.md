@@ -18,16 +18,63 @@ In the same experiment a new mapping showed `newer`.
 | Invalidate the pages after each reply | Not built. A second call can arrive before the invalidation, and a page fault would fetch its page again indefinitely |
 | Poll the masters and invalidate | Not built. It bounds the staleness by a clock, which is weaker than the read guarantee |
 | Refuse every read into the page cache, which has no lock owner | Tried: `splice` returns `EINVAL`. Executables and private mappings need those reads |
-| Find the system call in `/proc/PID/syscall` | Not built. It needs permission to attach with ptrace, which Yama denies to an ordinary user's mount |
+| Find the system call in `/proc/PID/syscall` | Not sufficient alone. It needs permission to attach with ptrace, which Yama can deny to an ordinary user's mount. Added later as a second check |
 | **Refuse unless `/proc/PID/maps` lists the file** | Chosen. One search per mapped descriptor |
 
 Reading `maps` takes the lock that `mmap` holds while it waits for pages in flight, so the search has its own thread
 and a timeout. The release of a mapped descriptor drops its pages.
 
-## What remains
-
-An unpatched kernel still answers without a request if the call starts at the cached end of the file, or if a live mapping
-has loaded the pages. No FUSE server can observe either case. `docs/mount.md` lists both.
-
 `test_zero_copy_read_is_current_or_refused` fails without the change. It replaces
 `test_sendfile_sees_the_write_of_another_client`, which called `fstat` before each `sendfile` and so hid the bug.
+
+## Two more cases closed
+
+Experiments ran on Linux 7.3.0. Function names are from the source of 6.12.
+
+| Case | Change | Test that fails without it |
+|---|---|---|
+| A process maps the file through one descriptor, and calls `sendfile` on another | Before a descriptor counts as mapped, `/proc/TID/syscall` must not show a splice call. It needs ptrace permission | `test_zero_copy_read_is_current_or_refused[True-...]` |
+| `copy_file_range` inside the mount copied the pages of a mapping | The mount answers `EINVAL`. After `ENOSYS` the kernel falls back to `splice` | `test_copy_file_range_does_not_use_the_pages_of_a_mapping` |
+
+The system call is checked only until a descriptor is mapped. Later read-ahead comes from a running thread, whose call `/proc` does not
+show, and waiting for it to block would end the overlap.
+
+## Why the end of the file stays stale
+
+`filemap_splice_read`, `generic_copy_file_checks` and `fuse_direct_IO` compare the offset with `i_size` before any request. They are
+current only if `i_size` is never below the real size. But `lseek(SEEK_END)` returns that same field after its GETATTR, and no request
+follows. So after a correct `lseek` the field is exact, and the next remote append makes it too small.
+
+A prototype kept `i_size` above the maximum file size anyway. LOOKUP and CREATE replied with that size. An attribute invalidation before
+each GETATTR reply without a file handle made the kernel fill `stat` but not the inode. (A zero-length `FUSE_NOTIFY_STORE` cannot raise
+`i_size`: `fuse_write_update_attr` requires `written > 0`.) It was rejected:
+
+| Call, on a file of about 100 bytes | Exact size | Prototype |
+|---|---|---|
+| `sendfile` or an AIO read at the old end, after a remote append | 0 | `EINVAL`, current bytes |
+| The same after one `lseek(SEEK_END)` | 0 | 0 |
+| File position after an `O_APPEND` write | 106 | 1,125,900,980,584,449 |
+| `statx` with `AT_STATX_DONT_SYNC` | 106 | 1,125,900,980,584,448 |
+| `FIONREAD` | 100 | 1,073,741,824 |
+| 5,000 appends, each followed by `lseek(SEEK_END)`, beside four processes that call `stat` | 578 too small | 276 too small, 3,949 too large |
+
+## Why a mapping's pages stay visible
+
+`filemap_fault` needs an up-to-date page in the inode's cache, and `filemap_splice_read` returns any such page without a request. For one
+descriptor that is both mapped and spliced, only passthrough separates the two. None of these was built:
+
+| Option | Objection |
+|---|---|
+| A node id per lookup | It does not help that descriptor. A changed id makes `fuse_dentry_revalidate` drop the name, so `/proc/PID/exe` would end in "(deleted)", and locks and inotify watches would no longer be shared |
+| `FOPEN_PASSTHROUGH` with a backing file for mappings | It needs `CAP_SYS_ADMIN`, and `fuse_file_mmap` then no longer drops old pages for a new mapping |
+| No page cache unless an option allows it | Executables, shared libraries and git would fail by default |
+| Writers wait until every mount has invalidated its cache | A paused mount cannot invalidate, and its kernel keeps answering. Writers would have to wait for it indefinitely |
+
+## `lseek`
+
+The last row of the prototype's table exposed a race in the unchanged mount. `fuse_change_attributes` discards a reply if any other reply
+was applied since its request was created, even an older one. `stat` copies its own reply, but `lseek` reads the inode.
+
+`SEEK_DATA` and `SEEK_HOLE` now have their own operation: 699 of 5,000 results of `SEEK_HOLE` were too small before, and none after.
+`SEEK_END` has no operation. The mount cannot know when the kernel applies a reply, and an invalidation discards the reply for `lseek`
+too. A one-byte `FUSE_NOTIFY_STORE` would raise the size, but it writes into the page cache and cannot follow a truncation, so it was not built.
