@@ -39,5 +39,5 @@ fi
 
 sdk_directory=$(dirname "$0")/../tests/cluster/s3_sdk
 if [[ ${1:-} =~ test|lint && ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
-  npm ci --prefix "$sdk_directory" --ignore-scripts --no-audit --no-fund
+  npm ci --prefix "$sdk_directory" --prefer-offline --ignore-scripts --no-audit --no-fund
 fi
