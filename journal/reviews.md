@@ -277,3 +277,45 @@ Judged and left:
 - **About a hundred function names are a bare verb,** such as `Stream::Read`. Most are methods whose class is the noun.
 - **A retryable error after an idempotent first step.** An S3 put of a key that ends in `/` can return 503 after it has
   created the directory. Repeating it is safe. `background --set` had the same defect, and now exits with another status than 75.
+
+## Sixth review: the changes after `0440aca`
+
+Model-reviewed, mostly by reading, by a model that wrote none of the changes. No new bug that loses data, returns wrong bytes,
+deadlocks or exceeds the repair cap was found.
+
+| Change | What was checked |
+|---|---|
+| Repair headroom (`d9cfadb`) | It is reserved in one place, after the start command, and `ReleaseBudget` returns the stored amount on every path. A task without uplinks reserves nothing, and the host and disk caps of the chunkservers limit it. A new leader charges 125% of every logged rate, on all resources, which is conservative; nothing else reads that rate. Timeouts use the rate without headroom. Without pacing the field has no effect |
+| `BacklogLimiter` (`c412085`, `e2d0ede`) | The peak cannot raise itself, because admission stops at it, and a refusal clears it. A backlog that ignores retries is still subject to the queue limit and to refusals by servers |
+| The mount (`fcc0c8d`) | A write takes its `FifoMutex` ticket while its thread is still the receiver, so parts keep the kernel's order. After a failed part, all later parts and the kernel's truncation fail. Reads can be reordered between two locks, which only restarts the stream. No holder of a `FifoMutex` waits without a timeout for another request. The limit of 64 threads is unchanged |
+| `a523b17`, `0f8370f`, `3c12c73` | No defect. `IsRetryable` equals the expression that it replaces |
+
+One experiment compared six files with a model in memory. It mixed io_uring reads and writes of up to 5 MiB, `pread`, `ftruncate`
+and writes from a second mount: 5,877 operations in the release build and 1,447 under ThreadSanitizer, without a difference or a
+report. `fio --verify` passed in both builds with io_uring and libaio, at depths of 16 and 128.
+
+**Remaining:** `close` can overtake an asynchronous write that has not completed. The release then stores it, but cannot report
+a failure. `docs/mount.md` lists the kernel's truncation after `EFAULT`, which can discard another client's append.
+
+| Changed check | Verdict |
+|---|---|
+| Overload: the load follows the reference's last second | As strict in the floods, which offer 10 times the throughput that the goodput is compared with. Latency counts from the scheduled arrival, so a generator that falls behind fails the limit of 50 ms. Easier in `after` when the core slows down, where the old load was no longer a normal one |
+| Overload: the reference's depth follows its throughput | Stricter than a cold estimate. **The verdict depends on this depth:** `stat` passes at 200 ms of queueing, and failed at over 500 ms |
+| Overload: floods of 9 and 6 s | **Slightly easier** for goodput, because the first two seconds, at about 90%, weigh less. Stricter for memory and the longest operation |
+| Overload: the reference must keep half of a mean of four samples, not of the first | Easier under drift, and justified: it checks the measurement, not the product. It is unchanged for `read` and `write` |
+| Overload: another core, unequal quota periods, commands on the generator's cores | Less noise for both clusters. Quotas and limits are unchanged, and the control without the limiter fails (`update` only) |
+| `test_program_survives_rack_loss` | Stricter. The fault always precedes the verification, and an exception in its thread fails the test. Neither version proves that it overlaps a write |
+| `test_fsync_and_close_report_unacknowledged_writes` in memory | As strict: same fault, timeout and assertions |
+| The crash pattern; `test_zero_copy_read_is_current_or_refused`; `wait-healthy` with its default `--for` | Stricter |
+| Five longer command timeouts (`f80e4a2`) | As strict. They assert an error's cause or an option's position, not a duration |
+| Sealed replicas in `test_read_that_fails_midway_is_shorter_than_its_content_length`, the paused removal of a disk, the new master's address, the chunk size after a restart | As strict |
+| The dashboard's repair starts at 5% | As strict for the page. It takes 26 s, and each text has a timeout of 120 s |
+| `test_servers_with_another_key_are_refused` waits for three live servers | Slightly easier, and justified: the refusals are still asserted from the logs |
+| `bench stream` may report 0 appends/s if one took over 1 s | Slightly easier, and justified by the rounding |
+| No bound on client memory under ThreadSanitizer | Easier, and justified. Two other builds keep it |
+| Fuzzers with fixed inputs and `-use_cmp=0` | **Easier:** CTest no longer explores new inputs, and `replica` covers up to 14 fewer edges. It is a regression test; finding new faults needs a run by hand |
+| `rackfs_scale large-objects` retries refusals | **Easier:** it no longer detects a refused closed loop. `DeepClosedLoopIsNotRefusedWhenTheServerSlowsDown` does |
+| `DeepClosedLoopIsNotRefusedAtItsStart`, the limiter fixture's larger budget, the RPC test without team counters | As strict |
+
+No new test was found to depend on chance. The C++ ones use simulated time, and the others skip without root, `/dev/fuse` or
+io_uring where they need them. The new mount tests passed in three simultaneous release runs and five under ThreadSanitizer, on Linux 7.3 only.
