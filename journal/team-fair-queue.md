@@ -137,6 +137,17 @@ already refusing. The cause was deduced from the run's figures, and `RetriesCaus
 **Control.** With `BacklogLimiter` admitting everything, `update` fails: refusals take 66 s at p99, successes up to 74 s, the
 median in `after` is 62 s, and a master grows by 137 MiB.
 
+**Final series**, interleaved and on one binary. `docs/testing.md` has the other figures. `update` in `overload` averages 107%,
+against 101 to 104% before, and the cause of that rise was not isolated. The accurate reference shows a real loss of `stat` in
+`overload`, which the shallow one had hidden and which is not fixed. The start of the flood is the first thing to examine.
+
+| Operation | Goodput of each run in `overload`/`contention`, in percent |
+|---|---|
+| `stat` | 96/113, 101/118, 94/112, 97/95, 95/97, 100/119, 94/105, 97/112, 97/108, 91/101, 96/104, 88/101 (failed), 93/92, 88/99 (failed), 103/102, 93/102, 95/103, 100/105, 98/108, 92/104 |
+| `update` | 107/99, 108/98, 106/97, 109/101, 106/97, 108/98, 105/99, 106/101, 107/102, 104/101, 105/101, 107/99, 107/98, 107/98, 107/102, 106/100, 104/100, 107/101, 109/98, 105/99 |
+| `read` | 102/101, 100/99, 99/99, 99/98, 102/102, 99/98, 98/100, 101/100, 99/101, 98/100 |
+| `write` | 95/93, 98/99, 100/96, 100/96, 99/96, 99/96, 99/96, 101/98, 100/101, 102/99 |
+
 ## Requests that bypass admission control
 
 A review of `MethodAccess::kClientExempt`, without a flood of real processes: a request has at most 4 KiB, and a connection stops
