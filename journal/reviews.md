@@ -300,7 +300,7 @@ a failure. `docs/mount.md` lists the kernel's truncation after `EFAULT`, which c
 | Changed check | Verdict |
 |---|---|
 | Overload: the load follows the reference's last second | As strict in the floods, which offer 10 times the throughput that the goodput is compared with. Latency counts from the scheduled arrival, so a generator that falls behind fails the limit of 50 ms. Easier in `after` when the core slows down, where the old load was no longer a normal one |
-| Overload: the reference's depth follows its throughput | Stricter than a cold estimate. **The verdict depends on this depth:** in its author's runs, `stat` failed 2 of 15 at 200 ms of queueing, and 2 of 2 at over 500 ms |
+| Overload: the reference's depth follows its throughput | Stricter than a cold estimate. **The verdict depends on this depth:** in its author's runs, `stat` failed 2 of 20 at 200 ms of queueing, and 2 of 2 at over 500 ms |
 | Overload: floods of 9 and 6 s | **Slightly easier** for goodput, because the first two seconds, at about 90%, weigh less. Stricter for memory and the longest operation |
 | Overload: the reference must keep half of a mean of four samples, not of the first | Easier under drift, and justified: it checks the measurement, not the product. It is unchanged for `read` and `write` |
 | Overload: another core, unequal quota periods, commands on the generator's cores | Less noise for both clusters. Quotas and limits are unchanged, and the control without the limiter fails (`update` only) |
