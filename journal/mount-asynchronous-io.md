@@ -38,3 +38,18 @@ with a failed write.
 - By the source, a write that fails before its first request, such as one with an invalid buffer address, causes the same truncation.
   The mount cannot tell it from `ftruncate`.
 - `ki_pos` never advances, with or without the capability, so io_uring requests with the offset -1 all use the same file position.
+
+## Speed on an idle machine
+
+`bench/peers/compare.py --systems rackfs-mount` ran alternately on 0440aca and 9b94b19, on a disk. The ranges overlap, except that
+the CPU time of a single reader rose by about 9%.
+
+| Figure | Before | After |
+|---|---|---|
+| Write, 1 stream, MB/s | 874, 904, 840 | 1,036, 954, 765 |
+| Read, 1 stream, MB/s | 1,663, 1,780, 1,741 | 1,688, 1,741, 1,679 |
+| Its CPU s/GiB | 1.49, 1.54, 1.47 | 1.59, 1.63, 1.67 |
+| Write, 16 streams, MB/s | 1,237, 958, 1,117 | 749, 1,296, 1,129 |
+| Read, 16 streams, MB/s | 3,628, 3,065, 3,420 | 2,213, 3,785, 3,154 |
+| 4 KiB files written per s | 4,104, 3,860, 4,028 | 3,958, 4,274, 3,175 |
+| 4 KiB files read per s | 21,894, 19,542, 19,341 | 19,297, 21,910, 13,687 |

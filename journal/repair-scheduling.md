@@ -144,3 +144,7 @@ Eight pairs of simultaneous runs on the busy disk had margins of 0.28 to 0.75 s 
 
 The peak on a link was 22.7% in all ten. With 1 MiB chunks, syncs of 30 ms still miss the bound, and a repair that the uplinks
 limit gains nothing.
+
+The main job did not change. At 1,100 MB/s on an idle machine, in three alternating runs each, the p99 was 118, 87 and 102 ms with
+the headroom and 83, 141 and 177 ms without, and repair took 4.9, 5.8 and 5.4 s against 6.5, 5.6 and 4.6 s. The simulator's seeds
+60,001 to 64,000 passed with it.
