@@ -17,6 +17,7 @@ Local runs used a shared 32-core virtual machine. In A to C, a probe saw schedul
 | 400 racks of real machines | `da395c8` | | 190 s | | 13,375; 41,000 | 14 pass, 4 not run |
 | E | `23ff8e8` | 3 | 30 min | 16 to 197 | 160,577; 369,500 | All 18 pass |
 | 100 racks of real machines | `920f543` | | 160 s | | 14,250; 41,000 | 14 pass, 4 not run |
+| F | `9b94b19` | 4 | 30 min | 9 to 53 | 208,650; 389,500 | All 18 pass |
 
 ## Findings
 
@@ -36,25 +37,29 @@ later runs on real machines passed `linearizability`.
 of the whole cluster. It precedes six changes of the source, from `47bee84` to `30eeb4b`. The audit calls neither `sendfile` nor
 `mmap` on the mount; `reviews.md` has the stale read that a separate experiment found there.
 
+**Run F found nothing either,** in its only attempt. It follows the changes to repair headroom, the backlog limiter and the mount.
+Its longest interval without a namespace change was 15.1 s, including the power cuts of the whole cluster. The audit uses no
+asynchronous I/O, so it had missed the faults in `mount-asynchronous-io.md`.
+
 ## Cases of the earlier runs
 
-| Check | A | B | C |
-|---|---|---|---|
-| `durability` | 355,970 | 440,471 | 49,255 |
-| `three_racks` | 96,480 | 112,917 | 19,947 |
-| `read_integrity` | 72,902 | 83,090 | 11,794 |
-| `append_visibility` | 17,721 | 20,969 | 2,876 |
-| `linearizability` | 9,629 | 11,020 | 1,596 |
-| `exactly_once` | 341,619 | 425,632 | 46,605 |
-| `refusal_has_no_effect` | 174,900 | 210,542 | 27,297 |
-| `failover_time` | **Fail**, 6 of 7,372 | 8,050 | 1,082 |
-| `repair` | 113 | 101 | 19 |
-| `scrub` | 12 | 11 | 1 |
-| `no_false_death` | 1,437 | 1,578 | 210 |
-| `no_hang` | 180,843 | 207,525 | 28,926 |
-| `documented_errors` | 180,843 | **Fail**, 2700 of 207,525 | 28,926 |
-| `no_crash` | 14 | 14 | 14 |
-| `team_isolation` | 1,442 | 1,737 | 217 |
-| `retention` | 1,518 | 1,699 | 242 |
-| `quota` | 1,458 | 1,699 | 249 |
-| `trash` | 1,405 | 1,548 | 260 |
+| Check | A | B | C | E |
+|---|---|---|---|---|
+| `durability` | 355,970 | 440,471 | 49,255 | 411,147 |
+| `three_racks` | 96,480 | 112,917 | 19,947 | 73,132 |
+| `read_integrity` | 72,902 | 83,090 | 11,794 | 63,945 |
+| `append_visibility` | 17,721 | 20,969 | 2,876 | 15,860 |
+| `linearizability` | 9,629 | 11,020 | 1,596 | 8,576 |
+| `exactly_once` | 341,619 | 425,632 | 46,605 | 398,849 |
+| `refusal_has_no_effect` | 174,900 | 210,542 | 27,297 | 97,472 |
+| `failover_time` | **Fail**, 6 of 7,372 | 8,050 | 1,082 | 7,395 |
+| `repair` | 113 | 101 | 19 | 106 |
+| `scrub` | 12 | 11 | 1 | 11 |
+| `no_false_death` | 1,437 | 1,578 | 210 | 1,542 |
+| `no_hang` | 180,843 | 207,525 | 28,926 | 160,577 |
+| `documented_errors` | 180,843 | **Fail**, 2700 of 207,525 | 28,926 | 160,577 |
+| `no_crash` | 14 | 14 | 14 | 14 |
+| `team_isolation` | 1,442 | 1,737 | 217 | 1,340 |
+| `retention` | 1,518 | 1,699 | 242 | 1,335 |
+| `quota` | 1,458 | 1,699 | 249 | 1,386 |
+| `trash` | 1,405 | 1,548 | 260 | 1,225 |
