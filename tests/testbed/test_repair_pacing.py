@@ -100,21 +100,13 @@ def test_repair_on_saturated_links_keeps_cap_and_bound(topology):
     assert loss.repair_seconds <= loss.bound_seconds
 
 
-def lose_rack_and_leader():
+def test_repair_keeps_cap_and_bound_across_leader_change():
     with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
         leader = cluster.get_leader()
         loss = lose_rack_under_saturation(cluster, lambda: cluster.signal_nodes(name=leader.name))
         assert cluster.get_leader().name != leader.name
-    return loss
 
-
-def test_repair_keeps_cap_across_leader_change():
-    assert lose_rack_and_leader().traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
-
-
-@pytest.mark.marginal
-def test_repair_keeps_bound_across_leader_change():
-    loss = lose_rack_and_leader()
+    assert loss.traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
     assert loss.repair_seconds <= loss.bound_seconds + MAX_FAILOVER_SECONDS
 
 
