@@ -1,11 +1,13 @@
-# rackfs_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# rackfs_add_module(NAME [SUBDIRECTORIES directory...] [DEPENDS target...] [TEST_DEPENDS target...])
 #
-# Builds the .cc files of the current directory as the library rackfs_NAME, and its _test.cc files
-# as the executable NAME_test, which CTest runs.
+# Builds the .cc files of the current directory and of SUBDIRECTORIES as the library rackfs_NAME, and
+# their _test.cc files as the executable NAME_test, which CTest runs.
 function(rackfs_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  list(TRANSFORM module_SUBDIRECTORIES APPEND /*.cc OUTPUT_VARIABLE subdirectory_patterns)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${subdirectory_patterns})
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|_main|_fuzzer)\\.cc$")
 
   add_library(rackfs_${name} STATIC ${sources})

@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/check.h"
 #include "common/parallel_ranges.h"
 #include "common/status.h"

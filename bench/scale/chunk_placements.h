@@ -7,7 +7,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "master/control/placement_policy.h"
+#include "master/control/placement/placement_policy.h"
 #include "scale/synthetic_layout.h"
 
 namespace rackfs::scale {

@@ -3,7 +3,7 @@
 
 #include "cli/client_command.h"
 #include "cli/interruption.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "scale/chunkserver_fleet.h"
 #include "scale/large_objects.h"
 #include "scale/state_generator.h"

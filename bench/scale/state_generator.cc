@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/replica_digest.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"

@@ -1,10 +1,10 @@
 #include "chunkserver/chunkserver.h"
 
-#include "chunkserver/client_handlers.h"
 #include "chunkserver/disk_loader.h"
-#include "chunkserver/fetch_service.h"
-#include "chunkserver/heartbeat_sender.h"
-#include "chunkserver/leader_handlers.h"
+#include "chunkserver/repair/fetch_service.h"
+#include "chunkserver/service/client_handlers.h"
+#include "chunkserver/service/heartbeat_sender.h"
+#include "chunkserver/service/leader_handlers.h"
 
 namespace rackfs {
 namespace {

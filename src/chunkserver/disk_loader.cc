@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "chunkserver/disk_identity.h"
+#include "chunkserver/disk/disk_identity.h"
 
 namespace rackfs {
 namespace {

@@ -4,9 +4,9 @@
 #include <cstring>
 #include <string>
 
-#include "chunkserver/replica_format.h"
-#include "chunkserver/replica_inspector.h"
-#include "chunkserver/replica_reader.h"
+#include "chunkserver/replica/replica_format.h"
+#include "chunkserver/replica/replica_inspector.h"
+#include "chunkserver/replica/replica_reader.h"
 #include "common/check.h"
 #include "common/crc32c.h"
 #include "protocol/block_checksums.h"

@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "chunkserver/chunkserver_options.h"
-#include "chunkserver/rate_limiter.h"
-#include "chunkserver/replica_cache.h"
+#include "chunkserver/disk/rate_limiter.h"
+#include "chunkserver/replica/replica_cache.h"
 
 namespace rackfs {
 

@@ -5,11 +5,11 @@
 
 #include <absl/status/statusor.h>
 
-#include "chunkserver/disk_monitor.h"
-#include "chunkserver/replica_store.h"
-#include "chunkserver/replica_writer.h"
+#include "chunkserver/disk/disk_monitor.h"
+#include "chunkserver/disk/stream_pacer.h"
+#include "chunkserver/replica/replica_store.h"
+#include "chunkserver/replica/replica_writer.h"
 #include "chunkserver/resource_limits.h"
-#include "chunkserver/stream_pacer.h"
 #include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 

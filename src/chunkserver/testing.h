@@ -9,7 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/chunkserver.h"
-#include "chunkserver/disk_audit.h"
+#include "chunkserver/replica/disk_audit.h"
 #include "common/crc32c.h"
 #include "common/testing.h"
 #include "proto/heartbeat.pb.h"

@@ -1,4 +1,5 @@
 rackfs_add_module(client
+  SUBDIRECTORIES masters read transfer write
   DEPENDS rackfs_linux_runtime rackfs_protocol
   TEST_DEPENDS rackfs_simulation)
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "client/backlog_limiter.h"
-#include "client/chunk_pool.h"
-#include "client/client_session.h"
-#include "client/master_client.h"
+#include "client/masters/backlog_limiter.h"
+#include "client/masters/client_session.h"
+#include "client/masters/master_client.h"
 #include "client/memory_budget.h"
 #include "client/replica_health.h"
 #include "client/retry.h"
-#include "client/send_window.h"
+#include "client/write/chunk_pool.h"
+#include "client/write/send_window.h"
 #include "common/constants.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"

@@ -3,13 +3,13 @@
 #include "client/client_core.h"
 
 #include "client/client_context.h"
-#include "client/file_range_reader.h"
-#include "client/file_stream_reader.h"
-#include "client/file_stream_writer.h"
 #include "client/proto_conversion.h"
-#include "client/record_appender.h"
-#include "client/small_file_writer.h"
-#include "client/write_pipeline.h"
+#include "client/read/file_range_reader.h"
+#include "client/read/file_stream_reader.h"
+#include "client/write/file_stream_writer.h"
+#include "client/write/record_appender.h"
+#include "client/write/small_file_writer.h"
+#include "client/write/write_pipeline.h"
 
 namespace rackfs {
 namespace {

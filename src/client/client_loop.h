@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "client/client_core.h"
-#include "client/fetch_workers.h"
 #include "client/future_source.h"
 #include "client/loop_driver.h"
+#include "client/read/fetch_workers.h"
 #include "common/mutex.h"
 #include "common/status.h"
 #include "rackfs/client.h"

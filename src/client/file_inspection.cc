@@ -4,8 +4,8 @@
 #include <set>
 
 #include "client/client_core.h"
-#include "client/extent_reader.h"
 #include "client/proto_conversion.h"
+#include "client/read/extent_reader.h"
 #include "common/crc32c.h"
 
 namespace rackfs {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/attempt_set.h"
+#include "client/masters/attempt_set.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "client/client_context.h"
-#include "client/extent_cache.h"
+#include "client/read/extent_cache.h"
 
 namespace rackfs {
 

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "master/control/liveness.h"
+#include "master/control/liveness/liveness.h"
 #include "master/master_options.h"
 #include "metadata/metadata_state.h"
 #include "proto/master.pb.h"

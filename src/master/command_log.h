@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "master/control/liveness.h"
+#include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
 #include "metadata/metadata_state.h"
 #include "paxos/replicated_log.h"

@@ -7,7 +7,7 @@
 #include "master/command_log.h"
 #include "master/compactor.h"
 #include "master/control/cluster_controller.h"
-#include "master/control/liveness.h"
+#include "master/control/liveness/liveness.h"
 #include "master/expiry_manager.h"
 #include "master/team_load_tracker.h"
 #include "paxos/paxos_node.h"

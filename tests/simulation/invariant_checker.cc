@@ -4,7 +4,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "chunkserver/disk_audit.h"
+#include "chunkserver/replica/disk_audit.h"
 #include "common/crc32c.h"
 #include "common/status.h"
 #include "metadata/state_driver.h"

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "chunkserver/disk_audit.h"
+#include "chunkserver/replica/disk_audit.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/replica_report.h"
 #include "common/status.h"

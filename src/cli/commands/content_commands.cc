@@ -5,7 +5,7 @@
 #include "cli/commands/tree_transfer.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/constants.h"
 #include "common/status.h"
 #include "common/units.h"

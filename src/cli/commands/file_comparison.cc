@@ -1,6 +1,6 @@
 #include "cli/commands/file_comparison.h"
 
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/crc32c.h"
 #include "common/status.h"
 

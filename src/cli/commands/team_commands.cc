@@ -10,7 +10,7 @@
 #include "cli/commands/commands.h"
 #include "cli/exit_status.h"
 #include "cli/output.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
 

@@ -11,7 +11,7 @@
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/progress_bar.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

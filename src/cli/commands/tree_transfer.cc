@@ -11,8 +11,8 @@
 #include "cli/output.h"
 #include "cli/parallel_jobs.h"
 #include "cli/progress_bar.h"
-#include "client/local_file.h"
-#include "client/path_transfers.h"
+#include "client/transfer/local_file.h"
+#include "client/transfer/path_transfers.h"
 #include "common/constants.h"
 #include "common/status.h"
 

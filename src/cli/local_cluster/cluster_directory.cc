@@ -9,7 +9,7 @@
 #include "cli/local_cluster/port_range.h"
 #include "cli/node/key_file.h"
 #include "cli/node/node_setup.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

@@ -16,7 +16,7 @@
 #include "cli/local_cluster/node_process.h"
 #include "cli/node/node_runner.h"
 #include "cli/output.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

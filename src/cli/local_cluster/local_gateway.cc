@@ -6,7 +6,7 @@
 
 #include "cli/local_cluster/node_process.h"
 #include "cli/local_cluster/port_range.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "rackfs/client_config.h"
 

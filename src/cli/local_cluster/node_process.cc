@@ -15,7 +15,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "cli/node/node_runner.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

@@ -7,10 +7,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "chunkserver/disk_identity.h"
+#include "chunkserver/disk/disk_identity.h"
 #include "cli/exit_status.h"
 #include "cli/output.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "paxos/storage_layout.h"
 #include "runtime/linux/linux_runtime.h"

@@ -8,7 +8,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/check.h"
 #include "common/config_file.h"
 #include "common/status.h"

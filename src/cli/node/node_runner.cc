@@ -19,7 +19,7 @@
 #include "cli/node/node_monitoring.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"

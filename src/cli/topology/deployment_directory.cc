@@ -7,7 +7,7 @@
 #include "cli/client_command.h"
 #include "cli/node/key_file.h"
 #include "cli/node/node_setup.h"
-#include "client/local_file.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 
 namespace rackfs {

@@ -7,9 +7,9 @@
 #include "common/settings.h"
 #include "common/status.h"
 #include "master/control/control_settings.h"
-#include "master/control/disk_catalog.h"
-#include "master/control/liveness.h"
+#include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
+#include "master/control/placement/disk_catalog.h"
 #include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
 

@@ -3,13 +3,13 @@
 #include <array>
 #include <span>
 
-#include "master/control/finding_collector.h"
-#include "master/control/inventory_reconciler.h"
-#include "master/control/rebalancer.h"
-#include "master/control/repair_dispatcher.h"
-#include "master/control/replica_deleter.h"
-#include "master/control/scrubber.h"
-#include "master/control/seal_confirmer.h"
+#include "master/control/inventory/finding_collector.h"
+#include "master/control/inventory/inventory_reconciler.h"
+#include "master/control/inventory/replica_deleter.h"
+#include "master/control/inventory/scrubber.h"
+#include "master/control/inventory/seal_confirmer.h"
+#include "master/control/placement/rebalancer.h"
+#include "master/control/repair/repair_dispatcher.h"
 
 namespace rackfs {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "master/control/server_monitor.h"
+#include "master/control/liveness/server_monitor.h"
 #include "proto/administration.pb.h"
 
 namespace rackfs {

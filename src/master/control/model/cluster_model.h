@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "master/control/repair_scheduler.h"
+#include "master/control/repair/repair_scheduler.h"
 
 namespace rackfs {
 

@@ -1,0 +1,128 @@
+#include "chunkserver/disk/device.h"
+
+#include <cerrno>
+#include <vector>
+
+#include "chunkserver/replica/replica_index.h"
+#include "chunkserver/replica/replica_name.h"
+#include "common/metrics.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint32_t kClientSlotCount = 16;
+
+// During a repair, clients have this many slots while the device's delay exceeds the target.
+constexpr uint32_t kThrottledSlotCount = 4;
+constexpr Duration kTargetDelay = 10ms;
+
+constexpr int kReadAttemptCount = 3;
+
+bool IsEnoent(const absl::Status& status) {
+  return GetDetail(status, ErrorDetail::kErrno) == ENOENT;
+}
+
+}  // namespace
+
+Device::Device(Runtime& runtime, Disk& disk)
+    : runtime_(runtime),
+      disk_(disk),
+      client_scheduler_(runtime, [this] { return GetClientSlotLimit(); }),
+      directory_sync_mutex_(runtime, 1) {}
+
+uint32_t Device::GetClientSlotLimit() const {
+  const bool is_throttled =
+      runtime_.GetTime() < repair_end_time_ && GetLongestDelay() > kTargetDelay;
+  return is_throttled ? kThrottledSlotCount : kClientSlotCount;
+}
+
+Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
+  const OpenOptions options{.mode = mode, .use_direct_io = true};
+  auto file = co_await Run(disk_.OpenFile(path, options));
+  if (!IsEnoent(file.status())) co_return file;
+  CO_RETURN_IF_ERROR(co_await CheckReadable());
+  file = co_await Run(disk_.OpenFile(path, options));
+  if (IsEnoent(file.status())) co_return absl::NotFoundError(file.status().message());
+  co_return file;
+}
+
+Task<absl::Status> Device::RemoveFile(std::string path) {
+  const absl::Status status = co_await Run(disk_.RemoveFile(std::move(path)));
+  if (IsEnoent(status)) co_return co_await CheckReadable();
+  co_return status;
+}
+
+Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
+                                                 IoPriority priority) {
+  IoScheduler::Slot slot;
+  if (priority == IoPriority::kClient) {
+    slot = co_await client_scheduler_.AcquireSlot(file, offset, length);
+  }
+  absl::StatusOr<Buffer> data = co_await ReadWithRetries(file, offset, length);
+  if (!absl::IsInternal(data.status())) co_return data;
+
+  std::vector<Buffer> sectors;
+  for (uint64_t position = offset; position < offset + length; position += kSectorBytes) {
+    data = co_await ReadWithRetries(file, position, kSectorBytes);
+    if (absl::IsInternal(data.status())) {
+      CO_RETURN_IF_ERROR(co_await CheckReadable());
+      // A failure of the whole disk may have ended just before that check.
+      data = co_await Run(file.Read(position, kSectorBytes));
+      if (absl::IsInternal(data.status())) data = Buffer::AllocateZeroed(kSectorBytes);
+    }
+    CO_RETURN_IF_ERROR(data.status());
+    sectors.push_back(*data);
+    if (data->size() < kSectorBytes) break;
+  }
+  co_return Buffer::Concatenate(sectors);
+}
+
+Task<absl::StatusOr<Buffer>> Device::ReadWithRetries(File& file, uint64_t offset, uint64_t length) {
+  for (int attempt = 1;; ++attempt) {
+    absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, length));
+    if (!absl::IsInternal(data.status()) || attempt == kReadAttemptCount) co_return data;
+  }
+}
+
+Task<absl::Status> Device::SyncReplicaDirectory() {
+  if (!next_directory_sync_) next_directory_sync_ = std::make_shared<std::optional<absl::Status>>();
+  const std::shared_ptr<std::optional<absl::Status>> shared_result = next_directory_sync_;
+  const Semaphore::Permit lock = co_await directory_sync_mutex_.Acquire();
+  std::optional<absl::Status>& result = *shared_result;
+  if (!result) {
+    next_directory_sync_.reset();
+    result = co_await Run(disk_.SyncDirectory(kReplicaDirectory));
+  }
+  co_return *result;
+}
+
+Task<absl::Status> Device::CheckReadable() {
+  const auto file = co_await Run(disk_.OpenFile(kIdentityPath, {.use_direct_io = true}));
+  absl::Status status = file.status();
+  if (status.ok()) status = (co_await Run((*file)->Read(0, kSectorBytes))).status();
+  if (status.ok()) co_return status;
+  ++error_count_;
+  co_return absl::UnavailableError(absl::StrFormat("disk is not readable: %s", status.message()));
+}
+
+Duration Device::GetLongestDelay() const {
+  return start_times_.empty() ? Duration::zero() : runtime_.GetTime() - start_times_.front();
+}
+
+uint32_t Device::GetQueueLength() const {
+  return static_cast<uint32_t>(start_times_.size()) + client_scheduler_.GetWaiterCount();
+}
+
+absl::Status Device::HandleError(const absl::Status& error) {
+  if (absl::IsNotFound(error)) {
+    return WithDetail(absl::UnavailableError(error.message()), ErrorDetail::kErrno, ENOENT);
+  }
+  if (!absl::IsInternal(error)) return error;
+  static prometheus::Counter& counter =
+      GetCounter("rackfs_chunkserver_disk_errors_total", "Disk operations that failed.");
+  counter.Increment();
+  ++error_count_;
+  return error;
+}
+
+}  // namespace rackfs

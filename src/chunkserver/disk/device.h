@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <string>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/status/statusor.h>
+
+#include "chunkserver/disk/io_scheduler.h"
+#include "common/status.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+inline constexpr const char* kIdentityPath = "identity";
+
+// Client I/O waits in this process for one of a few slots, so the queue of the device stays short.
+// Background I/O, which is paced instead, bypasses that wait and so cannot be starved.
+enum class IoPriority { kClient, kBackground };
+
+// Schedules and monitors the I/O of one chunkserver disk.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: `disk` must outlive it, and it its operations.
+class Device {
+ public:
+  Device(Runtime& runtime, Disk& disk);
+
+  Runtime& GetRuntime() const { return runtime_; }
+  Disk& GetDisk() const { return disk_; }
+
+  // Runs an operation of the disk or of one of its files, and records its duration and errors.
+  // ENOENT becomes Unavailable, because callers take NotFound as proof that a replica is absent.
+  template <typename Result>
+  Task<Result> Run(Task<Result> operation) {
+    const auto entry = start_times_.insert(start_times_.end(), runtime_.GetTime());
+    const absl::Cleanup remove_entry = [&] { start_times_.erase(entry); };
+    Result result = co_await operation;
+    if (result.ok()) co_return result;
+    if constexpr (std::is_same_v<Result, absl::Status>) {
+      co_return HandleError(result);
+    } else {
+      co_return HandleError(result.status());
+    }
+  }
+
+  IoScheduler& GetClientScheduler() { return client_scheduler_; }
+
+  // For the next second, admits fewer client operations whenever the device is slow to complete
+  // them. The rate that a repair achieves within its cap falls with the latency of its I/O.
+  void PrioritizeRepair() { repair_end_time_ = runtime_.GetTime() + 1s; }
+
+  // Opens `path` for direct I/O. Returns NotFound only if the rest of the disk is accessible.
+  Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode);
+
+  // Succeeds if the file is absent.
+  Task<absl::Status> RemoveFile(std::string path);
+
+  // Reads whole sectors of `file`, which must outlive the call. A sector that keeps failing while
+  // the rest of the disk is readable is returned as zeros, for the checksums to reject. An error
+  // therefore says nothing about the content of the file.
+  Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
+                                           IoPriority priority);
+
+  // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
+  Task<absl::Status> SyncReplicaDirectory();
+
+  // Returns Unavailable unless the identity file can be read from the device.
+  Task<absl::Status> CheckReadable();
+
+  // The age of the oldest pending operation.
+  Duration GetLongestDelay() const;
+  uint32_t GetQueueLength() const;
+  uint64_t GetErrorCount() const { return error_count_; }
+
+ private:
+  uint32_t GetClientSlotLimit() const;
+  absl::Status HandleError(const absl::Status& error);
+  Task<absl::StatusOr<Buffer>> ReadWithRetries(File& file, uint64_t offset, uint64_t length);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::list<TimePoint> start_times_;
+  uint64_t error_count_ = 0;
+  IoScheduler client_scheduler_;
+  TimePoint repair_end_time_;
+  Semaphore directory_sync_mutex_;
+  // The result of the next directory sync to start, shared by the callers that wait for it.
+  std::shared_ptr<std::optional<absl::Status>> next_directory_sync_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,140 @@
+#include "chunkserver/disk/device.h"
+
+#include <gmock/gmock.h>
+
+#include "chunkserver/disk/disk_identity.h"
+#include "chunkserver/replica/replica_cache.h"
+#include "common/testing.h"
+#include "runtime/simulated/simulated_world.h"
+
+namespace rackfs {
+namespace {
+
+// A file of 'x' bytes whose second sector fails a given number of reads.
+class BadSectorFile : public File {
+ public:
+  explicit BadSectorFile(uint64_t failure_count) : failure_count_(failure_count) {}
+
+  Task<absl::StatusOr<Buffer>> Read(uint64_t offset, size_t length) override {
+    if (offset <= kSectorBytes && kSectorBytes < offset + length && failure_count_ > 0) {
+      --failure_count_;
+      co_return absl::InternalError("EIO");
+    }
+    co_return Buffer::CopyFrom(std::string(length, 'x'));
+  }
+
+  MOCK_METHOD(Task<absl::Status>, Write, (uint64_t, std::vector<Buffer>), (override));
+  MOCK_METHOD(Task<absl::Status>, Sync, (), (override));
+  MOCK_METHOD(Task<absl::Status>, Truncate, (uint64_t), (override));
+  MOCK_METHOD(Task<absl::Status>, Preallocate, (uint64_t, uint64_t), (override));
+  MOCK_METHOD(Task<absl::StatusOr<uint64_t>>, GetSize, (), (override));
+
+ private:
+  uint64_t failure_count_;
+};
+
+class DeviceTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(world_.RunTask(process_, FormatDisk(process_.GetRuntime(), *disk_, "test")));
+  }
+
+  absl::StatusOr<std::string> ReadThreeSectors(uint64_t failure_count) {
+    BadSectorFile file(failure_count);
+    ASSIGN_OR_RETURN(const Buffer sectors,
+                     world_.RunTask(process_, device_.ReadSectors(file, 0, 3 * kSectorBytes,
+                                                                  IoPriority::kClient)));
+    return std::string(sectors.GetView());
+  }
+
+  SimulatedWorld world_;
+  SimulatedDisk& simulated_disk_ = world_.AddHost("host").AddDisk("/data");
+  SimulatedProcess& process_ = world_.StartProcess("host");
+  const std::shared_ptr<Disk> disk_ = process_.GetRuntime().OpenDisk("/data").value();
+  Device device_{process_.GetRuntime(), *disk_};
+};
+
+TEST_F(DeviceTest, RetriesTransientReadErrors) {
+  EXPECT_EQ(ReadThreeSectors(/*failure_count=*/6).value(), std::string(3 * kSectorBytes, 'x'));
+}
+
+TEST_F(DeviceTest, ReturnsOnlyAnUnreadableSectorAsZeros) {
+  const std::string intact(kSectorBytes, 'x');
+  EXPECT_EQ(ReadThreeSectors(UINT64_MAX).value(),
+            intact + std::string(kSectorBytes, '\0') + intact);
+}
+
+TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
+  simulated_disk_.GetConditions().error_probability = 1;
+  EXPECT_TRUE(absl::IsUnavailable(ReadThreeSectors(UINT64_MAX).status()));
+}
+
+class IoSchedulerTest : public DeviceTest {
+ protected:
+  // Starts one transfer for each offset and length, and returns the offsets in the order of their
+  // slots. Each transfer holds its slot for 10 ms.
+  std::vector<uint64_t> RunTransfers(std::vector<std::pair<uint64_t, uint64_t>> ranges) {
+    std::vector<uint64_t> offsets;
+    const BadSectorFile file(0);
+    const auto transfer = [&](uint64_t offset, uint64_t length) -> Task<bool> {
+      const auto slot = co_await device_.GetClientScheduler().AcquireSlot(file, offset, length);
+      offsets.push_back(offset);
+      co_await process_.GetRuntime().Sleep(10ms);
+      co_return true;
+    };
+    std::vector<Task<bool>> transfers;
+    transfers.reserve(ranges.size());
+    for (const auto& [offset, length] : ranges) transfers.push_back(transfer(offset, length));
+    world_.RunTask(process_, WaitForAll(process_.GetRuntime(), std::move(transfers)));
+    return offsets;
+  }
+};
+
+TEST_F(IoSchedulerTest, SmallTransferOvertakesWaitingBulk) {
+  EXPECT_THAT(RunTransfers({{0, 8 * kMiB}, {100 * kMiB, kMiB}, {200 * kMiB, kBlockBytes}}),
+              testing::ElementsAre(0, 200 * kMiB, 100 * kMiB));
+}
+
+TEST_F(IoSchedulerTest, AdjacentTransferOvertakesOnlyWithinTheRunLimit) {
+  EXPECT_THAT(
+      RunTransfers(
+          {{0, 8 * kMiB}, {100 * kMiB, 8 * kMiB}, {8 * kMiB, 8 * kMiB}, {16 * kMiB, 8 * kMiB}}),
+      testing::ElementsAre(0, 8 * kMiB, 100 * kMiB, 16 * kMiB));
+}
+
+class ReplicaCacheTest : public DeviceTest {
+ protected:
+  OpenReplica InsertReplica(ChunkId chunk_id) {
+    const auto replica = std::make_shared<ReplicaFile>(device_, chunk_id);
+    OpenReplica open_replica{replica, std::make_shared<ReplicaWriter>(replica)};
+    cache_.Insert(open_replica);
+    return open_replica;
+  }
+
+  ReplicaCache cache_{{.max_replica_count = 2, .max_index_bytes = 1000}};
+};
+
+TEST_F(ReplicaCacheTest, EvictsTheLeastRecentlyUsedReplicaAndStopsItsWriter) {
+  InsertReplica(1);
+  const OpenReplica second = InsertReplica(2);
+  ASSERT_TRUE(cache_.Find(1).replica);
+  InsertReplica(3);
+  EXPECT_FALSE(cache_.Find(2).replica);
+  EXPECT_TRUE(second.writer->IsStopped());
+  EXPECT_FALSE(cache_.Find(1).writer->IsStopped());
+}
+
+TEST_F(ReplicaCacheTest, EvictsForIndexMemoryButNotDuringAWrite) {
+  const OpenReplica first = InsertReplica(1);
+  const std::vector<uint32_t> checksums = {0};
+  ASSERT_OK(first.writer->Append(0, Buffer::CopyFrom("x"), checksums, nullptr));
+  ReplicaIndex& index = InsertReplica(2).replica->index;
+  while (index.GetMemoryBytes() <= 1000) index.AddRecord(index.GetNextRecord(1), checksums);
+  cache_.Find(2);
+  EXPECT_OK(world_.RunTask(process_, first.writer->WaitUntilDurable(1, kNoDeadline)));
+  cache_.Find(2);
+  EXPECT_FALSE(cache_.Find(1).replica);
+}
+
+}  // namespace
+}  // namespace rackfs

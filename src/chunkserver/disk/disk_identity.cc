@@ -1,0 +1,46 @@
+#include "chunkserver/disk/disk_identity.h"
+
+#include <span>
+
+#include "chunkserver/disk/device.h"
+#include "chunkserver/disk/fence_file.h"
+#include "chunkserver/replica/replica_name.h"
+#include "common/status.h"
+#include "runtime/file_utilities.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint32_t kDiskFormatVersion = 1;
+
+}  // namespace
+
+Task<absl::StatusOr<proto::DiskIdentity>> ReadDiskIdentity(Disk& disk) {
+  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await ReadChecksummedFile(disk, kIdentityPath));
+  proto::DiskIdentity identity;
+  if (!identity.ParseFromString(bytes) || identity.format_version() != kDiskFormatVersion) {
+    co_return absl::UnimplementedError(
+        absl::StrFormat("unknown disk format: expected_version=%d actual_version=%d",
+                        kDiskFormatVersion, identity.format_version()));
+  }
+  co_return identity;
+}
+
+Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
+                                                     std::string cluster_id) {
+  DiskId disk_id = 0;
+  while (disk_id == 0)
+    runtime.FillSecureRandom({reinterpret_cast<char*>(&disk_id), sizeof(disk_id)});
+  proto::DiskIdentity identity;
+  identity.set_format_version(kDiskFormatVersion);
+  identity.set_disk_id(disk_id);
+  identity.set_cluster_id(std::move(cluster_id));
+  CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(kReplicaDirectory));
+  CO_RETURN_IF_ERROR(co_await FenceFile::AllocateFile(disk));
+  CO_RETURN_IF_ERROR(co_await disk.SyncDirectory("."));
+  CO_RETURN_IF_ERROR(
+      co_await WriteChecksummedFile(disk, kIdentityPath, identity.SerializeAsString()));
+  co_return identity;
+}
+
+}  // namespace rackfs

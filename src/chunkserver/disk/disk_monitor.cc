@@ -1,0 +1,110 @@
+#include "chunkserver/disk/disk_monitor.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+
+// A disk has failed when probes have failed for this multiple of the stall timeout.
+constexpr int kFailureTimeoutFactor = 12;
+
+constexpr uint64_t kMaxReservePercent = 2;
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence,
+                         std::string path, const ChunkserverSettings& settings)
+    : device_(device),
+      runtime_(device.GetRuntime()),
+      fence_file_(fence_file),
+      fence_(fence),
+      path_(std::move(path)),
+      settings_(settings),
+      available_bytes_metric_(GetGauge("rackfs_chunkserver_disk_available_bytes",
+                                       "Free space of the disk.", {{"disk", path_}})),
+      unhealthy_metric_(GetGauge("rackfs_chunkserver_disk_unhealthy",
+                                 "1 while the disk is stalled or failing.", {{"disk", path_}})) {}
+
+Task<> DiskMonitor::RunChecks() {
+  while (true) {
+    if (first_probe_failure_time_ || device_.GetErrorCount() != probed_error_count_ ||
+        IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
+      co_await ProbeDisk();
+    }
+    co_await runtime_.Sleep(kCheckInterval);
+    co_await RefreshSpace();
+  }
+}
+
+Task<> DiskMonitor::RefreshSpace() {
+  const absl::StatusOr<DiskSpace> space = co_await device_.Run(device_.GetDisk().GetSpace());
+  if (space.ok()) space_ = *space;
+}
+
+Task<> DiskMonitor::ProbeDisk() {
+  probed_error_count_ = device_.GetErrorCount();
+  absl::Status status = co_await device_.CheckReadable();
+  if (status.ok()) status = co_await fence_file_.PersistState();
+  if (status.ok() || GetReason(status) == ErrorReason::kNoSpace) {
+    if (first_probe_failure_time_) spdlog::info("disk {} has recovered", path_);
+    first_probe_failure_time_.reset();
+  } else if (!first_probe_failure_time_) {
+    spdlog::error("disk {} is failing: {}", path_, status.ToString());
+    first_probe_failure_time_ = runtime_.GetTime();
+  }
+}
+
+absl::Status DiskMonitor::CheckResponsive() const {
+  const Duration delay = device_.GetLongestDelay();
+  if (delay <= settings_.stall_timeout) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrFormat("disk is stalled: path=%s delay_ms=%d", path_, ToMilliseconds(delay)));
+}
+
+absl::Status DiskMonitor::ReserveSpace(uint64_t bytes) {
+  if (space_.available_bytes < bytes + GetReserveBytes()) {
+    return WithReason(absl::ResourceExhaustedError(absl::StrFormat(
+                          "disk is full: path=%s bytes=%d available_bytes=%d reserve_bytes=%d",
+                          path_, bytes, space_.available_bytes, GetReserveBytes())),
+                      ErrorReason::kNoSpace);
+  }
+  space_.available_bytes -= bytes;
+  return absl::OkStatus();
+}
+
+bool DiskMonitor::HasFailed() const {
+  return first_probe_failure_time_ && runtime_.GetTime() - *first_probe_failure_time_ >
+                                          kFailureTimeoutFactor * settings_.stall_timeout;
+}
+
+proto::DiskHealth DiskMonitor::GetHealth() const {
+  proto::DiskHealth health;
+  health.set_capacity_bytes(space_.capacity_bytes);
+  health.set_available_bytes(space_.available_bytes);
+  health.set_is_unhealthy(IsUnhealthy());
+  // New chunks stop before writes do, so that open chunks can usually be completed.
+  health.set_accepts_writes(!health.is_unhealthy() &&
+                            space_.available_bytes > 2 * GetReserveBytes());
+  health.set_queue_length(device_.GetQueueLength());
+  return health;
+}
+
+void DiskMonitor::ExportMetrics() const {
+  available_bytes_metric_.Set(static_cast<double>(space_.available_bytes));
+  unhealthy_metric_.Set(IsUnhealthy() ? 1 : 0);
+}
+
+bool DiskMonitor::IsUnhealthy() const {
+  // A disk whose space could not be read must not count as full, which clients do not retry.
+  return first_probe_failure_time_ || space_.capacity_bytes == 0 || !CheckResponsive().ok();
+}
+
+uint64_t DiskMonitor::GetReserveBytes() const {
+  return std::min(settings_.disk_reserve_bytes, space_.capacity_bytes / 100 * kMaxReservePercent);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "chunkserver/chunkserver_options.h"
+#include "chunkserver/disk/device.h"
+#include "chunkserver/disk/fence_file.h"
+#include "common/metrics.h"
+#include "proto/heartbeat.pb.h"
+
+namespace rackfs {
+
+// Tracks the free space and the health of one disk. An I/O error triggers a probe (a write, a sync
+// and a read), so a bad sector does not condemn a disk and a disk that recovers is used again.
+//
+// Thread ownership: belongs to the device's runtime. Lifetime: must outlive Runtime::Shutdown().
+class DiskMonitor {
+ public:
+  DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence, std::string path,
+              const ChunkserverSettings& settings);
+
+  // Periodically refreshes the free space, probes the disk and persists the fence. Never returns.
+  Task<> RunChecks();
+  Task<> RefreshSpace();
+
+  // Returns Unavailable while an operation has been pending for longer than the stall timeout.
+  absl::Status CheckResponsive() const;
+
+  // Accounts for `bytes` of new data, or returns ResourceExhausted if they would use the reserve.
+  absl::Status ReserveSpace(uint64_t bytes);
+
+  // True once probes have failed for a long time, until one succeeds.
+  bool HasFailed() const;
+
+  // Sets all fields but the disk id.
+  proto::DiskHealth GetHealth() const;
+  void ExportMetrics() const;
+
+ private:
+  Task<> ProbeDisk();
+  bool IsUnhealthy() const;
+  uint64_t GetReserveBytes() const;
+
+  Device& device_;
+  Runtime& runtime_;
+  FenceFile& fence_file_;
+  const StampFence& fence_;
+  const std::string path_;
+  const ChunkserverSettings settings_;
+  prometheus::Gauge& available_bytes_metric_;
+  prometheus::Gauge& unhealthy_metric_;
+  DiskSpace space_;
+  uint64_t probed_error_count_ = 0;
+  std::optional<TimePoint> first_probe_failure_time_;
+};
+
+}  // namespace rackfs

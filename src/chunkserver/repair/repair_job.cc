@@ -1,0 +1,184 @@
+#include "chunkserver/repair/repair_job.h"
+
+#include <algorithm>
+#include <bit>
+#include <deque>
+
+#include "chunkserver/replica/replica_sealer.h"
+#include "protocol/block_checksums.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kMaxRecordBytes = 1 * kMiB;
+static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
+
+// A chunk takes one slot for each MiB, and at most half of them.
+constexpr uint64_t kChunkSlotCount = 32;
+
+// A one-second window holds only whole pieces, so a piece should be short. Below 16 KiB, the
+// overhead of a fetch costs more than that.
+uint64_t ChoosePieceBytes(const RateLimiter& limiter) {
+  const uint64_t min_bytes = limiter.GetTransferBytes(kSectorBytes, 16 * kKiB, 100ms);
+  return limiter.GetTransferBytes(min_bytes, kMaxRecordBytes, 25ms);
+}
+
+Task<absl::StatusOr<Buffer>> ReadPiece(RepairSources& sources, uint64_t offset, uint64_t length,
+                                       RateLimiter::Permit request_permit) {
+  absl::StatusOr<Buffer> piece = co_await sources.ReadRange(offset, length);
+  request_permit.reset();
+  co_return piece;
+}
+
+}  // namespace
+
+// One attempt to fill a temporary file.
+struct RepairJob::Copy {
+  ChunkId chunk_id;
+  RepairSources& sources;
+  File& file;
+  TaskGroup record_writes;
+  absl::Status status;
+};
+
+RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
+                     const proto::RepairReplicasRequest& request, TimePoint deadline)
+    : server_(server),
+      disk_(disk),
+      request_(request),
+      deadline_(deadline),
+      request_limiter_(server.runtime, GetRepairRateLimit(server.options.settings,
+                                                          request.bytes_per_second() +
+                                                              request.headroom_bytes_per_second())),
+      // A slow request gets small records, so that it holds little of the buffer budget.
+      record_bytes_(std::min(
+          disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
+          std::clamp(std::bit_floor(request.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
+      piece_bytes_(std::min({record_bytes_, ChoosePieceBytes(request_limiter_),
+                             ChoosePieceBytes(server.ingress_cap)})),
+      chunk_slots_(server.runtime, kChunkSlotCount),
+      fetch_mutex_(server.runtime, 1) {
+  for (const proto::ReplicaLocation& location : request.sources()) {
+    remote_sources_.push_back({location});
+  }
+}
+
+Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
+  const Semaphore::Permit slots = co_await chunk_slots_.Acquire(
+      std::clamp<uint64_t>(committed.length() / kMiB, 1, kChunkSlotCount / 2));
+  CO_RETURN_IF_ERROR(CheckActive());
+  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(committed.length()));
+  const ReplicaName name{.chunk_id = committed.chunk_id(),
+                         .placement_index = request_.placement_log_index(),
+                         .length = static_cast<uint32_t>(committed.length()),
+                         .is_sealed = true};
+  const std::string path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom());
+  RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, deadline_);
+  co_await sources.AddLocalReplica();
+
+  absl::Status status = co_await BuildReplica(committed, sources, path);
+  if (status.ok()) {
+    status = co_await disk_.store.InstallReplica(path, name, [this] { return CheckActive(); });
+  }
+  if (status.ok()) co_return status;
+  co_await disk_.store.RemoveObsoleteFile(path);
+  if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
+  co_return absl::UnavailableError(status.message());
+}
+
+absl::Status RepairJob::CheckActive() const {
+  if (server_.runtime.GetTime() >= deadline_) {
+    return absl::DeadlineExceededError("repair request has expired");
+  }
+  return server_.fence.CheckStamp(request_.stamp());
+}
+
+Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
+                                           std::string path) {
+  Device& device = disk_.device;
+  ReplicaFile replica{
+      .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
+  CO_ASSIGN_OR_RETURN(replica.file, co_await device.OpenFile(path, OpenMode::kCreateOrTruncate));
+  if (replica.length > record_bytes_) {
+    // Records are written in any order; this keeps them contiguous on the device.
+    const uint64_t header_bytes = replica.length / record_bytes_ * kSectorBytes;
+    CO_RETURN_IF_ERROR(
+        co_await device.Run(replica.file->Preallocate(0, replica.length + header_bytes)));
+  }
+  // A source can match its own checksums and still be wrong. One rotation consults it last.
+  for (size_t attempt = 1;; ++attempt) {
+    Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime)};
+    CO_ASSIGN_OR_RETURN(replica.index, co_await CopyRecords(copy, replica.length));
+    const absl::Status status = co_await CheckStoredChecksums(replica, committed);
+    if (status.ok()) break;
+    if (attempt >= sources.GetSourceCount()) co_return status;
+    sources.RotateSources();
+  }
+  CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
+      replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
+  co_return co_await device.Run(replica.file->Sync());
+}
+
+Task<absl::StatusOr<ReplicaIndex>> RepairJob::CopyRecords(Copy& copy, uint64_t length) {
+  // A deque, because running writes refer to its elements.
+  std::deque<RecordHeader> headers;
+  Semaphore::Permit fetch_lock = co_await fetch_mutex_.Acquire();
+  for (Record record; record.GetChunkEnd() < length && copy.status.ok();) {
+    record = {
+        .file_offset = headers.empty() ? 0 : static_cast<uint32_t>(record.GetFileEnd()),
+        .chunk_offset = static_cast<uint32_t>(record.GetChunkEnd()),
+        .length = static_cast<uint32_t>(std::min(record_bytes_, length - record.GetChunkEnd()))};
+    co_await StartRecord(copy, headers.emplace_back(record));
+  }
+  fetch_lock.reset();
+  co_await copy.record_writes.Join();
+  CO_RETURN_IF_ERROR(copy.status);
+  ReplicaIndex index;
+  for (const RecordHeader& header : headers) index.AddRecord(header.record, header.checksums);
+  co_return index;
+}
+
+Task<> RepairJob::StartRecord(Copy& copy, RecordHeader& header) {
+  Semaphore::Permit buffer_permit =
+      co_await disk_.repair_buffers.Acquire(header.record.length, deadline_);
+  std::vector<PendingPiece> pieces;
+  const uint64_t end = header.record.GetChunkEnd();
+  for (uint64_t offset = header.record.chunk_offset; offset < end; offset += piece_bytes_) {
+    const uint64_t length = std::min(piece_bytes_, end - offset);
+    auto permit = co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_);
+    copy.status.Update(permit.status());
+    copy.status.Update(CheckActive());
+    if (!copy.status.ok()) break;
+    pieces.push_back(
+        StartTask(server_.runtime, ReadPiece(copy.sources, offset, length, *std::move(permit))));
+  }
+  copy.record_writes.Spawn(FinishRecord(copy, header, std::move(pieces), std::move(buffer_permit)));
+}
+
+Task<> RepairJob::FinishRecord(Copy& copy, RecordHeader& header, std::vector<PendingPiece> pieces,
+                               [[maybe_unused]] Semaphore::Permit buffer_permit) {
+  std::vector<Buffer> parts;
+  for (const PendingPiece& pending_piece : pieces) {
+    absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
+    copy.status.Update(piece.status());
+    if (piece.ok()) parts.push_back(*std::move(piece));
+  }
+  if (!copy.status.ok()) co_return;
+  Buffer data = Buffer::Concatenate(parts);
+  parts.clear();
+  copy.status.Update(co_await WriteRecord(copy, header, std::move(data)));
+}
+
+Task<absl::Status> RepairJob::WriteRecord(Copy& copy, RecordHeader& header, Buffer data) {
+  const Record& record = header.record;
+  header.checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
+  CO_ASSIGN_OR_RETURN(
+      const RateLimiter::Permit permit,
+      co_await disk_.AdmitRepairIo(record.GetFileEnd() - record.file_offset, deadline_));
+  CO_RETURN_IF_ERROR(co_await disk_.device.Run(copy.file.Write(
+      record.file_offset, EncodeRecord(copy.chunk_id, record, header.checksums, data))));
+  server_.repair_writes.AddBytes(data.size());
+  co_return absl::OkStatus();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "chunkserver/repair/repair_sources.h"
+#include "chunkserver/replica/replica_format.h"
+
+namespace rackfs {
+
+// Executes one RepairReplicas request. Chunks are fetched one after another, at the rate of the
+// request; the writes, sync and rename of one chunk overlap the fetches of the next.
+//
+// Lifetime: `server`, `disk` and `request` must outlive the job, and the job its calls.
+class RepairJob {
+ public:
+  RepairJob(ServerContext& server, ServedDisk& disk, const proto::RepairReplicasRequest& request,
+            TimePoint deadline);
+
+  // Returns OK once the disk durably holds a verified replica, DataLoss if the local replica and
+  // the sources do not yield the committed CRC, and otherwise Unavailable. Calls may overlap.
+  Task<absl::Status> RepairChunk(proto::ChunkSummary committed);
+
+  // Waits until the copied bytes have had their time at the rate of the request, so that
+  // consecutive requests do not exceed that rate either.
+  Task<> WaitForPacing() { return request_limiter_.WaitUntilIdle(deadline_); }
+
+ private:
+  struct Copy;
+  using PendingPiece = Promise<absl::StatusOr<Buffer>>;
+
+  absl::Status CheckActive() const;
+  Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
+                                  std::string path);
+  Task<absl::StatusOr<ReplicaIndex>> CopyRecords(Copy& copy, uint64_t length);
+  Task<> StartRecord(Copy& copy, RecordHeader& header);
+  Task<> FinishRecord(Copy& copy, RecordHeader& header, std::vector<PendingPiece> pieces,
+                      Semaphore::Permit buffer_permit);
+  Task<absl::Status> WriteRecord(Copy& copy, RecordHeader& header, Buffer data);
+
+  ServerContext& server_;
+  ServedDisk& disk_;
+  const proto::RepairReplicasRequest& request_;
+  const TimePoint deadline_;
+  std::vector<RemoteSource> remote_sources_;
+  RateLimiter request_limiter_;
+  // A record is one write to the disk, and a piece is one read from a source.
+  const uint64_t record_bytes_;
+  const uint64_t piece_bytes_;
+  // Bounds the chunks that have a temporary file.
+  Semaphore chunk_slots_;
+  // Held while the fetches of one chunk are started.
+  Semaphore fetch_mutex_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,114 @@
+#include "chunkserver/repair/repair_sources.h"
+
+#include <algorithm>
+
+#include "protocol/block_checksums.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+// Differs from the lanes of forwarded writes.
+constexpr uint32_t kFetchLane = 100;
+
+bool IsTransient(const absl::Status& status) {
+  return !status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status);
+}
+
+}  // namespace
+
+RepairSources::RepairSources(ServerContext& server, ServedDisk& disk, ChunkId chunk_id,
+                             std::vector<RemoteSource>& remote_sources, TimePoint deadline)
+    : server_(server), disk_(disk), chunk_id_(chunk_id), deadline_(deadline) {
+  for (RemoteSource& remote : remote_sources) sources_.push_back({.remote = &remote});
+}
+
+Task<> RepairSources::AddLocalReplica() {
+  const auto replica = co_await disk_.store.GetReplica(chunk_id_);
+  has_skipped_source_ |= IsTransient(replica.status());
+  if (!replica.ok()) co_return;
+  local_replica_ = *replica;
+  sources_.insert(sources_.begin(), Source{});
+}
+
+Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t length) {
+  // Acquired once, since the prefixes that the sources return do not overlap.
+  RateLimiter::Permit ingress_permit;
+  std::vector<Buffer> parts;
+  for (const uint64_t end = offset + length; offset < end; offset += parts.back().size()) {
+    CO_ASSIGN_OR_RETURN(Buffer part, co_await ReadPrefix(offset, end - offset, ingress_permit));
+    parts.push_back(std::move(part));
+  }
+  co_return Buffer::Concatenate(parts);
+}
+
+void RepairSources::RotateSources() { std::ranges::rotate(sources_, sources_.begin() + 1); }
+
+Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
+                                                       RateLimiter::Permit& ingress_permit) {
+  absl::Status last_error = absl::NotFoundError("every source lacks the replica");
+  // A source that is failing, or fails now, is appended to this list for one late attempt.
+  std::vector<Source*> attempts;
+  attempts.reserve(2 * sources_.size());
+  for (Source& source : sources_) attempts.push_back(&source);
+  for (size_t index = 0; index < attempts.size(); ++index) {
+    Source& source = *attempts[index];
+    const bool is_late_attempt = index >= sources_.size();
+    if (source.is_absent) continue;
+    if (source.remote == nullptr || !source.remote->is_failing || is_late_attempt) {
+      Task<absl::StatusOr<Buffer>> read =
+          source.remote == nullptr ? ReadLocal(offset, length)
+                                   : ReadRemote(*source.remote, offset, length, ingress_permit);
+      absl::StatusOr<Buffer> data = co_await read;
+      if (data.ok()) co_return data;
+      last_error = data.status();
+      source.is_absent = absl::IsNotFound(last_error);
+      if (!IsTransient(last_error)) continue;
+    }
+    has_skipped_source_ = true;
+    if (!is_late_attempt) attempts.push_back(&source);
+  }
+  co_return absl::DataLossError(
+      absl::StrFormat("no source supplies the block: chunk_id=%016x offset=%d last_error=%s",
+                      chunk_id_, offset, last_error.ToString()));
+}
+
+Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t length) {
+  BlockRange range;
+  if (offset < local_replica_->length) {
+    CO_ASSIGN_OR_RETURN(
+        const RateLimiter::Permit permit,
+        co_await disk_.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline_));
+    CO_ASSIGN_OR_RETURN(
+        range, co_await ReadBlocks(*local_replica_, offset, length, IoPriority::kBackground));
+  }
+  if (range.data.empty()) co_return absl::DataLossError("local replica is damaged or short");
+  co_return std::move(range.data);
+}
+
+Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uint64_t offset,
+                                                       uint64_t length,
+                                                       RateLimiter::Permit& ingress_permit) {
+  if (!ingress_permit) {
+    CO_ASSIGN_OR_RETURN(ingress_permit,
+                        co_await server_.ingress_cap.Acquire(EstimateWireBytes(length), deadline_));
+  }
+  proto::FetchReplicaRequest request;
+  request.set_chunk_id(chunk_id_);
+  request.set_disk_id(source.location.disk_id());
+  request.set_offset(offset);
+  request.set_length(length);
+  const TimePoint deadline =
+      std::min(deadline_, server_.runtime.GetTime() + server_.options.settings.stall_timeout);
+  const auto reply = co_await server_.rpc_client.Call(kFetchReplicaMethod,
+                                                      source.location.address(), std::move(request),
+                                                      {.deadline = deadline, .lane = kFetchLane});
+  source.is_failing = IsTransient(reply.status());
+  CO_RETURN_IF_ERROR(reply.status());
+  VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id_, offset, length);
+  // The source has verified what it sent, so its replica is not at fault.
+  if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");
+  co_return std::move(range.data);
+}
+
+}  // namespace rackfs

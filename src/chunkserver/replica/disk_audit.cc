@@ -1,0 +1,72 @@
+#include "chunkserver/replica/disk_audit.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "chunkserver/disk/disk_identity.h"
+#include "chunkserver/replica/replica_inspector.h"
+
+namespace rackfs {
+namespace {
+
+// A seal and a repair each rename a replica once.
+constexpr int kMaxOpenAttemptCount = 3;
+
+Task<absl::StatusOr<std::vector<ReplicaName>>> ListReplicaNames(Disk& disk) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await disk.ListDirectory(kReplicaDirectory));
+  co_return ParseReplicaDirectory(entries).replicas;
+}
+
+Task<absl::StatusOr<ReplicaName>> FindReplicaName(Disk& disk, ChunkId chunk_id) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ReplicaName> names, co_await ListReplicaNames(disk));
+  const auto name = std::ranges::find(names, chunk_id, &ReplicaName::chunk_id);
+  if (name != names.end()) co_return *name;
+  co_return absl::NotFoundError(absl::StrFormat("no such replica: chunk_id=%016x", chunk_id));
+}
+
+// Audits the first `length` bytes, by default all. Follows the file if a server renames it.
+Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
+                                             std::optional<uint64_t> length) {
+  auto replica = co_await LoadReplica(device, name);
+  for (int attempt = 1; attempt < kMaxOpenAttemptCount && absl::IsNotFound(replica.status());
+       ++attempt) {
+    CO_ASSIGN_OR_RETURN(name, co_await FindReplicaName(device.GetDisk(), name.chunk_id));
+    replica = co_await LoadReplica(device, name);
+  }
+  CO_RETURN_IF_ERROR(replica.status());
+  const uint64_t replica_length = (*replica)->length;
+  CO_ASSIGN_OR_RETURN(Inspection inspection,
+                      co_await InspectReplica(**replica, 0, length.value_or(replica_length), {}));
+  co_return ReplicaAudit{.chunk_id = name.chunk_id,
+                         .path = name.FormatPath(),
+                         .is_sealed = name.is_sealed,
+                         .length = replica_length,
+                         .crc32c = inspection.crc32c,
+                         .damaged_ranges = std::move(inspection.damaged_ranges),
+                         .has_damaged_metadata = inspection.has_damaged_metadata};
+}
+
+}  // namespace
+
+Task<absl::StatusOr<DiskAudit>> AuditDisk(Runtime& runtime, Disk& disk) {
+  Device device(runtime, disk);
+  CO_ASSIGN_OR_RETURN(const proto::DiskIdentity identity, co_await ReadDiskIdentity(disk));
+  CO_ASSIGN_OR_RETURN(const std::vector<ReplicaName> names, co_await ListReplicaNames(disk));
+  DiskAudit audit{.disk_id = identity.disk_id()};
+  for (const ReplicaName& name : names) {
+    absl::StatusOr<ReplicaAudit> replica = co_await AuditFile(device, name, std::nullopt);
+    if (absl::IsNotFound(replica.status())) continue;
+    CO_RETURN_IF_ERROR(replica.status());
+    audit.replicas.push_back(*std::move(replica));
+  }
+  co_return audit;
+}
+
+Task<absl::StatusOr<ReplicaAudit>> AuditReplica(Runtime& runtime, Disk& disk, ChunkId chunk_id,
+                                                uint64_t length) {
+  Device device(runtime, disk);
+  CO_ASSIGN_OR_RETURN(const ReplicaName name, co_await FindReplicaName(disk, chunk_id));
+  co_return co_await AuditFile(device, name, length);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,86 @@
+#include "chunkserver/replica/replica.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "chunkserver/replica/replica_format.h"
+
+namespace rackfs {
+namespace {
+
+// Holds the index of a 256 MiB replica, or many headers of small records.
+constexpr uint64_t kMetadataReadBytes = 32 * kKiB;
+
+Task<absl::StatusOr<Buffer>> ReadMetadata(const ReplicaFile& replica, uint64_t offset,
+                                          uint64_t length) {
+  return replica.device.ReadSectors(*replica.file, offset, length, IoPriority::kBackground);
+}
+
+// Returns nullopt if the index is absent or damaged.
+Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const ReplicaFile& replica,
+                                                                  uint64_t file_size) {
+  if (file_size == 0 || file_size % kSectorBytes != 0) co_return std::nullopt;
+  const uint64_t tail_size = std::min(file_size, kMetadataReadBytes);
+  CO_ASSIGN_OR_RETURN(Buffer tail,
+                      co_await ReadMetadata(replica, file_size - tail_size, tail_size));
+  const uint64_t index_size = DecodeIndexSize(tail.GetView());
+  if (index_size > file_size) co_return std::nullopt;
+  if (index_size > tail.size()) {
+    CO_ASSIGN_OR_RETURN(tail, co_await ReadMetadata(replica, file_size - index_size, index_size));
+  } else {
+    tail = tail.Slice(tail.size() - index_size);
+  }
+  co_return DecodeIndex(replica.chunk_id, file_size - index_size, tail.GetView());
+}
+
+// Follows the record headers up to `chunk_length`. After a damaged one it tests every sector.
+Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint64_t file_size,
+                                               uint64_t chunk_length) {
+  ReplicaIndex index;
+  Buffer window;
+  uint64_t window_offset = 0;
+  for (uint64_t offset = 0; offset < file_size && index.GetChunkEnd() < chunk_length &&
+                            index.GetRecords().size() < kMaxRecordCount;) {
+    if (offset >= window_offset + window.size()) {
+      window_offset = offset;
+      CO_ASSIGN_OR_RETURN(window, co_await ReadMetadata(replica, offset, kMetadataReadBytes));
+    }
+    const std::optional<RecordHeader> header = DecodeRecordHeader(
+        replica.chunk_id, offset, window.GetView().substr(offset - window_offset, kSectorBytes));
+    if (header && header->record.chunk_offset >= index.GetChunkEnd()) {
+      index.AddRecord(header->record, header->checksums);
+      offset = index.GetFileEnd();
+    } else {
+      offset += kSectorBytes;
+    }
+  }
+  co_return index;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name) {
+  auto replica = std::make_shared<ReplicaFile>(device, name.chunk_id);
+  CO_ASSIGN_OR_RETURN(replica->file,
+                      co_await device.OpenFile(name.FormatPath(), OpenMode::kReadOnly));
+  CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.Run(replica->file->GetSize()));
+  file_size = std::min(file_size, kMaxReplicaFileBytes);
+  if (!name.is_sealed) {
+    CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, kMaxChunkBytes));
+    replica->length = replica->index.GetChunkEnd();
+    co_return replica;
+  }
+  replica->length = name.length;
+  CO_ASSIGN_OR_RETURN(std::optional<ReplicaIndex> index,
+                      co_await ReadStoredIndex(*replica, file_size));
+  if (index && index->GetChunkEnd() >= name.length) {
+    replica->index = *std::move(index);
+  } else {
+    CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, name.length));
+    replica->has_damaged_index = replica->index.GetChunkEnd() < name.length ||
+                                 file_size != replica->index.GetFileEnd() + kOmittedIndexBytes;
+  }
+  co_return replica;
+}
+
+}  // namespace rackfs

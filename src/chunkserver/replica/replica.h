@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include <absl/status/statusor.h>
+
+#include "chunkserver/disk/device.h"
+#include "chunkserver/replica/replica_index.h"
+#include "chunkserver/replica/replica_name.h"
+
+namespace rackfs {
+
+// What a writer has put after the last record of its file.
+enum class Trailer { kNone, kZeros, kIndex };
+
+// An open replica file and its index. The bytes below `length` never change, so a holder may keep
+// reading while the replica is appended to, sealed, replaced or deleted.
+struct ReplicaFile {
+  Device& device;
+  ChunkId chunk_id = 0;
+  // Null until the first append has created the file.
+  std::shared_ptr<File> file;
+  ReplicaIndex index;
+  // The readable prefix of the chunk. The index may extend beyond it.
+  uint64_t length = 0;
+  // True if this process wrote and synced every byte below `length` through `file`.
+  bool is_synced = false;
+  Trailer trailer = Trailer::kNone;
+  bool has_damaged_index = false;
+  // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
+  uint64_t generation = 0;
+};
+
+// Opens a replica file for reading. Loads the stored index of a sealed replica, and otherwise, or
+// if that is damaged, rebuilds the index from the intact record headers. Returns NotFound if the
+// file is absent. `device` must outlive the result.
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name);
+
+}  // namespace rackfs

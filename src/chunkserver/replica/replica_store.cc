@@ -1,0 +1,299 @@
+#include "chunkserver/replica/replica_store.h"
+
+#include <algorithm>
+#include <optional>
+
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/replica/replica_sealer.h"
+#include "common/replica_digest.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kRemovalRetryInterval = 5s;
+
+// Further obsolete files stay until the next start-up.
+constexpr size_t kMaxDeferredRemovalCount = 1024;
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
+                           ReplicaCacheLimits cache_limits)
+    : device_(device),
+      runtime_(device.GetRuntime()),
+      disk_id_(disk_id),
+      findings_(findings),
+      writable_replicas_(cache_limits),
+      readable_replicas_(cache_limits),
+      chunk_unlocked_(runtime_) {}
+
+Task<absl::Status> ReplicaStore::LoadInventory() {
+  // The previous process may have left renames that are visible but not durable. If they cannot be
+  // synced, the disk still serves reads, and keeps the files that those renames superseded.
+  const absl::Status sync_status = co_await device_.SyncReplicaDirectory();
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                      co_await device_.Run(device_.GetDisk().ListDirectory(kReplicaDirectory)));
+  const ReplicaListing listing = ParseReplicaDirectory(entries);
+  for (const ReplicaName& name : listing.replicas) inventory_[name.chunk_id] = {name};
+  for (const std::string& path : listing.obsolete_paths) {
+    if (sync_status.ok()) {
+      co_await RemoveObsoleteFile(path);
+    } else {
+      DeferRemoval(path);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<ReplicaWriter>> ReplicaStore::GetWriter(ChunkId chunk_id,
+                                                                       uint64_t offset) {
+  if (auto writer = writable_replicas_.Find(chunk_id).writer) return writer;
+  if (inventory_.contains(chunk_id)) {
+    return MakeNotWritableError(chunk_id, "sealed, or opened before a restart");
+  }
+  if (locked_chunks_.contains(chunk_id) ||
+      tombstones_.FindTombstone(chunk_id, runtime_.GetTime())) {
+    return MakeNotWritableError(chunk_id, "sealed or deleted");
+  }
+  if (offset != 0) {
+    return absl::OutOfRangeError(absl::StrFormat(
+        "write beyond the end of an absent replica: chunk_id=%016x offset=%d", chunk_id, offset));
+  }
+  const auto replica = std::make_shared<ReplicaFile>(device_, chunk_id);
+  replica->generation = ++last_generation_;
+  inventory_[chunk_id] = {.name = {.chunk_id = chunk_id}, .generation = replica->generation};
+  auto writer = std::make_shared<ReplicaWriter>(replica);
+  writable_replicas_.Insert({replica, writer});
+  return writer;
+}
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::GetReplica(ChunkId chunk_id) {
+  if (auto replica = FindCachedReplica(chunk_id)) co_return replica;
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  co_return co_await GetLockedReplica(chunk_id);
+}
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::ReloadReplica(ChunkId chunk_id) {
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  if (auto replica = writable_replicas_.Find(chunk_id).replica) co_return replica;
+  readable_replicas_.Erase(chunk_id);
+  co_return co_await LoadLockedReplica(chunk_id);
+}
+
+Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint64_t offset,
+                                                         uint64_t length, IoPriority priority) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica, co_await GetReplica(chunk_id));
+  // Bytes beyond the end are not damage: they can be in flight, or discarded by a seal.
+  const uint64_t expected_end = std::min(offset + length, replica->length);
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, priority));
+  if (offset + range.data.size() < std::min(expected_end, replica->length)) ReportDamage(*replica);
+  if (!range.data.empty()) co_return range;
+  co_return absl::DataLossError(absl::StrFormat(
+      "replica is damaged or short: chunk_id=%016x disk_id=%016x offset=%d replica_length=%d",
+      chunk_id, disk_id_, offset, replica->length));
+}
+
+void ReplicaStore::ReportDamage(const ReplicaFile& replica) {
+  if (!IsCurrent(replica)) return;
+  findings_.AddFinding(disk_id_, replica.chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
+  // The index may have a gap from a read error that has passed.
+  readable_replicas_.Erase(replica.chunk_id);
+}
+
+bool ReplicaStore::IsCurrent(const ReplicaFile& replica) const {
+  const auto entry = inventory_.find(replica.chunk_id);
+  return entry != inventory_.end() && entry->second.generation == replica.generation;
+}
+
+Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
+  const ChunkId chunk_id = committed.chunk_id();
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  co_await StopWriter(chunk_id, "sealed");
+  if (!inventory_.contains(chunk_id)) tombstones_.AddTombstone(chunk_id, 0, runtime_.GetTime());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
+                      co_await GetLockedReplica(chunk_id));
+  const ReplicaName name = inventory_.at(chunk_id).name;
+  if (name.is_sealed) {
+    if (name.length == committed.length()) {
+      co_return co_await CheckStoredChecksums(*replica, committed);
+    }
+    co_return absl::DataLossError(absl::StrFormat(
+        "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
+        chunk_id, committed.length(), name.length));
+  }
+  const ReplicaName sealed_name{
+      .chunk_id = chunk_id, .length = static_cast<uint32_t>(committed.length()), .is_sealed = true};
+  absl::Status status = co_await SealReplicaFile(*replica, committed);
+  if (status.ok()) {
+    status = co_await device_.Run(
+        device_.GetDisk().RenameFile(name.FormatPath(), sealed_name.FormatPath()));
+  }
+  if (status.ok()) {
+    inventory_.at(chunk_id).name = sealed_name;
+  } else {
+    // The next attempt starts from what the device holds.
+    readable_replicas_.Erase(chunk_id);
+  }
+  co_return status;
+}
+
+Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deletion_index) {
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  tombstones_.AddTombstone(chunk_id, deletion_index, runtime_.GetTime());
+  const auto entry = inventory_.find(chunk_id);
+  if (entry == inventory_.end() || entry->second.name.placement_index >= deletion_index) {
+    co_return absl::OkStatus();
+  }
+  const std::string path = entry->second.name.FormatPath();
+  co_await StopWriter(chunk_id, "deleted");
+  CO_RETURN_IF_ERROR(co_await device_.RemoveFile(path));
+  ForgetReplica(chunk_id);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, ReplicaName name,
+                                                std::function<absl::Status()> check_active) {
+  const ChunkId chunk_id = name.chunk_id;
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  CO_RETURN_IF_ERROR(check_active());
+  std::optional<ReplicaName> old_name;
+  if (const auto entry = inventory_.find(chunk_id); entry != inventory_.end()) {
+    old_name = entry->second.name;
+    name.placement_index = std::max(name.placement_index, old_name->placement_index);
+  }
+  if (tombstones_.FindTombstone(chunk_id, runtime_.GetTime()) > name.placement_index) {
+    co_return absl::AbortedError(
+        absl::StrFormat("replica was deleted during its repair: chunk_id=%016x placement_index=%d",
+                        chunk_id, name.placement_index));
+  }
+  co_await StopWriter(chunk_id, "replaced by a repair");
+  CO_RETURN_IF_ERROR(co_await device_.Run(
+      device_.GetDisk().RenameFile(std::move(temporary_path), name.FormatPath())));
+  ForgetReplica(chunk_id);
+  inventory_[chunk_id] = {.name = name, .generation = ++last_generation_};
+  const absl::Status status = co_await device_.SyncReplicaDirectory();
+  if (!old_name || old_name == name) co_return status;
+  if (status.ok()) {
+    co_await RemoveObsoleteFile(old_name->FormatPath());
+  } else {
+    DeferRemoval(old_name->FormatPath());
+  }
+  co_return status;
+}
+
+Task<> ReplicaStore::RemoveObsoleteFile(std::string path) {
+  if (const absl::Status status = co_await device_.RemoveFile(path); !status.ok()) {
+    spdlog::warn("cannot remove the obsolete file {}: {}", path, status.ToString());
+    DeferRemoval(std::move(path));
+  }
+}
+
+Task<> ReplicaStore::RetryRemovals() {
+  while (true) {
+    co_await runtime_.Sleep(kRemovalRetryInterval);
+    // The sync makes durable the renames that superseded the files, so it must follow them.
+    const size_t path_count = deferred_removals_.size();
+    if (path_count == 0 || !(co_await device_.SyncReplicaDirectory()).ok()) continue;
+    for (size_t index = 0; index < path_count; ++index) {
+      std::string path = std::move(deferred_removals_.front());
+      deferred_removals_.pop_front();
+      co_await RemoveObsoleteFile(std::move(path));
+    }
+  }
+}
+
+void ReplicaStore::DeferRemoval(std::string path) {
+  if (deferred_removals_.size() < kMaxDeferredRemovalCount)
+    deferred_removals_.push_back(std::move(path));
+}
+
+Task<> ReplicaStore::WaitForPendingChanges() {
+  const std::vector<ChunkId> chunk_ids(locked_chunks_.begin(), locked_chunks_.end());
+  for (const ChunkId chunk_id : chunk_ids) co_await LockChunk(chunk_id);
+}
+
+void ReplicaStore::FillRegistration(proto::DiskRegistration& registration) const {
+  uint64_t digest = 0;
+  for (const auto& [chunk_id, entry] : inventory_) {
+    if (entry.is_missing) continue;
+    if (entry.name.is_sealed) {
+      digest ^= HashReplica(chunk_id, entry.name.length);
+    } else {
+      registration.add_unsealed_chunk_ids(chunk_id);
+    }
+  }
+  registration.set_digest(digest);
+}
+
+proto::ListReplicasResponse ReplicaStore::ListReplicas(ChunkId start_after_chunk_id,
+                                                       size_t limit) const {
+  proto::ListReplicasResponse response;
+  auto entry = inventory_.upper_bound(start_after_chunk_id);
+  for (; entry != inventory_.end() && std::cmp_less(response.chunk_ids_size(), limit); ++entry) {
+    if (entry->second.is_missing) continue;
+    response.add_chunk_ids(entry->first);
+    response.add_lengths(entry->second.name.length);
+  }
+  response.set_has_more(entry != inventory_.end());
+  return response;
+}
+
+void ReplicaStore::ChunkUnlocker::operator()(ReplicaStore* store) const {
+  store->locked_chunks_.erase(chunk_id);
+  store->chunk_unlocked_.NotifyAll();
+}
+
+Task<ReplicaStore::ChunkLock> ReplicaStore::LockChunk(ChunkId chunk_id) {
+  while (!locked_chunks_.insert(chunk_id).second) co_await chunk_unlocked_.Wait();
+  co_return ChunkLock(this, ChunkUnlocker{chunk_id});
+}
+
+std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
+  if (auto replica = readable_replicas_.Find(chunk_id).replica) return replica;
+  return writable_replicas_.Find(chunk_id).replica;
+}
+
+void ReplicaStore::ForgetReplica(ChunkId chunk_id) {
+  inventory_.erase(chunk_id);
+  readable_replicas_.Erase(chunk_id);
+  findings_.RemoveFinding(disk_id_, chunk_id);
+}
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::GetLockedReplica(
+    ChunkId chunk_id) {
+  if (auto replica = FindCachedReplica(chunk_id)) co_return replica;
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaFile> replica, co_await LoadLockedReplica(chunk_id));
+  if (replica->has_damaged_index) ReportDamage(*replica);
+  readable_replicas_.Insert({replica});
+  co_return replica;
+}
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::LoadLockedReplica(
+    ChunkId chunk_id) {
+  if (!inventory_.contains(chunk_id)) {
+    co_return absl::NotFoundError(
+        absl::StrFormat("no such replica: chunk_id=%016x disk_id=%016x", chunk_id, disk_id_));
+  }
+  auto replica = co_await LoadReplica(device_, inventory_.at(chunk_id).name);
+  InventoryEntry& entry = inventory_.at(chunk_id);
+  if (replica.ok()) {
+    entry.is_missing = false;
+    (*replica)->generation = entry.generation;
+  } else if (absl::IsNotFound(replica.status())) {
+    entry.is_missing = true;
+    findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_MISSING);
+  }
+  co_return replica;
+}
+
+Task<> ReplicaStore::StopWriter(ChunkId chunk_id, const char* cause) {
+  const OpenReplica open_replica = writable_replicas_.Find(chunk_id);
+  if (!open_replica.writer) co_return;
+  open_replica.writer->Stop(MakeNotWritableError(chunk_id, cause));
+  co_await open_replica.writer->WaitUntilIdle();
+  writable_replicas_.Erase(chunk_id);
+  if (open_replica.replica->file) readable_replicas_.Insert({open_replica.replica});
+}
+
+}  // namespace rackfs

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/status/statusor.h>
+
+#include "chunkserver/finding_queue.h"
+#include "chunkserver/replica/replica_cache.h"
+#include "chunkserver/replica/replica_reader.h"
+#include "chunkserver/replica/tombstone_set.h"
+#include "proto/chunkserver.pb.h"
+
+namespace rackfs {
+
+// The replicas of one disk. Operations that open, rename or remove the file of a chunk exclude each
+// other; reads and appends use an open replica without a lock.
+//
+// DataLoss means that a replica is damaged and NotFound that it is absent. Other errors say nothing
+// about it. Seals, deletions and installations are durable after Device::SyncReplicaDirectory().
+//
+// Thread ownership: belongs to the device's runtime. Lifetime: must outlive Runtime::Shutdown().
+class ReplicaStore {
+ public:
+  // `cache_limits` applies separately to writable and to other replicas.
+  ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
+               ReplicaCacheLimits cache_limits);
+
+  // Builds the inventory from the directory. Replicas found unsealed are readable but not writable.
+  Task<absl::Status> LoadInventory();
+
+  // Returns the writer for an append at `offset`. Offset zero creates the replica.
+  absl::StatusOr<std::shared_ptr<ReplicaWriter>> GetWriter(ChunkId chunk_id, uint64_t offset);
+
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetReplica(ChunkId chunk_id);
+
+  // Like GetReplica(), but reads the directory entry and index of a sealed replica again.
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReloadReplica(ChunkId chunk_id);
+
+  // Returns a non-empty intact prefix of the range, and records damage as a finding.
+  Task<absl::StatusOr<BlockRange>> ReadRange(ChunkId chunk_id, uint64_t offset, uint64_t length,
+                                             IoPriority priority);
+
+  // Records a finding, unless `replica` has been replaced or deleted.
+  void ReportDamage(const ReplicaFile& replica);
+
+  // Returns false if `replica` has been replaced or deleted.
+  bool IsCurrent(const ReplicaFile& replica) const;
+
+  // Stops writes and seals the replica at the committed length. A damaged replica is not modified.
+  Task<absl::Status> SealReplica(proto::ChunkSummary committed);
+
+  // Removes the replica, unless its placement index is at least `deletion_index`.
+  Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index);
+
+  // Makes the synced and sealed file at `temporary_path` the replica of `name.chunk_id`, durably.
+  // The placement index never decreases. Returns Aborted if a later deletion covers this placement.
+  // `check_active` can refuse the installation at the moment that it starts.
+  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name,
+                                    std::function<absl::Status()> check_active);
+
+  // Waits for the seals, deletions and installations that have started.
+  Task<> WaitForPendingChanges();
+
+  // Sets the digest and the unsealed chunks.
+  void FillRegistration(proto::DiskRegistration& registration) const;
+  proto::ListReplicasResponse ListReplicas(ChunkId start_after_chunk_id, size_t limit) const;
+
+  // Removes a temporary or superseded file. If that fails, RetryRemovals() does it later.
+  Task<> RemoveObsoleteFile(std::string path);
+
+  // Runs until the runtime shuts down.
+  Task<> RetryRemovals();
+
+ private:
+  struct InventoryEntry {
+    ReplicaName name;
+    uint64_t generation = 0;
+    // The file was absent at the last attempt to open it. The entry stays, since that may pass.
+    bool is_missing = false;
+  };
+
+  struct ChunkUnlocker {
+    void operator()(ReplicaStore* store) const;
+    ChunkId chunk_id;
+  };
+  using ChunkLock = std::unique_ptr<ReplicaStore, ChunkUnlocker>;
+
+  Task<ChunkLock> LockChunk(ChunkId chunk_id);
+  std::shared_ptr<ReplicaFile> FindCachedReplica(ChunkId chunk_id);
+  void ForgetReplica(ChunkId chunk_id);
+  void DeferRemoval(std::string path);
+
+  // These require the lock of the chunk.
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetLockedReplica(ChunkId chunk_id);
+  Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadLockedReplica(ChunkId chunk_id);
+  Task<> StopWriter(ChunkId chunk_id, const char* cause);
+
+  Device& device_;
+  Runtime& runtime_;
+  const DiskId disk_id_;
+  FindingQueue& findings_;
+  absl::btree_map<ChunkId, InventoryEntry> inventory_;
+  uint64_t last_generation_ = 0;
+  std::deque<std::string> deferred_removals_;
+  // Separate caches, so that reads of many replicas cannot end a write stream.
+  ReplicaCache writable_replicas_;
+  ReplicaCache readable_replicas_;
+  TombstoneSet tombstones_;
+  absl::btree_set<ChunkId> locked_chunks_;
+  ConditionVariable chunk_unlocked_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,233 @@
+#include "chunkserver/replica/replica_writer.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/replica/replica_format.h"
+
+namespace rackfs {
+namespace {
+
+// A batch stops growing at these bounds. The second keeps it within one pwritev() call.
+constexpr uint64_t kMaxBatchBytes = kWriteBurstBytes;
+constexpr size_t kMaxBatchPartCount = 512;
+
+// The time for which a batch waits for the next frame of a burst.
+constexpr Duration kMaxFrameInterval = 50ms;
+
+// A batch up to this size is synced by the operation that writes it, unless more records wait. A
+// larger one is probably part of a stream, whose next write should overlap the sync.
+constexpr uint64_t kMaxSyncedBatchBytes = 256 * kKiB;
+
+// A run of small batches writes zeros ahead of itself, because the sync of overwritten sectors
+// needs no file system metadata. See journal/replica-format.md.
+constexpr uint64_t kMaxZeroFilledBatchBytes = 96 * kKiB;
+constexpr uint64_t kMinSmallRunBytes = 32 * kKiB;
+constexpr uint64_t kMaxZeroFillBytes = 512 * kKiB;
+
+}  // namespace
+
+absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause) {
+  return WithReason(absl::FailedPreconditionError(absl::StrFormat(
+                        "replica is not writable: chunk_id=%016x cause=%s", chunk_id, cause)),
+                    ErrorReason::kChunkSealed);
+}
+
+ReplicaWriter::ReplicaWriter(std::shared_ptr<ReplicaFile> replica)
+    : replica_(std::move(replica)), device_(replica_->device), progress_(device_.GetRuntime()) {
+  replica_->is_synced = true;
+}
+
+absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
+                                   std::span<const uint32_t> checksums,
+                                   BufferTicket buffer_ticket) {
+  RETURN_IF_ERROR(status_);
+  ReplicaIndex& index = replica_->index;
+  if (offset < index.GetChunkEnd()) return CheckRepetition(offset, data.size(), checksums);
+  if (offset > index.GetChunkEnd()) {
+    return absl::OutOfRangeError(absl::StrFormat(
+        "write beyond the end of the replica: chunk_id=%016x expected_offset=%d actual_offset=%d",
+        replica_->chunk_id, index.GetChunkEnd(), offset));
+  }
+  if (replica_->trailer == Trailer::kIndex) {
+    return MakeNotWritableError(replica_->chunk_id, "the chunk is full");
+  }
+  if (index.GetRecords().size() == kMaxRecordCount) {
+    return MakeNotWritableError(replica_->chunk_id, "record count limit reached");
+  }
+  const Record record = index.GetNextRecord(data.size());
+  index.AddRecord(record, checksums);
+  queue_.push_back({record, EncodeRecord(replica_->chunk_id, record, checksums, data),
+                    std::move(buffer_ticket)});
+  UpdateBatchBytes();
+  if (!std::exchange(is_writing_, true)) device_.GetRuntime().Spawn(RunWrites(shared_from_this()));
+  return absl::OkStatus();
+}
+
+void ReplicaWriter::AppendIndex() {
+  // A repeated record may have left the queue, and zeros would follow the index.
+  if (queue_.empty() || replica_->trailer != Trailer::kNone) return;
+  queue_.back().parts.push_back(EncodeIndex(replica_->chunk_id, replica_->index));
+  replica_->trailer = Trailer::kIndex;
+}
+
+void ReplicaWriter::ExpectFrames(bool has_more_frames) {
+  const TimePoint now = device_.GetRuntime().GetTime();
+  if (!has_more_frames && now < batch_deadline_) progress_.NotifyAll();
+  batch_deadline_ = has_more_frames ? now + kMaxFrameInterval : now;
+}
+
+absl::Status ReplicaWriter::CheckRepetition(uint64_t offset, uint64_t length,
+                                            std::span<const uint32_t> checksums) const {
+  const ReplicaIndex& index = replica_->index;
+  const size_t record_index = index.FindRecord(offset);
+  const Record& record = index.GetRecords()[record_index];
+  if (record.chunk_offset == offset && record.length == length &&
+      std::ranges::equal(index.GetChecksums(record_index), checksums)) {
+    return absl::OkStatus();
+  }
+  return absl::AlreadyExistsError(
+      absl::StrFormat("write differs from an earlier write: chunk_id=%016x offset=%d length=%d",
+                      replica_->chunk_id, offset, length));
+}
+
+Task<absl::Status> ReplicaWriter::WaitUntilDurable(uint64_t length, TimePoint deadline) {
+  co_await progress_.WaitUntil([&] { return IsStopped() || replica_->length >= length; }, deadline);
+  if (replica_->length >= length) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(status_);
+  co_return absl::DeadlineExceededError(absl::StrFormat(
+      "disk did not sync the write in time: chunk_id=%016x length=%d durable_length=%d",
+      replica_->chunk_id, length, replica_->length));
+}
+
+void ReplicaWriter::Stop(absl::Status reason) {
+  status_.Update(std::move(reason));
+  queue_.clear();
+  progress_.NotifyAll();
+}
+
+Task<> ReplicaWriter::WaitUntilIdle() {
+  while (!IsIdle()) co_await progress_.Wait();
+}
+
+void ReplicaWriter::UpdateBatchBytes() {
+  batch_bytes_ = std::min(kMaxBatchBytes,
+                          queue_.back().record.GetFileEnd() - queue_.front().record.file_offset);
+}
+
+void ReplicaWriter::StartSyncing() {
+  if (synced_length_ == written_length_ || std::exchange(is_syncing_, true)) return;
+  device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
+}
+
+void ReplicaWriter::PublishDurableLength() {
+  if (is_directory_synced_) replica_->length = synced_length_;
+  progress_.NotifyAll();
+}
+
+Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
+  while (!queue_.empty()) {
+    Task<absl::Status> step = replica_->file ? WriteBatch() : CreateFile();
+    const absl::Status status = co_await step;
+    if (status.ok()) {
+      StartSyncing();
+    } else {
+      spdlog::warn("write of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
+      Stop(status);
+    }
+  }
+  is_writing_ = false;
+  if (IsIdle()) progress_.NotifyAll();
+}
+
+Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
+  while (!IsStopped() && synced_length_ < written_length_) {
+    const uint64_t length = written_length_;
+    if (const absl::Status status = co_await device_.Run(replica_->file->Sync()); status.ok()) {
+      synced_length_ = length;
+      PublishDurableLength();
+    } else {
+      spdlog::warn("sync of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
+      Stop(status);
+    }
+  }
+  is_syncing_ = false;
+  progress_.NotifyAll();
+}
+
+Task<> ReplicaWriter::SyncDirectory([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
+  const absl::Status status = co_await device_.SyncReplicaDirectory();
+  is_syncing_directory_ = false;
+  if (status.ok()) {
+    is_directory_synced_ = true;
+    PublishDurableLength();
+  } else {
+    spdlog::warn("directory sync for chunk {:016x} failed: {}", replica_->chunk_id,
+                 status.ToString());
+    Stop(status);
+  }
+}
+
+Task<absl::Status> ReplicaWriter::CreateFile() {
+  const ReplicaName name{.chunk_id = replica_->chunk_id};
+  CO_ASSIGN_OR_RETURN(replica_->file,
+                      co_await device_.OpenFile(name.FormatPath(), OpenMode::kCreateNew));
+  // The directory sync overlaps the first write and its sync.
+  is_syncing_directory_ = true;
+  device_.GetRuntime().Spawn(SyncDirectory(shared_from_this()));
+  co_return absl::OkStatus();
+}
+
+Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
+  if (file_end - file_offset > kMaxZeroFilledBatchBytes) small_run_offset_ = file_end;
+  if (!queue_.empty() || file_end <= zero_fill_end_ ||
+      file_offset < small_run_offset_ + kMinSmallRunBytes || replica_->trailer == Trailer::kIndex) {
+    return {};
+  }
+  // The fill grows with the run, so that the end of a run wastes at most the length of the run.
+  const uint64_t length = std::min(kMaxZeroFillBytes, file_end - small_run_offset_);
+  zero_fill_end_ = file_end + length;
+  replica_->trailer = Trailer::kZeros;
+  return Buffer::AllocateZeroed(length);
+}
+
+Task<absl::Status> ReplicaWriter::WriteBatch() {
+  // The batch is formed after this wait, so a busy disk gets fewer and larger writes.
+  const uint64_t file_offset = queue_.front().record.file_offset;
+  UpdateBatchBytes();
+  while (!IsStopped() && batch_bytes_ < kMaxBatchBytes &&
+         device_.GetRuntime().GetTime() < batch_deadline_) {
+    co_await progress_.Wait(batch_deadline_);
+  }
+  const IoScheduler::Slot slot =
+      co_await device_.GetClientScheduler().AcquireSlot(*replica_->file, file_offset, batch_bytes_);
+  if (queue_.empty()) co_return absl::OkStatus();
+  std::vector<QueuedRecord> batch;
+  std::vector<Buffer> parts;
+  while (!queue_.empty() && queue_.front().record.file_offset - file_offset < kMaxBatchBytes &&
+         parts.size() < kMaxBatchPartCount) {
+    std::ranges::move(queue_.front().parts, std::back_inserter(parts));
+    batch.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  const Record& last_record = batch.back().record;
+  if (Buffer zeros = PlanZeroFill(file_offset, last_record.GetFileEnd()); !zeros.empty()) {
+    parts.push_back(std::move(zeros));
+  }
+  // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
+  const bool should_sync = !is_syncing_ && queue_.empty() &&
+                           last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
+  File& file = *replica_->file;
+  Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
+                                         : file.Write(file_offset, std::move(parts));
+  CO_RETURN_IF_ERROR(co_await device_.Run(std::move(write)));
+  written_length_ = last_record.GetChunkEnd();
+  if (should_sync) {
+    synced_length_ = written_length_;
+    PublishDurableLength();
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace rackfs

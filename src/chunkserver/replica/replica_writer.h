@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "chunkserver/replica/replica.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Keeps a buffer charged to a memory budget until it is destroyed.
+using BufferTicket = std::shared_ptr<void>;
+
+// Returns the refusal of a write to a replica that will never accept one again.
+absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause);
+
+// Creates a replica file and appends to it with group commit: records that arrive during a write
+// share the next write, and writes that complete during a sync share the next sync. The first
+// failure is final, because the file system may have dropped the data that it could not sync.
+//
+// Thread ownership: belongs to the device's runtime. Lifetime: create it with std::make_shared.
+class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
+ public:
+  // `replica` must be empty and have no file. Its length follows the durable prefix.
+  explicit ReplicaWriter(std::shared_ptr<ReplicaFile> replica);
+
+  // Queues `data`, whose blocks the caller has verified against `checksums`, and holds
+  // `buffer_ticket` until it is written. Does nothing for a repetition of an earlier append.
+  // Returns OutOfRange if `offset` lies beyond the end, and AlreadyExists for any other overlap.
+  absl::Status Append(uint64_t offset, const Buffer& data, std::span<const uint32_t> checksums,
+                      BufferTicket buffer_ticket);
+
+  // Stores the index together with the record that the preceding Append() has queued, because the
+  // chunk is full. A seal at that length then needs no write and no sync of the file.
+  void AppendIndex();
+
+  // Call after Append(). If `has_more_frames`, the write waits briefly for the next append.
+  void ExpectFrames(bool has_more_frames);
+
+  // Returns OK once the first `length` bytes and the directory entry are durable.
+  Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
+
+  // Fails pending and later appends with `reason`, unless the writer has already stopped.
+  void Stop(absl::Status reason);
+
+  bool IsStopped() const { return !status_.ok(); }
+  bool IsIdle() const { return !is_writing_ && !is_syncing_ && !is_syncing_directory_; }
+  Task<> WaitUntilIdle();
+
+ private:
+  struct QueuedRecord {
+    Record record;
+    std::vector<Buffer> parts;
+    BufferTicket buffer_ticket;
+  };
+
+  absl::Status CheckRepetition(uint64_t offset, uint64_t length,
+                               std::span<const uint32_t> checksums) const;
+  void UpdateBatchBytes();
+  void StartSyncing();
+  void PublishDurableLength();
+  // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
+  Buffer PlanZeroFill(uint64_t file_offset, uint64_t file_end);
+
+  // `self` keeps the writer alive while these run.
+  Task<> RunWrites(std::shared_ptr<ReplicaWriter> self);
+  Task<> RunSyncs(std::shared_ptr<ReplicaWriter> self);
+  Task<> SyncDirectory(std::shared_ptr<ReplicaWriter> self);
+
+  Task<absl::Status> CreateFile();
+  Task<absl::Status> WriteBatch();
+
+  const std::shared_ptr<ReplicaFile> replica_;
+  Device& device_;
+  std::deque<QueuedRecord> queue_;
+  // The file bytes of the next batch, for the scheduler.
+  uint64_t batch_bytes_ = 0;
+  TimePoint batch_deadline_ = TimePoint::min();
+  uint64_t written_length_ = 0;
+  uint64_t synced_length_ = 0;
+  // The file offsets at which the current run of small batches starts and the zero fill ends.
+  uint64_t small_run_offset_ = 0;
+  uint64_t zero_fill_end_ = 0;
+  bool is_directory_synced_ = false;
+  bool is_syncing_directory_ = false;
+  bool is_writing_ = false;
+  bool is_syncing_ = false;
+  absl::Status status_;
+  ConditionVariable progress_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,126 @@
+#include "chunkserver/service/heartbeat_sender.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/signed_message.h"
+
+namespace rackfs {
+namespace {
+
+// A reply to an earlier heartbeat than this many may be a replay, and is ignored.
+constexpr uint64_t kMaxReplyAge = 64;
+
+// The intervals, in heartbeats, to the first warning about missing replies and between later ones.
+constexpr uint64_t kFirstWarningAge = 20;
+constexpr uint64_t kWarningPeriod = 240;
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
+                                 const ChunkserverOptions& options, uint64_t boot_id,
+                                 HeartbeatExchange& exchange)
+    : runtime_(runtime),
+      keys_(std::move(keys)),
+      options_(options),
+      boot_id_(boot_id),
+      exchange_(exchange) {}
+
+Task<> HeartbeatSender::SendHeartbeats() {
+  const std::unique_ptr<DatagramSocket> socket = co_await OpenSocket();
+  runtime_.Spawn(ReceiveReplies(*socket));
+  const ChunkserverSettings& settings = options_.settings;
+  while (true) {
+    auto [heartbeat, publication_time] = exchange_.GetStatus();
+    heartbeat.set_format_version(kHeartbeatFormatVersion);
+    heartbeat.set_name(options_.name);
+    heartbeat.set_address(options_.address);
+    heartbeat.set_boot_id(boot_id_);
+    heartbeat.set_sequence(++sequence_);
+    heartbeat.set_is_stalled(runtime_.GetTime() - publication_time >
+                             settings.heartbeat_interval + settings.stall_timeout);
+    const std::string datagram =
+        keys_.Sign(SignaturePurpose::kHeartbeat, heartbeat.SerializeAsString());
+    for (const Address& address : GetMasterAddresses()) socket->Send(address, datagram);
+    WarnIfUnanswered();
+    // The jitter separates the heartbeats of servers that started together.
+    co_await runtime_.Sleep(settings.heartbeat_interval -
+                            runtime_.AddJitter(settings.heartbeat_interval / 16));
+  }
+}
+
+Task<std::unique_ptr<DatagramSocket>> HeartbeatSender::OpenSocket() {
+  while (true) {
+    auto socket = runtime_.GetNetwork().OpenDatagramSocket("");
+    if (socket.ok()) co_return *std::move(socket);
+    spdlog::error("cannot open the heartbeat socket: {}", socket.status().ToString());
+    co_await runtime_.Sleep(options_.settings.stall_timeout);
+  }
+}
+
+Task<> HeartbeatSender::ReceiveReplies(DatagramSocket& socket) {
+  while (true) {
+    const Datagram datagram = co_await socket.Receive();
+    const auto reply = ParseSignedMessage<proto::HeartbeatReply>(
+        keys_, SignaturePurpose::kHeartbeatReply, datagram.bytes);
+    if (reply && reply->format_version() == kHeartbeatFormatVersion &&
+        reply->boot_id() == boot_id_ && IsRecent(reply->sequence())) {
+      HandleReply(*reply);
+    }
+  }
+}
+
+void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
+  MasterReply& entry = replies_[reply.master_name()];
+  if (reply.sequence() <= entry.sequence) return;
+  entry = {.sequence = reply.sequence(),
+           .host_server_count = reply.host_server_count(),
+           .rack_server_count = reply.rack_server_count(),
+           .is_repair_active = reply.is_repair_active(),
+           .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()}};
+  if (reply.has_time_unix_ms()) {
+    entry.clock_offset_ms =
+        reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());
+  }
+  std::erase_if(replies_, [this](const auto& item) { return !IsRecent(item.second.sequence); });
+
+  // Any master may have issued a token, so it expires by the earliest of their clocks.
+  MasterView view;
+  std::optional<int64_t>& clock_offset_ms = view.clock_offset_ms;
+  for (const auto& [name, master] : replies_) {
+    if (master.clock_offset_ms && (!clock_offset_ms || master.clock_offset_ms < clock_offset_ms)) {
+      clock_offset_ms = master.clock_offset_ms;
+    }
+    view.host_server_count = std::max(view.host_server_count, master.host_server_count);
+    view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);
+    // The last reply of a failed leader remains during the failover.
+    view.is_repair_active |= master.is_repair_active;
+  }
+  exchange_.PublishMasterView(view);
+}
+
+// A master does not reply to a heartbeat that it cannot authenticate.
+void HeartbeatSender::WarnIfUnanswered() const {
+  uint64_t age = sequence_;
+  for (const auto& [name, master] : replies_) age = std::min(age, sequence_ - master.sequence);
+  if (age % kWarningPeriod != kFirstWarningAge) return;
+  spdlog::warn(
+      "no master has answered the last {} heartbeats; check that the masters run, that their UDP "
+      "ports are reachable, and that key_file has the cluster's key",
+      age);
+}
+
+bool HeartbeatSender::IsRecent(uint64_t sequence) const {
+  return sequence <= sequence_ && sequence_ - sequence <= kMaxReplyAge;
+}
+
+std::set<Address> HeartbeatSender::GetMasterAddresses() const {
+  std::set<Address> addresses(options_.master_addresses.begin(), options_.master_addresses.end());
+  for (const auto& [name, master] : replies_) {
+    addresses.insert(master.master_addresses.begin(), master.master_addresses.end());
+  }
+  return addresses;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/read/extent_cache.h"
+#include "protocol/block_checksums.h"
+
+namespace rackfs {
+
+// Reads the bytes of one version of a file from whichever replicas can supply them. It hedges slow
+// requests, reads around damage, and refreshes stale locations and tokens.
+//
+// Thread ownership: belongs to the runtime. Lifetime: must outlive its pending calls.
+class ExtentReader {
+ public:
+  struct Result {
+    // The verified bytes before the first one that could not be read.
+    Buffer data;
+    uint32_t crc32c = 0;
+    // Not OK if `data` is short.
+    absl::Status status;
+  };
+
+  // Reads stay below `end_offset`, which is within the file.
+  ExtentReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, uint64_t end_offset)
+      : context_(context),
+        extents_(std::move(extents)),
+        end_offset_(end_offset),
+        start_time_(context.runtime.GetTime()),
+        probe_mutex_(context.runtime, 1) {}
+
+  // `length` is at most kMaxFrameBytes. Calls may be concurrent.
+  Task<Result> ReadRange(uint64_t offset, uint64_t length);
+
+  // Returns the CRC32C of a range from the checksums that its replicas store.
+  Task<absl::StatusOr<uint32_t>> FetchChecksum(uint64_t offset, uint64_t length);
+
+  bool HasMadeProgress() const { return has_made_progress_; }
+
+  // Makes pending calls return instead of retrying.
+  void Cancel() { is_cancelled_ = true; }
+
+ private:
+  // A nonempty prefix of a range. `data` is empty if only the checksum was requested.
+  struct Part {
+    Buffer data;
+    uint64_t length = 0;
+    uint32_t crc32c = 0;
+  };
+  struct Preference {
+    ChunkId chunk_id = 0;
+    DiskId disk_id = 0;
+    // The chunk offset at which the reads of this disk began.
+    uint64_t run_start = 0;
+  };
+  using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
+                                                                   uint64_t chunk_offset,
+                                                                   uint64_t length);
+
+  // Fetches consecutive parts until they cover the range or one fails.
+  Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length);
+  // Retries, with fresh locations, until the timeout or until all replicas have proved damaged.
+  Task<absl::StatusOr<Part>> FetchPartWithRetries(PartFetcher fetch_part, uint64_t offset,
+                                                  uint64_t length);
+
+  // These try each replica once, and return DataLoss only if all are damaged or absent.
+  Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length);
+  Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset,
+                                       uint64_t length);
+
+  // A fast reader spreads its requests over all replicas, and over the fetch workers.
+  bool IsFast() const;
+
+  // A read that has not begun is retried after an overload refusal only within the retry budget.
+  bool MayRetry(const absl::Status& error);
+
+  // Returns the replicas in the order in which to try them. Unless the reader is fast, the reads of
+  // a chunk keep to one disk, or to one disk for each long run if that disk cannot keep up.
+  std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
+
+  // Before the first slow read of a chunk, prefers the replica whose path has the shortest queues.
+  Task<> ProbeReplicas(ExtentPointer extent, uint64_t chunk_offset, std::vector<size_t> indexes);
+  std::deque<Preference>::iterator FindPreference(ChunkId chunk_id);
+  std::deque<Preference>::iterator AddPreference(Preference preference);
+
+  ClientContext& context_;
+  const std::shared_ptr<ExtentCache> extents_;
+  const uint64_t end_offset_;
+  const TimePoint start_time_;
+  Semaphore probe_mutex_;
+  uint64_t fetched_bytes_ = 0;
+  // The disks of the chunks that were read last.
+  std::deque<Preference> preferences_;
+  bool has_made_progress_ = false;
+  bool is_cancelled_ = false;
+};
+
+// Asks one replica of `extent` for the checksum of a range of its chunk.
+Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
+                                                                  ExtentPointer extent,
+                                                                  size_t replica_index,
+                                                                  FileRange chunk_range,
+                                                                  bool verify_data);
+
+}  // namespace rackfs

@@ -1,0 +1,50 @@
+#include "client/read/fetch_workers.h"
+
+#include "client/client_context.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace rackfs {
+namespace {
+
+using FetchPromise = Promise<absl::StatusOr<FetchedRange>>;
+
+// `promise` belongs to `caller_runtime`.
+Task<> FetchAndPostResult(RpcClient& rpc, ChunkFetch fetch, Runtime& caller_runtime,
+                          FetchPromise promise) {
+  absl::StatusOr<FetchedRange> result = co_await FetchChunkRange(rpc, std::move(fetch));
+  caller_runtime.Post([promise = std::move(promise), result = std::move(result)]() mutable {
+    promise.SetValue(std::move(result));
+  });
+}
+
+}  // namespace
+
+struct FetchWorkers::Worker {
+  explicit Worker(const RpcClientOptions& options) : rpc(thread.GetRuntime(), options) {}
+  ~Worker() { thread.Stop(); }
+
+  RuntimeThread thread;
+  RpcClient rpc;
+};
+
+FetchWorkers::FetchWorkers(Runtime& runtime, const ClientConfig& config)
+    : runtime_(runtime), rpc_options_(MakeRpcOptions(config)) {}
+
+FetchWorkers::~FetchWorkers() = default;
+
+Task<absl::StatusOr<FetchedRange>> FetchWorkers::FetchRange(size_t replica_index,
+                                                            ChunkFetch fetch) {
+  std::unique_ptr<Worker>& slot = workers_[replica_index % workers_.size()];
+  if (!slot) slot = std::make_unique<Worker>(rpc_options_);
+  const FetchPromise promise(runtime_);
+  Runtime& worker_runtime = slot->thread.GetRuntime();
+  worker_runtime.Post([&worker_runtime, task = FetchAndPostResult(slot->rpc, std::move(fetch),
+                                                                  runtime_, promise)]() mutable {
+    worker_runtime.Spawn(std::move(task));
+  });
+  co_return *co_await promise.TakeValue();
+}
+
+void FetchWorkers::Stop() { workers_ = {}; }
+
+}  // namespace rackfs

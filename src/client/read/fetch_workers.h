@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "client/read/chunk_fetch.h"
+#include "rackfs/client_config.h"
+
+namespace rackfs {
+
+// Event loop threads, each with connections of its own, that receive and verify the pieces of
+// streams for which one loop is too slow. See journal/client-data-path.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class FetchWorkers {
+ public:
+  FetchWorkers(Runtime& runtime, const ClientConfig& config);
+  ~FetchWorkers();
+
+  // Runs FetchChunkRange() on the worker of `replica_index`, which starts at its first use. The
+  // requests for one replica therefore stay in order.
+  Task<absl::StatusOr<FetchedRange>> FetchRange(size_t replica_index, ChunkFetch fetch);
+
+  // Joins the threads. Requires that `runtime` has shut down.
+  void Stop();
+
+ private:
+  struct Worker;
+
+  Runtime& runtime_;
+  const RpcClientOptions rpc_options_;
+  std::array<std::unique_ptr<Worker>, kReplicaCount> workers_;
+};
+
+}  // namespace rackfs

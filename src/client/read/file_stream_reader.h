@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "client/client_core.h"
+#include "client/read/extent_cache.h"
+
+namespace rackfs {
+
+// Returns a sequential reader of `range` in the version of the file that `extents` describes. It
+// starts reading ahead at once.
+std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
+                                                 std::shared_ptr<ExtentCache> extents,
+                                                 FileRange range);
+
+}  // namespace rackfs

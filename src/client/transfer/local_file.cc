@@ -1,0 +1,149 @@
+#include "client/transfer/local_file.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include <absl/strings/str_cat.h>
+
+#include "common/constants.h"
+#include "common/status.h"
+
+namespace rackfs {
+
+absl::Status MakeStoppedError() { return absl::CancelledError("the transfer was stopped"); }
+
+absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
+  const int error_number = errno;
+  absl::StatusCode code = absl::ErrnoToStatusCode(error_number);
+  if (IsRetryable(absl::Status(code, ""))) code = absl::StatusCode::kInternal;
+  return MakeSystemError(code, error_number, operation, path);
+}
+
+int64_t ToUnixTimeNs(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+LocalFile LocalFile::FromDescriptor(int descriptor, std::stop_token stop_token) {
+  return {descriptor, absl::StrCat("descriptor ", descriptor), std::move(stop_token)};
+}
+
+absl::StatusOr<struct stat> LocalFile::GetAttributes() const {
+  struct stat attributes = {};
+  if (fstat(descriptor_, &attributes) != 0) return MakeLocalError("cannot stat", name_);
+  return attributes;
+}
+
+absl::StatusOr<Buffer> LocalFile::ReadBytes(size_t length, std::optional<uint64_t> offset) const {
+  const Buffer buffer = Buffer::Allocate(length);
+  size_t filled_bytes = 0;
+  while (filled_bytes < length) {
+    if (!offset) RETURN_IF_ERROR(WaitForEvent(POLLIN));
+    char* output = buffer.data() + filled_bytes;
+    const ssize_t count =
+        offset ? pread(descriptor_, output, length - filled_bytes, *offset + filled_bytes)
+               : read(descriptor_, output, length - filled_bytes);
+    if (count == 0) break;
+    if (count > 0) {
+      filled_bytes += count;
+    } else if (errno != EINTR && errno != EAGAIN) {
+      return MakeLocalError("cannot read", name_);
+    }
+  }
+  // The memory budget counts the bytes of a slice, not those of its storage.
+  if (filled_bytes < length / 2) return Buffer::CopyFrom({buffer.data(), filled_bytes});
+  return buffer.Slice(0, filled_bytes);
+}
+
+absl::Status LocalFile::WriteBytes(std::string_view bytes, std::optional<uint64_t> offset) const {
+  while (!bytes.empty()) {
+    if (!offset) RETURN_IF_ERROR(WaitForEvent(POLLOUT));
+    const ssize_t count = offset ? pwrite(descriptor_, bytes.data(), bytes.size(), *offset)
+                                 : write(descriptor_, bytes.data(), bytes.size());
+    if (count >= 0) {
+      bytes.remove_prefix(count);
+      if (offset) *offset += count;
+    } else if (errno != EINTR && errno != EAGAIN) {
+      return MakeLocalError("cannot write to", name_);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void LocalFile::EnlargePipeBuffer() const {
+  // Fails harmlessly for other descriptors, and above the limit of the user.
+  fcntl(descriptor_, F_SETPIPE_SZ, static_cast<int>(1 * kMiB));
+}
+
+absl::Status LocalFile::WaitForEvent(short event) const {
+  pollfd request = {.fd = descriptor_, .events = event};
+  while (!stop_token_.stop_requested()) {
+    const int ready_count = poll(&request, 1, kStopCheckInterval.count());
+    if (ready_count > 0) return absl::OkStatus();
+    if (ready_count < 0 && errno != EINTR) return MakeLocalError("cannot poll", name_);
+  }
+  return MakeStoppedError();
+}
+
+absl::StatusOr<FileDescriptor> OpenLocalFile(const std::string& path, int flags, mode_t mode) {
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!descriptor.IsValid()) return MakeLocalError("cannot open local file", path);
+  return descriptor;
+}
+
+absl::StatusOr<FileDescriptor> OpenLocalInput(const std::string& path) {
+  if (path == "-") return FileDescriptor(dup(STDIN_FILENO));
+  if (std::error_code error; std::filesystem::is_directory(path, error)) {
+    return absl::InvalidArgumentError(absl::StrCat("local path ", path, " is a directory"));
+  }
+  return OpenLocalFile(path, O_RDONLY);
+}
+
+absl::Status ReadLocalInput(const std::string& path,
+                            const std::function<absl::Status(std::string_view)>& consume_bytes) {
+  ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(path));
+  constexpr size_t kPartBytes = 256 * kKiB;
+  const LocalFile file(input.GetValue(), path);
+  while (true) {
+    ASSIGN_OR_RETURN(const Buffer data, file.ReadBytes(kPartBytes, std::nullopt));
+    RETURN_IF_ERROR(consume_bytes(data.GetView()));
+    if (data.size() < kPartBytes) return absl::OkStatus();
+  }
+}
+
+absl::Status WriteAllBytes(int descriptor, std::string_view bytes, const std::string& path) {
+  return LocalFile(descriptor, path).WriteBytes(bytes, std::nullopt);
+}
+
+absl::Status SyncLocalDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(const FileDescriptor directory, OpenLocalFile(path, O_RDONLY | O_DIRECTORY));
+  if (fsync(directory.GetValue()) != 0) return MakeLocalError("cannot sync", path);
+  return absl::OkStatus();
+}
+
+absl::Status SyncParentDirectory(const std::filesystem::path& path) {
+  return SyncLocalDirectory(path.parent_path() / ".");
+}
+
+absl::Status ReplaceLocalFile(const std::string& path, std::string_view content, mode_t mode) {
+  const std::string temporary_path = absl::StrCat(path, ".", getpid(), ".tmp");
+  ASSIGN_OR_RETURN(const FileDescriptor file,
+                   OpenLocalFile(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  absl::Status status = WriteAllBytes(file.GetValue(), content, path);
+  if (status.ok() &&
+      (fsync(file.GetValue()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {
+    status = MakeLocalError("cannot write to", path);
+  }
+  if (status.ok()) return SyncParentDirectory(path);
+  unlink(temporary_path.c_str());
+  return status;
+}
+
+absl::Status CreateLocalDirectories(const std::filesystem::path& path) {
+  if (path.empty() || std::filesystem::is_directory(path)) return absl::OkStatus();
+  RETURN_IF_ERROR(CreateLocalDirectories(path.parent_path()));
+  std::filesystem::create_directory(path);
+  return SyncParentDirectory(path);
+}
+
+}  // namespace rackfs

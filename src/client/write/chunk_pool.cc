@@ -1,0 +1,148 @@
+#include "client/write/chunk_pool.h"
+
+#include <algorithm>
+
+#include "client/client_context.h"
+
+namespace rackfs {
+namespace {
+
+// The batch doubles while allocations follow each other within the interval.
+constexpr Duration kBatchGrowthInterval = 250ms;
+constexpr uint64_t kMaxBatchSize = 128;
+// Limits the space that prefetched chunks reserve, but not below kMinBatchSizeLimit chunks.
+constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
+constexpr uint64_t kMinBatchSizeLimit = 2;
+
+// An older chunk may have been sealed for idleness, and its placement is based on stale load.
+constexpr Duration kMaxIdleTime = 20s;
+constexpr size_t kMaxPooledChunkCount = 256;
+
+constexpr Duration kReleaseDelay = 20ms;
+
+}  // namespace
+
+ChunkLease::~ChunkLease() {
+  writer->SetObserver(nullptr);
+  if (!is_sealed) pool.ReturnChunk(std::move(writer));
+}
+
+ChunkPool::ChunkPool(ClientContext& context)
+    : context_(context), allocation_end_(context.runtime), chunk_capacity_(kMaxChunkBytes) {}
+
+Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64_t byte_count,
+                                                                          TimePoint deadline) {
+  while (true) {
+    if (std::shared_ptr<ChunkWriter> chunk = TakeChunk(byte_count)) {
+      if (chunk->GetDurableLength() == 0 && chunks_.size() < batch_size_ / 2) {
+        StartAllocation(context_.GetDeadline());
+      }
+      co_return std::make_shared<ChunkLease>(*this, std::move(chunk));
+    }
+    // The margin lets an allocation that fails at the deadline report its cause.
+    const TimePoint wait_deadline = deadline + context_.config.timeout / 8;
+    StartAllocation(deadline);
+    ++waiter_count_;
+    const bool has_ended = co_await allocation_end_.Wait(wait_deadline);
+    --waiter_count_;
+    if (!has_ended) {
+      co_return MakeTimeoutError(context_.config.timeout,
+                                 absl::UnavailableError("the masters do not allocate chunks"));
+    }
+    if (!IsRetryable(allocation_status_) || context_.runtime.GetTime() >= deadline) {
+      CO_RETURN_IF_ERROR(allocation_status_);
+    }
+  }
+}
+
+std::shared_ptr<ChunkWriter> ChunkPool::TakeChunk(uint64_t byte_count) {
+  const TimePoint now = context_.runtime.GetTime();
+  const auto is_usable = [&](const std::shared_ptr<ChunkWriter>& chunk) {
+    return chunk->CanAppend(byte_count) && now - chunk->GetProgressTime() < kMaxIdleTime;
+  };
+  for (; !chunks_.empty() && !is_usable(chunks_.front()); chunks_.pop_front()) {
+    ReleaseChunk(*chunks_.front());
+  }
+  if (chunks_.empty()) return nullptr;
+  // The masters place chunks on avoided disks if they must, or if this client did not know the
+  // disk.
+  auto position = std::ranges::find_if(chunks_, [&](const std::shared_ptr<ChunkWriter>& chunk) {
+    return is_usable(chunk) &&
+           !context_.write_health.HasFailedSince(chunk->GetChunk().replicas(), TimePoint::min());
+  });
+  if (position == chunks_.end()) position = chunks_.begin();
+  std::shared_ptr<ChunkWriter> chunk = std::move(*position);
+  chunks_.erase(position);
+  return chunk;
+}
+
+void ChunkPool::ReturnChunk(std::shared_ptr<ChunkWriter> chunk) {
+  if (chunk->GetPendingBytes() == 0 && chunk->CanAppend(1) &&
+      chunks_.size() < kMaxPooledChunkCount) {
+    chunks_.push_front(std::move(chunk));
+  } else {
+    ReleaseChunk(*chunk);
+  }
+}
+
+void ChunkPool::StartAllocation(TimePoint deadline) {
+  if (!std::exchange(is_allocating_, true)) context_.runtime.Spawn(AllocateChunks(deadline));
+}
+
+Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
+  UpdateBatchSize();
+  const std::vector<DiskId> avoided_disk_ids = context_.write_health.GetAvoidedDisks();
+  // After a failure, spare chunks give a choice of chains.
+  const uint64_t spare_count = avoided_disk_ids.empty() ? 0 : 3;
+  proto::MutationRequest request;
+  proto::AllocateChunks& allocation = *request.mutable_allocate_chunks();
+  allocation.set_count(std::clamp(waiter_count_ + spare_count, batch_size_, kMaxBatchSize));
+  allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
+  // Chunks whose reply is lost are sealed when they have been idle.
+  auto response = co_await context_.session.ApplyMutation(
+      std::move(request), {.is_continuation = true, .deadline = deadline});
+  allocation_status_ = response.status();
+  if (response.ok()) {
+    for (proto::AllocatedChunk& chunk : *response->mutable_chunks()) {
+      if (chunk.replicas_size() != kReplicaCount || chunk.capacity() < kFrameBytes) {
+        allocation_status_ = absl::InternalError(
+            absl::StrFormat("invalid allocation: chunk_id=%016x replica_count=%d capacity=%d",
+                            chunk.chunk_id(), chunk.replicas_size(), chunk.capacity()));
+        break;
+      }
+      chunk_capacity_ = chunk.capacity();
+      context_.write_health.RecordChain(chunk.replicas());
+      chunks_.push_back(
+          std::make_shared<ChunkWriter>(context_, std::move(chunk), allocation_time_));
+    }
+  }
+  is_allocating_ = false;
+  allocation_end_.NotifyAll();
+}
+
+void ChunkPool::UpdateBatchSize() {
+  const TimePoint now = context_.runtime.GetTime();
+  const bool is_frequent = std::exchange(allocation_time_, now) > now - kBatchGrowthInterval;
+  const uint64_t limit =
+      std::clamp(kMaxBatchBytes / chunk_capacity_, kMinBatchSizeLimit, kMaxBatchSize);
+  batch_size_ = std::clamp<uint64_t>(is_frequent ? 2 * batch_size_ : batch_size_ / 2, 1, limit);
+}
+
+void ChunkPool::ReleaseChunk(ChunkWriter& chunk) {
+  chunk.Abandon(absl::CancelledError("the chunk was released"));
+  if (released_chunk_ids_.empty()) context_.runtime.Spawn(SendReleases());
+  released_chunk_ids_.push_back(chunk.GetChunk().chunk_id());
+}
+
+Task<> ChunkPool::SendReleases() {
+  co_await context_.runtime.Sleep(kReleaseDelay);
+  proto::MutationRequest request;
+  request.mutable_release_chunks()->mutable_chunk_ids()->Add(released_chunk_ids_.begin(),
+                                                             released_chunk_ids_.end());
+  released_chunk_ids_.clear();
+  if (context_.session.GetSessionId() == 0) co_return;
+  // If this fails, the masters seal the chunks when they have been idle.
+  (co_await context_.session.ApplyMutation(std::move(request), {})).IgnoreError();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "client/write/chunk_writer.h"
+
+namespace rackfs {
+
+class ChunkPool;
+
+// The exclusive use of an open chunk. Destruction returns the chunk to its pool, which may then
+// seal it, so a lease must be held until the frames written under it are committed or discarded.
+struct ChunkLease {
+  ChunkLease(ChunkPool& chunk_pool, std::shared_ptr<ChunkWriter> chunk_writer)
+      : pool(chunk_pool), writer(std::move(chunk_writer)) {}
+  ChunkLease(const ChunkLease&) = delete;
+  ChunkLease& operator=(const ChunkLease&) = delete;
+  ~ChunkLease();
+
+  ChunkPool& pool;
+  std::shared_ptr<ChunkWriter> writer;
+  // The holder's sequence number of the last frame that it wrote here.
+  uint64_t last_sequence = 0;
+  // Set if the masters are known to have sealed the chunk.
+  bool is_sealed = false;
+};
+
+// The open chunks of the session that nobody is writing. It allocates them in batches, ahead of
+// demand, and seals those that have become unusable.
+//
+// Thread ownership: belongs to the runtime. Lifetime: must outlive its leases.
+class ChunkPool {
+ public:
+  explicit ChunkPool(ClientContext& context);
+
+  // Returns a chunk with room for `byte_count` bytes, preferably a partly used one.
+  Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> AcquireChunk(uint64_t byte_count,
+                                                                 TimePoint deadline);
+
+ private:
+  friend struct ChunkLease;
+
+  std::shared_ptr<ChunkWriter> TakeChunk(uint64_t byte_count);
+  void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
+  void StartAllocation(TimePoint deadline);
+  Task<> AllocateChunks(TimePoint deadline);
+  void UpdateBatchSize();
+  void ReleaseChunk(ChunkWriter& chunk);
+  Task<> SendReleases();
+
+  ClientContext& context_;
+  ConditionVariable allocation_end_;
+  // Taken from the front. Partly used chunks come first, the most recently used at the front.
+  std::deque<std::shared_ptr<ChunkWriter>> chunks_;
+  size_t waiter_count_ = 0;
+  bool is_allocating_ = false;
+  absl::Status allocation_status_;
+  TimePoint allocation_time_ = TimePoint::min();
+  uint64_t batch_size_ = 1;
+  uint64_t chunk_capacity_;
+  std::vector<ChunkId> released_chunk_ids_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,302 @@
+#include "client/write/file_stream_writer.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/proto_conversion.h"
+#include "client/write/write_pipeline.h"
+#include "common/client_buffer_limits.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxChainCount = 3;
+
+// Without a flush, a commit waits for this many bytes or for this long. The delay also bounds the
+// time for which an idle writer holds memory.
+constexpr uint64_t kCommitBytes = 8 * kMiB;
+constexpr Duration kCommitDelay = 500ms;
+
+// Bytes that take longer to write are committed in parts, before their chunk is sealed as idle.
+constexpr Duration kMaxCoalescingTime = 2s;
+
+// Charged for each buffer, which bounds the number of tiny ones.
+constexpr uint64_t kBufferOverheadBytes = 128;
+
+// Feeds a WritePipeline inside the write window, and commits behind it in the background.
+class FileStreamWriter : public StreamWriter,
+                         public std::enable_shared_from_this<FileStreamWriter> {
+ public:
+  FileStreamWriter(ClientContext& context, WriterTarget target)
+      : context_(context),
+        target_(std::move(target)),
+        pipeline_(std::make_shared<WritePipeline>(
+            context, std::holds_alternative<OffsetTarget>(target_) ? 1 : kMaxChainCount)),
+        call_order_(context.runtime, 1),
+        state_change_(context.runtime) {
+    if (const auto* append = std::get_if<AppendTarget>(&target_)) file_ = append->file;
+  }
+
+  Task<absl::Status> Write(Buffer data) override {
+    const Semaphore::Permit turn = co_await call_order_.Acquire();
+    for (uint64_t offset = 0; offset < data.size() && status_.ok(); offset += kFrameBytes) {
+      const Buffer slice = data.Slice(offset, std::min(kFrameBytes, data.size() - offset));
+      Semaphore::Permit permit = co_await ReserveMemory(slice.size() + kBufferOverheadBytes);
+      if (!status_.ok()) break;
+      if (written_bytes_ == committed_bytes_) commit_time_ = GetTime() + kCommitDelay;
+      written_bytes_ += slice.size();
+      permits_.emplace_back(written_bytes_, std::move(permit));
+      pipeline_->AddData(slice);
+      WakeCommitter();
+    }
+    co_return status_;
+  }
+
+  Task<absl::StatusOr<FileInfo>> Flush() override {
+    const Semaphore::Permit turn = co_await call_order_.Acquire();
+    co_return co_await CommitAll();
+  }
+
+  Task<absl::StatusOr<FileInfo>> Close(Attributes attributes) override {
+    const Semaphore::Permit turn = co_await call_order_.Acquire();
+    absl::StatusOr<FileInfo> result;
+    if (auto* new_file = std::get_if<NewFileTarget>(&target_)) {
+      for (auto& [key, value] : attributes) new_file->options.attributes[key] = std::move(value);
+      result = co_await Publish(new_file->options);
+    } else if (attributes.empty()) {
+      result = co_await CommitAll();
+    } else {
+      co_return absl::InvalidArgumentError("attributes require the writer of a new file");
+    }
+    Fail(result.ok() ? absl::FailedPreconditionError("the writer is closed") : result.status());
+    co_return result;
+  }
+
+  void Fail(const absl::Status& error) {
+    status_.Update(error);
+    state_change_.NotifyAll();
+    pipeline_->Cancel();
+    permits_.clear();
+    if (!is_committer_running_) DiscardStagingFile();
+  }
+
+ private:
+  TimePoint GetTime() const { return context_.runtime.GetTime(); }
+  bool IsNewFile() const { return std::holds_alternative<NewFileTarget>(target_); }
+  bool IsAppendTargetMissing() const {
+    return std::holds_alternative<AppendTarget>(target_) && file_.file_id == 0;
+  }
+
+  // Returns null if the writer has failed.
+  Task<Semaphore::Permit> ReserveMemory(uint64_t byte_count) {
+    co_await state_change_.WaitUntil(
+        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < kWriteWindowBytes; });
+    if (!status_.ok()) co_return nullptr;
+    if (Semaphore::Permit permit = context_.memory.writes.TryAcquireBytes(byte_count))
+      co_return permit;
+    // The memory that this writer holds must not wait for kCommitDelay.
+    is_waiting_for_memory_ = true;
+    WakeCommitter();
+    auto permit = co_await context_.memory.writes.AcquireBytes(
+        byte_count, /*is_continuation=*/written_bytes_ > 0);
+    is_waiting_for_memory_ = false;
+    if (permit.ok()) co_return *std::move(permit);
+    // The error must account for a commit that is in flight.
+    co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
+    Fail(DescribeEffect(permit.status()));
+    co_return nullptr;
+  }
+
+  Task<absl::StatusOr<FileInfo>> CommitAll() {
+    is_flushing_ = true;
+    WakeCommitter();
+    co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
+    is_flushing_ = false;
+    CO_RETURN_IF_ERROR(status_);
+    if (IsAppendTargetMissing()) {
+      if (const absl::Status status = co_await CommitPrefix(0); !status.ok()) {
+        Fail(DescribeEffect(status));
+        co_return status_;
+      }
+    }
+    flushed_bytes_ = committed_bytes_;
+    if (const auto* target = std::get_if<OffsetTarget>(&target_); target && file_.file_id == 0) {
+      proto::QueryRequest request;
+      *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(target->file);
+      CO_ASSIGN_OR_RETURN(const auto response, co_await context_.masters.SendQuery(request));
+      file_ = DecodeFileInfo(response.file());
+    }
+    co_return file_;
+  }
+
+  Task<absl::StatusOr<FileInfo>> Publish(PublishOptions options) {
+    is_publishing_ = true;
+    CO_RETURN_IF_ERROR((co_await CommitAll()).status());
+    if (!has_staging_file_) {
+      proto::Commit commit;
+      *commit.mutable_create() = EncodePublishOptions(options);
+      CO_ASSIGN_OR_RETURN(const auto result,
+                          co_await pipeline_->CommitPrefix(std::move(commit), written_bytes_));
+      co_return DecodeFileInfo(result.response.file());
+    }
+    proto::MutationRequest request;
+    proto::PublishStagingFile& publication = *request.mutable_publish_staging_file();
+    publication.set_file_id(file_.file_id);
+    publication.set_expected_size(written_bytes_);
+    *publication.mutable_target() = EncodePublishOptions(options);
+    const auto response = co_await context_.session.ApplyMutation(
+        std::move(request), {.has_effect = true, .is_continuation = true});
+    // The staging file was discarded with its session.
+    if (absl::IsNotFound(response.status()) &&
+        context_.session.GetSessionId() != staging_session_id_) {
+      co_return MakeInterruptedUploadError(response.status());
+    }
+    CO_RETURN_IF_ERROR(response.status());
+    has_staging_file_ = false;
+    co_return DecodeFileInfo(response->file());
+  }
+
+  void WakeCommitter() {
+    if (written_bytes_ > committed_bytes_ && !std::exchange(is_committer_running_, true)) {
+      context_.runtime.Spawn(RunCommitter(shared_from_this()));
+    }
+    if (IsCommitDue()) state_change_.NotifyAll();
+  }
+
+  bool IsCommitDue() const {
+    return is_flushing_ || is_waiting_for_memory_ || !status_.ok() ||
+           written_bytes_ - committed_bytes_ >= kCommitBytes;
+  }
+
+  Task<> RunCommitter([[maybe_unused]] std::shared_ptr<FileStreamWriter> self) {
+    while (status_.ok() && written_bytes_ > committed_bytes_) {
+      co_await state_change_.WaitUntil([this] { return IsCommitDue(); }, commit_time_);
+      uint64_t minimum_bytes = std::min(kCommitBytes, written_bytes_ - committed_bytes_);
+      if (!co_await pipeline_->WaitUntilDurable(minimum_bytes, GetTime() + kMaxCoalescingTime)) {
+        minimum_bytes = 1;
+      } else if (is_publishing_ && !has_staging_file_ && minimum_bytes == written_bytes_) {
+        // Publish() commits a small new file in the step that creates it.
+        break;
+      }
+      if (!status_.ok()) break;
+      if (const absl::Status status = co_await CommitPrefix(minimum_bytes); !status.ok()) {
+        Fail(DescribeEffect(status));
+      }
+      commit_time_ = GetTime() + kCommitDelay;
+      state_change_.NotifyAll();
+    }
+    is_committer_running_ = false;
+    if (!status_.ok()) DiscardStagingFile();
+    state_change_.NotifyAll();
+  }
+
+  Task<absl::Status> CommitPrefix(uint64_t minimum_bytes) {
+    if (IsNewFile() && !has_staging_file_) CO_RETURN_IF_ERROR(co_await CreateStagingFile());
+    proto::Commit commit;
+    commit.mutable_file()->set_file_id(file_.file_id);
+    if (IsAppendTargetMissing()) {
+      commit.mutable_create()->set_path(std::get<AppendTarget>(target_).path);
+    } else if (std::holds_alternative<AppendTarget>(target_)) {
+      commit.mutable_append()->set_expected_size(file_.size);
+      commit.mutable_append()->set_expected_version(file_.version);
+    } else if (const auto* target = std::get_if<OffsetTarget>(&target_)) {
+      if (file_.file_id == 0) *commit.mutable_file() = EncodeFileReference(target->file);
+      commit.mutable_write_at()->set_offset(target->offset + committed_bytes_);
+    } else {
+      commit.mutable_write_at()->set_offset(committed_bytes_);
+    }
+
+    CO_ASSIGN_OR_RETURN(const auto result,
+                        co_await pipeline_->CommitPrefix(std::move(commit), minimum_bytes));
+    file_ = DecodeFileInfo(result.response.file());
+    committed_bytes_ += result.byte_count;
+    while (!permits_.empty() && permits_.front().first <= committed_bytes_) permits_.pop_front();
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> CreateStagingFile() {
+    proto::MutationRequest request;
+    *request.mutable_create_staging_file()->mutable_target() =
+        EncodePublishOptions(std::get<NewFileTarget>(target_).options);
+    // A staging file whose reply is lost is empty, and is discarded with the session.
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context_.session.ApplyMutation(
+                                                 std::move(request), {.is_continuation = true}));
+    file_ = DecodeFileInfo(response.file());
+    has_staging_file_ = true;
+    staging_session_id_ = context_.session.GetSessionId();
+    co_return absl::OkStatus();
+  }
+
+  void DiscardStagingFile() {
+    if (!std::exchange(has_staging_file_, false)) return;
+    context_.runtime.Spawn(SendDiscard(context_, file_.file_id));
+  }
+
+  static Task<> SendDiscard(ClientContext& context, FileId file_id) {
+    proto::MutationRequest request;
+    request.mutable_discard_staging_files()->add_file_ids(file_id);
+    // If this fails, the file is discarded with the session.
+    (co_await context.session.ApplyMutation(std::move(request), {})).IgnoreError();
+  }
+
+  // Makes the error of one step retryable exactly if the writer as a whole had no effect.
+  absl::Status DescribeEffect(const absl::Status& error) const {
+    if (IsNewFile()) {
+      // The staging file is missing if the session has expired.
+      const bool is_transient = GetReason(error) == ErrorReason::kOutcomeUnknown ||
+                                (has_staging_file_ && absl::IsNotFound(error));
+      if (!is_transient) return error;
+      return MakeInterruptedUploadError(error);
+    }
+    if (IsAppendTargetMissing() && absl::IsAlreadyExists(error)) {
+      return WithReason(absl::AbortedError(absl::StrFormat("another writer created the file: %s",
+                                                           error.message())),
+                        ErrorReason::kFileChanged);
+    }
+    if (committed_bytes_ == flushed_bytes_) return error;
+    return AddContext(
+        IsRetryable(error) ? absl::AbortedError(error.message()) : error,
+        absl::StrFormat("the write stopped part-way: committed_bytes=%d written_bytes=%d",
+                        committed_bytes_, written_bytes_));
+  }
+
+  ClientContext& context_;
+  WriterTarget target_;
+  const std::shared_ptr<WritePipeline> pipeline_;
+  Semaphore call_order_;
+  ConditionVariable state_change_;
+  absl::Status status_;
+
+  // The file as of the last commit. For a new file it is the staging file.
+  FileInfo file_;
+  bool has_staging_file_ = false;
+  SessionId staging_session_id_ = 0;
+  uint64_t written_bytes_ = 0;
+  uint64_t committed_bytes_ = 0;
+  uint64_t flushed_bytes_ = 0;
+  // Each permit is held until `committed_bytes_` reaches the offset beside it.
+  std::deque<std::pair<uint64_t, Semaphore::Permit>> permits_;
+
+  TimePoint commit_time_;
+  bool is_committer_running_ = false;
+  bool is_waiting_for_memory_ = false;
+  bool is_flushing_ = false;
+  bool is_publishing_ = false;
+};
+
+}  // namespace
+
+absl::Status MakeInterruptedUploadError(const absl::Status& cause) {
+  return absl::UnavailableError(absl::StrFormat(
+      "the upload was interrupted and the file was not created: %s", cause.message()));
+}
+
+std::shared_ptr<StreamWriter> CreateStreamWriter(ClientContext& context, WriterTarget target) {
+  auto writer = std::make_shared<FileStreamWriter>(context, std::move(target));
+  // The background coroutines hold references of their own, which must not keep the write going.
+  return {writer.get(), [writer](StreamWriter* /*unused*/) {
+            writer->Fail(absl::CancelledError("the writer was destroyed"));
+          }};
+}
+
+}  // namespace rackfs

@@ -1,0 +1,340 @@
+#include "client/write/write_pipeline.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/crc32c.h"
+
+namespace rackfs {
+namespace {
+
+// Smaller buffers are copied into a shared frame.
+constexpr uint64_t kMinUncopiedBytes = 256 * kKiB;
+
+// A replica forwards only whole frames, so an atomic write needs several to overlap its hops.
+constexpr uint64_t kMinFrameCount = 4;
+
+// A chunk is left for another one only after this many bytes, which bounds the number of extents,
+// and only while its chain has this backlog.
+constexpr uint64_t kMinStripeBytes = 32 * kMiB;
+constexpr uint64_t kMinStripeBacklogBytes = 16 * kMiB;
+
+// Failures without progress in between that are retried without a delay.
+constexpr int kImmediateRetryCount = 3;
+
+// An atomic write that takes longer asks the masters to keep its chunks open.
+constexpr Duration kSlowWriteTime = 2s;
+
+uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
+  uint64_t byte_count = 0;
+  for (const Buffer& part : parts) byte_count += part.size();
+  return byte_count;
+}
+
+}  // namespace
+
+void WritePipeline::AddData(const Buffer& data) {
+  if (!status_.ok() || data.empty()) return;
+  uncommitted_bytes_ += data.size();
+  if (data.size() >= kMinUncopiedBytes) {
+    FinishPartialFrame();
+    for (uint64_t offset = 0; offset < data.size(); offset += kFrameBytes) {
+      AddFrame(data.Slice(offset, std::min(kFrameBytes, data.size() - offset)));
+    }
+    return;
+  }
+  if (partial_frame_bytes_ + data.size() > kFrameBytes) FinishPartialFrame();
+  partial_frame_.push_back(data);
+  partial_frame_bytes_ += data.size();
+  if (partial_frame_bytes_ == kFrameBytes) FinishPartialFrame();
+}
+
+void WritePipeline::AddFrame(Buffer data) {
+  frames_.push_back({.sequence = ++last_sequence_, .data = std::move(data)});
+  StartDispatcher();
+}
+
+void WritePipeline::FinishPartialFrame() {
+  if (partial_frame_.empty()) return;
+  AddFrame(Buffer::Concatenate(partial_frame_));
+  partial_frame_.clear();
+  partial_frame_bytes_ = 0;
+}
+
+void WritePipeline::Fail(const absl::Status& error) {
+  status_.Update(error);
+  partial_frame_.clear();
+  leases_.clear();
+  frames_.clear();
+  progress_.NotifyAll();
+}
+
+void WritePipeline::StartDispatcher() {
+  if (!std::exchange(is_dispatcher_running_, true)) {
+    context_.runtime.Spawn(RunDispatcher(shared_from_this()));
+  }
+  progress_.NotifyAll();
+}
+
+Task<> WritePipeline::RunDispatcher([[maybe_unused]] std::shared_ptr<WritePipeline> self) {
+  // The frames stay until CommitPrefix() sees the error, because a commit may be in flight.
+  status_.Update(co_await DispatchFrames());
+  is_dispatcher_running_ = false;
+  progress_.NotifyAll();
+}
+
+Task<absl::Status> WritePipeline::DispatchFrames() {
+  TimePoint deadline = context_.GetDeadline();
+  uint64_t durable_bytes = GetDurableBytes();
+  absl::Status cause = absl::UnavailableError("the chunkservers do not acknowledge writes");
+  int failure_count = 0;
+  Backoff backoff;
+  while (status_.ok() && !std::ranges::all_of(frames_, &Frame::IsDurable)) {
+    if (std::exchange(durable_bytes, GetDurableBytes()) < durable_bytes) {
+      deadline = context_.GetDeadline();
+      failure_count = 0;
+      backoff = {};
+    }
+    if (context_.runtime.GetTime() >= deadline) {
+      co_return MakeTimeoutError(context_.config.timeout, cause);
+    }
+    if (const absl::Status failure = ReclaimFailedFrames(); !failure.ok()) {
+      // A chunk fails with an overload refusal only if the retry budget is empty.
+      if (IsOverloaded(failure) && durable_bytes == 0) co_return failure;
+      cause = failure;
+      if (++failure_count > kImmediateRetryCount) {
+        co_await backoff.WaitForRetry(context_.runtime, failure, deadline);
+      }
+    } else if (const Frame* frame = PlaceFrames()) {
+      CO_ASSIGN_OR_RETURN(std::shared_ptr<ChunkLease> lease,
+                          co_await context_.chunk_pool.AcquireChunk(frame->data.size(), deadline));
+      if (!status_.ok()) break;
+      lease->writer->SetObserver(&progress_);
+      leases_.push_back(std::move(lease));
+    } else {
+      co_await progress_.Wait(deadline);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+absl::Status WritePipeline::ReclaimFailedFrames() {
+  absl::Status cause;
+  for (Frame& frame : frames_) {
+    if (!frame.lease || frame.lease->writer->GetStatus().ok() || frame.IsDurable()) continue;
+    cause = frame.lease->writer->GetStatus();
+    frame.lease.reset();
+    frame.placement.reset();
+  }
+  return cause;
+}
+
+const WritePipeline::Frame* WritePipeline::PlaceFrames() {
+  for (Frame& frame : frames_) {
+    if (frame.lease) continue;
+    frame.lease = ChooseChunk(frame);
+    if (!frame.lease) return &frame;
+    if (frame.lease->last_sequence + 1 != frame.sequence) stripe_bytes_ = 0;
+    stripe_bytes_ += frame.data.size();
+    frame.lease->last_sequence = frame.sequence;
+    const bool is_continuation = committed_bytes_ > 0 || frames_.front().IsDurable();
+    frame.placement = frame.lease->writer->AppendFrame(frame.data, is_continuation);
+  }
+  return nullptr;
+}
+
+std::shared_ptr<ChunkLease> WritePipeline::ChooseChunk(const Frame& frame) {
+  std::erase_if(leases_, [&](const std::shared_ptr<ChunkLease>& lease) {
+    return !lease->writer->CanAppend(frame.data.size());
+  });
+  std::shared_ptr<ChunkLease> most_recent;
+  std::shared_ptr<ChunkLease> least_loaded;
+  for (const std::shared_ptr<ChunkLease>& lease : leases_) {
+    if (lease->last_sequence >= frame.sequence) continue;
+    if (!most_recent || lease->last_sequence > most_recent->last_sequence) most_recent = lease;
+    if (!least_loaded ||
+        lease->writer->GetPendingBytes() < least_loaded->writer->GetPendingBytes()) {
+      least_loaded = lease;
+    }
+  }
+  const auto has_backlog = [](const ChunkLease& lease) {
+    return lease.writer->GetPendingBytes() >= kMinStripeBacklogBytes;
+  };
+  if (!most_recent || stripe_bytes_ < kMinStripeBytes || !has_backlog(*most_recent) ||
+      max_chain_count_ == 1) {
+    return most_recent;
+  }
+  // Another chain would add to the seeks of congested disks.
+  if (has_backlog(*least_loaded) && leases_.size() < max_chain_count_ &&
+      !least_loaded->writer->IsCongested()) {
+    return nullptr;
+  }
+  return least_loaded;
+}
+
+// Includes the committed bytes, so that it does not decrease at a commit.
+uint64_t WritePipeline::GetDurableBytes() const {
+  uint64_t byte_count = committed_bytes_;
+  for (const Frame& frame : frames_) {
+    if (frame.IsDurable()) byte_count += frame.data.size();
+  }
+  return byte_count;
+}
+
+Task<bool> WritePipeline::WaitUntilDurable(uint64_t byte_count, TimePoint deadline) {
+  if (byte_count > uncommitted_bytes_ - partial_frame_bytes_) FinishPartialFrame();
+  co_return co_await progress_.WaitUntil(
+      [&] { return !status_.ok() || MeasureDurablePrefix().second >= byte_count; }, deadline);
+}
+
+Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
+    proto::Commit target, uint64_t minimum_bytes) {
+  std::optional<TimePoint> refusal_deadline;
+  while (true) {
+    co_await WaitUntilDurable(minimum_bytes, kNoDeadline);
+    if (!status_.ok()) break;
+    const auto [frame_count, byte_count] = MeasureDurablePrefix();
+    proto::MutationRequest request;
+    *request.mutable_commit() = target;
+    DescribeFrames(frame_count, *request.mutable_commit());
+    // The owner cannot cancel these leases away while the commit may still be applied.
+    const std::vector<Frame> pinned_frames(frames_.begin(), frames_.begin() + frame_count);
+    auto response = co_await context_.session.ApplyMutation(
+        std::move(request), {.has_effect = true, .is_continuation = byte_count > 0});
+    if (response.ok()) {
+      if (!frames_.empty()) RemoveCommittedFrames(frame_count);
+      co_return CommitResult{.response = *std::move(response), .byte_count = byte_count};
+    }
+    const absl::Status& error = response.status();
+    if (GetReason(error) == ErrorReason::kOutcomeUnknown) {
+      for (const Frame& frame : pinned_frames) frame.lease->writer->Abandon(error);
+    }
+    if (GetReason(error) != ErrorReason::kChunkSealed) {
+      status_ = error;
+    } else if (!refusal_deadline) {
+      refusal_deadline = context_.GetDeadline();
+      RewriteFrames(GetDetail(error, ErrorDetail::kChunkId), error);
+    } else if (context_.runtime.GetTime() < *refusal_deadline) {
+      // A refusal names only one chunk, but a restart or an expiry seals many.
+      RewriteFrames(std::nullopt, error);
+    } else {
+      status_ = MakeTimeoutError(context_.config.timeout, error);
+    }
+  }
+  Fail(status_);
+  co_return status_;
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> WritePipeline::CommitFrameRange(proto::Commit target,
+                                                                              FileRange range) {
+  CO_RETURN_IF_ERROR(status_);
+  const Frame& frame = frames_.front();
+  // All commits state the same chunk length, and none seals the chunk, so any order is valid.
+  DescribeFrames(1, target);
+  target.clear_full_chunk_ids();
+  proto::Extent& extent = *target.mutable_extents(0);
+  extent.set_chunk_offset(extent.chunk_offset() + range.offset);
+  extent.set_length(range.length);
+  extent.set_crc32c(ComputeCrc32c(frame.data.GetView().substr(range.offset, range.length)));
+  proto::MutationRequest request;
+  *request.mutable_commit() = std::move(target);
+  auto response = co_await context_.session.ApplyMutation(
+      std::move(request), {.has_effect = true, .is_continuation = true});
+  const ErrorReason reason = GetReason(response.status());
+  if (reason == ErrorReason::kOutcomeUnknown || reason == ErrorReason::kChunkSealed) {
+    frame.lease->writer->Abandon(response.status());
+  }
+  co_return response;
+}
+
+std::pair<size_t, uint64_t> WritePipeline::MeasureDurablePrefix() const {
+  size_t frame_count = 0;
+  uint64_t byte_count = 0;
+  for (const Frame& frame : frames_) {
+    if (!frame.IsDurable() || byte_count + frame.data.size() > kMaxAtomicWriteBytes) break;
+    ++frame_count;
+    byte_count += frame.data.size();
+  }
+  return {frame_count, byte_count};
+}
+
+void WritePipeline::DescribeFrames(size_t frame_count, proto::Commit& commit) const {
+  proto::Extent* extent = nullptr;
+  for (size_t index = 0; index < frame_count; ++index) {
+    const proto::AllocatedChunk& chunk = frames_[index].lease->writer->GetChunk();
+    const ChunkFrame& frame = *frames_[index].placement;
+    if (extent == nullptr || extent->chunk_id() != chunk.chunk_id() ||
+        extent->chunk_offset() + extent->length() != frame.offset) {
+      extent = commit.add_extents();
+      extent->set_chunk_id(chunk.chunk_id());
+      extent->set_chunk_offset(frame.offset);
+    }
+    extent->set_length(extent->length() + frame.data.size());
+    extent->set_crc32c(CombineCrc32c(extent->crc32c(), frame.crc32c, frame.data.size()));
+
+    auto& summaries = *commit.mutable_chunks();
+    const auto position =
+        std::ranges::find(summaries, chunk.chunk_id(), &proto::ChunkSummary::chunk_id);
+    proto::ChunkSummary& summary = position == summaries.end() ? *summaries.Add() : *position;
+    summary.set_chunk_id(chunk.chunk_id());
+    summary.set_length(frame.GetEnd());
+    summary.set_crc32c(frame.chunk_crc32c);
+    if (frame.GetEnd() == chunk.capacity()) commit.add_full_chunk_ids(chunk.chunk_id());
+  }
+}
+
+void WritePipeline::RemoveCommittedFrames(size_t frame_count) {
+  for (; frame_count > 0; --frame_count, frames_.pop_front()) {
+    const Frame& frame = frames_.front();
+    frame.lease->is_sealed =
+        frame.placement->GetEnd() == frame.lease->writer->GetChunk().capacity();
+    uncommitted_bytes_ -= frame.data.size();
+    committed_bytes_ += frame.data.size();
+  }
+}
+
+void WritePipeline::RewriteFrames(std::optional<ChunkId> chunk_id, const absl::Status& cause) {
+  for (Frame& frame : frames_) {
+    if (!frame.lease || (chunk_id && frame.lease->writer->GetChunk().chunk_id() != chunk_id)) {
+      continue;
+    }
+    frame.lease->writer->Abandon(cause);
+    frame.lease.reset();
+    frame.placement.reset();
+  }
+  StartDispatcher();
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& context,
+                                                              std::vector<Buffer> parts,
+                                                              proto::Commit target) {
+  CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit permit,
+      co_await context.memory.writes.AcquireBytes(GetTotalSize(parts), /*is_continuation=*/false));
+  co_return co_await WriteReservedBytes(context, std::move(parts), std::move(target));
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& context,
+                                                                 std::vector<Buffer> parts,
+                                                                 proto::Commit target) {
+  const uint64_t byte_count = GetTotalSize(parts);
+  const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
+  const uint64_t slice_bytes =
+      std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount));
+  for (const Buffer& part : parts) {
+    for (uint64_t offset = 0; offset < part.size(); offset += slice_bytes) {
+      pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));
+    }
+  }
+  // The write cannot be committed in parts, so its chunks appear idle to the masters.
+  const TimePoint slow_time = context.runtime.GetTime() + kSlowWriteTime;
+  const int slow_write_count = co_await pipeline->WaitUntilDurable(byte_count, slow_time) ? 0 : 1;
+  context.session.AddSlowWrites(slow_write_count);
+  auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
+  context.session.AddSlowWrites(-slow_write_count);
+  pipeline->Cancel();
+  if (!result.ok()) co_return result.status();
+  co_return std::move(result->response);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,198 @@
+#include "master/control/inventory/inventory_reconciler.h"
+
+#include <algorithm>
+
+#include "common/replica_digest.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxConcurrentDisks = 64;
+constexpr uint32_t kPageSize = 4096;
+constexpr size_t kMaxBatchSize = 256;
+constexpr Duration kMaxAuditInterval = 6h;
+constexpr Duration kMinAuditInterval = 10s;
+
+// Beyond this many, correcting the digest would hold the loop for too long.
+constexpr size_t kMaxDigestCorrections = 65536;
+
+}  // namespace
+
+InventoryReconciler::InventoryReconciler(LeaderContext& context,
+                                         RollbackDetector& rollback_detector,
+                                         ReplicaChecker& checker)
+    : context_(context),
+      rollback_detector_(rollback_detector),
+      checker_(checker),
+      page_mutex_(context.runtime, 1),
+      queue_(context, kMaxConcurrentDisks, [this](DiskIndex disk) { return ReconcileDisk(disk); }) {
+}
+
+void InventoryReconciler::ExamineDisk(DiskIndex disk) {
+  const Duration interval =
+      std::clamp(context_.settings.scrub_period, kMinAuditInterval, kMaxAuditInterval);
+  while (next_audit_times_.size() <= disk) {
+    next_audit_times_.push_back(context_.GetTime() + context_.runtime.AddJitter(interval));
+  }
+  const bool is_due = !context_.GetServers().GetDisk(disk).is_reconciled ||
+                      context_.GetTime() >= next_audit_times_[disk];
+  if (is_due && context_.GetCatalog().GetDisk(disk).is_reachable && !context_.IsFrozen()) {
+    next_audit_times_[disk] = context_.GetTime() + context_.runtime.AddJitter(interval);
+    queue_.Schedule(disk);
+  }
+}
+
+Task<absl::Status> InventoryReconciler::ReconcileDisk(DiskIndex disk) {
+  if (!context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
+  const uint32_t epoch = context_.GetState().GetEpoch();
+  proto::ClusterCommand command;
+  command.mutable_mark_disk_reconciled()->set_disk_id(context_.GetDiskId(disk));
+  command.mutable_mark_disk_reconciled()->set_registration_log_index(
+      context_.GetServers().GetServerOfDisk(disk).registration_log_index);
+
+  CO_ASSIGN_OR_RETURN(const proto::DiskRegistration report, co_await FetchDigest(disk));
+  if (MatchesDigest(disk, report)) {
+    Differences differences;
+    for (const ChunkId id : report.unsealed_chunk_ids()) CompareReplica(disk, id, 0, differences);
+    CO_RETURN_IF_ERROR(co_await ResolveDifferences(disk, std::move(differences)));
+  } else {
+    CO_RETURN_IF_ERROR(co_await CompareListing(disk));
+  }
+  if (context_.GetServers().GetDisk(disk).is_reconciled) co_return absl::OkStatus();
+  if (context_.GetState().GetEpoch() != epoch) co_return absl::AbortedError("the epoch changed");
+
+  // Unlike the digest, a stamped request shows that the server obeys this leader, and it lets the
+  // server recognize a later rollback of the masters.
+  CO_RETURN_IF_ERROR(co_await context_.SendStamp(disk));
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+Task<absl::StatusOr<proto::DiskRegistration>> InventoryReconciler::FetchDigest(DiskIndex disk) {
+  const ServerIndex server_index = context_.GetServers().GetDisk(disk).server_index;
+  CO_ASSIGN_OR_RETURN(
+      const proto::GetRegistrationResponse registration,
+      co_await context_.CallAddress(
+          kGetRegistrationMethod, context_.GetServers().GetServer(server_index).address,
+          proto::GetRegistrationRequest(), LeaderContext::kDefaultTimeout, server_index));
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  const auto report = std::ranges::find(registration.disks(), context_.GetDiskId(disk),
+                                        &proto::DiskRegistration::disk_id);
+  if (!rollback_detector_.CheckStamp(server.name, registration.highest_stamp()) ||
+      registration.boot_id() != server.boot_id || report == registration.disks().end()) {
+    co_return absl::AbortedError("the registration is out of date: server=" + server.name);
+  }
+  co_return *report;
+}
+
+bool InventoryReconciler::MatchesDigest(DiskIndex disk,
+                                        const proto::DiskRegistration& report) const {
+  const ChunkTable& chunks = context_.GetChunks();
+  const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(disk);
+  if (deletions.size() > kMaxDigestCorrections) return false;
+  uint64_t expected_digest = chunks.GetInventory(disk).digest;
+  for (const auto& [chunk_id, deletion] : deletions) {
+    if (deletion.length != 0) expected_digest ^= HashReplica(chunk_id, deletion.length);
+  }
+  // The disk's digest omits unsealed replicas, so their terms are removed again.
+  for (const ChunkId chunk_id : report.unsealed_chunk_ids()) {
+    const auto deletion = deletions.find(chunk_id);
+    if (deletion != deletions.end() && deletion->second.length != 0) {
+      expected_digest ^= HashReplica(chunk_id, deletion->second.length);
+    }
+    const std::optional<ReplicaState> state = chunks.FindReplica(chunk_id, disk);
+    if (state && state != ReplicaState::kMissing && chunks.FindChunk(chunk_id)->is_sealed) {
+      expected_digest ^= HashReplica(chunk_id, chunks.FindChunk(chunk_id)->length);
+    }
+  }
+  return expected_digest == report.digest();
+}
+
+Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
+  proto::ListReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(disk));
+  request.set_limit(kPageSize);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
+                        co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
+    if (page.boot_id() != context_.GetServers().GetServerOfDisk(disk).boot_id ||
+        page.chunk_ids_size() != page.lengths_size() ||
+        (page.has_more() && page.chunk_ids().empty())) {
+      co_return absl::AbortedError("the listing is malformed or belongs to another boot");
+    }
+    Semaphore::Permit permit = co_await page_mutex_.Acquire();
+    if (!co_await context_.EndSlice()) co_return absl::CancelledError();
+    Differences differences = ComparePage(disk, request.start_after_chunk_id(), page);
+    permit.reset();
+    CO_RETURN_IF_ERROR(co_await ResolveDifferences(disk, std::move(differences)));
+    if (!page.has_more()) co_return absl::OkStatus();
+    request.set_start_after_chunk_id(*page.chunk_ids().rbegin());
+  }
+}
+
+InventoryReconciler::Differences InventoryReconciler::ComparePage(
+    DiskIndex disk, ChunkId start_after_chunk_id, const proto::ListReplicasResponse& page) const {
+  const ChunkTable& chunks = context_.GetChunks();
+  Differences differences;
+  for (const ChunkId chunk_id : page.chunk_ids()) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
+  for (int index = 0; index < page.chunk_ids_size(); ++index) {
+    CompareReplica(disk, page.chunk_ids(index), page.lengths(index), differences);
+  }
+  const ChunkId last_chunk_id = page.has_more() ? *page.chunk_ids().rbegin() : UINT64_MAX;
+  const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(disk).slots;
+  auto stored_id = page.chunk_ids().begin();
+  for (auto slot = slots.lower_bound(GetChunkSlot(start_after_chunk_id)); slot != slots.end();
+       ++slot) {
+    const ChunkId chunk_id = chunks.GetChunkId(*slot);
+    if (chunk_id > last_chunk_id) break;
+    while (stored_id != page.chunk_ids().end() && *stored_id < chunk_id) ++stored_id;
+    const bool is_stored = stored_id != page.chunk_ids().end() && *stored_id == chunk_id;
+    if (!is_stored && chunk_id > start_after_chunk_id &&
+        !chunks.GetInventory(disk).bad_slots.contains(*slot)) {
+      differences.suspect_chunk_ids.push_back(chunk_id);
+    }
+  }
+  return differences;
+}
+
+void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint32_t length,
+                                         Differences& differences) const {
+  const ClusterState& state = context_.GetState();
+  const std::optional<ReplicaState> replica = state.GetChunks().FindReplica(chunk_id, disk);
+  const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
+  const bool has_committed_length = record != nullptr && record->length == length;
+  if (replica == ReplicaState::kGood && !has_committed_length) {
+    differences.suspect_chunk_ids.push_back(chunk_id);
+  } else if (!replica && !state.GetPendingDeletions(disk).contains(chunk_id) &&
+             !state.IsRepairRunning(chunk_id, disk) &&
+             (has_committed_length || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()))) {
+    differences.unlisted_chunk_ids.push_back(chunk_id);
+  }
+}
+
+Task<absl::Status> InventoryReconciler::ResolveDifferences(DiskIndex disk,
+                                                           Differences differences) {
+  const std::vector<ChunkId>& suspects = differences.suspect_chunk_ids;
+  for (size_t index = 0; index < suspects.size(); index += kMaxBatchSize) {
+    std::vector<ChunkId> batch(suspects.begin() + index,
+                               suspects.begin() + std::min(index + kMaxBatchSize, suspects.size()));
+    CO_ASSIGN_OR_RETURN(OutcomesByChunk outcomes,
+                        co_await checker_.SealReplicas(disk, std::move(batch)));
+    // A replica that cannot be checked must neither count nor block the disk. If it is intact,
+    // repair in place adopts it.
+    for (auto& [chunk_id, outcome] : outcomes) {
+      outcome = outcome == proto::REPLICA_OUTCOME_RETRY ? proto::REPLICA_OUTCOME_DAMAGED
+                                                        : proto::REPLICA_OUTCOME_OK;
+    }
+    CO_RETURN_IF_ERROR(co_await checker_.MarkReplicas(disk, std::move(outcomes)));
+  }
+  if (differences.unlisted_chunk_ids.empty()) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(context_.CheckCallable(disk));
+  proto::ClusterCommand command;
+  command.mutable_delete_orphans()->set_disk_id(context_.GetDiskId(disk));
+  command.mutable_delete_orphans()->mutable_chunk_ids()->Add(differences.unlisted_chunk_ids.begin(),
+                                                             differences.unlisted_chunk_ids.end());
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,111 @@
+#include "master/control/inventory/replica_deleter.h"
+
+#include <algorithm>
+
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxConcurrentBatches = 64;
+constexpr size_t kMaxBatchSize = 256;
+constexpr size_t kMaxExaminedCount = 4096;
+
+// With kMaxBatchSize, this limits a disk to about 1,000 deletions per second.
+constexpr Duration kBatchInterval = 250ms;
+
+}  // namespace
+
+ReplicaDeleter::ReplicaDeleter(LeaderContext& context)
+    : context_(context),
+      queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return DeleteBatch(disk); }) {
+  for (DiskIndex disk = 0; disk < context_.GetServers().GetDiskCount(); ++disk) {
+    if (!context_.GetState().GetPendingDeletions(disk).empty()) NoteDeletion(disk);
+  }
+  context_.Spawn(TrackLogAge());
+}
+
+void ReplicaDeleter::NoteDeletion(DiskIndex disk) {
+  queue_.Schedule(disk, context_.settings.deletion_delay + GetPollInterval());
+}
+
+Task<> ReplicaDeleter::TrackLogAge() {
+  do {
+    log_samples_.emplace_back(context_.GetTime(), context_.master.GetLog().GetAppliedIndex());
+    while (!log_samples_.empty() &&
+           log_samples_.front().first + context_.settings.deletion_delay <= context_.GetTime()) {
+      due_log_index_ = log_samples_.front().second;
+      log_samples_.pop_front();
+    }
+  } while (co_await context_.Sleep(GetPollInterval() / 2));
+}
+
+Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
+  if (context_.GetState().GetPendingDeletions(disk).empty()) co_return absl::OkStatus();
+  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
+  const double fraction = GetRateFraction(policy.has_deletion_rate(), policy.deletion_rate());
+  if (fraction == 0 || !context_.CheckCallable(disk).ok()) {
+    queue_.Schedule(disk, std::max(GetPollInterval(), kBatchInterval));
+    co_return absl::OkStatus();
+  }
+
+  const proto::DeleteReplicasRequest request =
+      SelectDeletions(disk, std::max(1.0, fraction * kMaxBatchSize));
+  proto::ClusterCommand command;
+  proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
+  completion.set_disk_id(request.disk_id());
+  completion.set_through_log_index(due_log_index_);
+  if (!request.deletions().empty()) {
+    CO_ASSIGN_OR_RETURN(
+        const proto::ReplicaOutcomes reply,
+        co_await context_.CallServerOfDisk(kDeleteReplicasMethod, disk, request, 1min));
+    for (int index = 0; index < std::min(reply.outcomes_size(), request.deletions_size());
+         ++index) {
+      if (reply.outcomes(index) != proto::REPLICA_OUTCOME_OK) continue;
+      completion.add_chunk_ids(request.deletions(index).chunk_id());
+    }
+  }
+  if (!completion.chunk_ids().empty()) {
+    CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
+  }
+  queue_.Schedule(
+      disk, cursors_.contains(disk) ? kBatchInterval : std::max(GetPollInterval(), kBatchInterval));
+  co_return absl::OkStatus();
+}
+
+proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, size_t max_count) {
+  proto::DeleteReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(disk));
+  const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(disk);
+  auto entry = deletions.lower_bound(cursors_[disk]);
+  for (size_t examined_count = 0; entry != deletions.end() && examined_count < kMaxExaminedCount &&
+                                  static_cast<size_t>(request.deletions_size()) < max_count;
+       ++entry, ++examined_count) {
+    if (entry->second.log_index > due_log_index_ || IsChunkAtRisk(entry->first)) continue;
+    proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();
+    deletion.set_chunk_id(entry->first);
+    deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
+  }
+  if (entry == deletions.end()) {
+    cursors_.erase(disk);
+  } else {
+    cursors_[disk] = entry->first;
+  }
+  return request;
+}
+
+bool ReplicaDeleter::IsChunkAtRisk(ChunkId chunk_id) const {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
+  const auto is_good = [&](const Replica& replica) {
+    return replica.state == ReplicaState::kGood &&
+           context_.GetServers().IsDiskAvailable(replica.disk_index);
+  };
+  return std::ranges::count_if(context_.GetChunks().GetReplicas(chunk_id), is_good) <
+         std::ptrdiff_t{kReplicaCount};
+}
+
+Duration ReplicaDeleter::GetPollInterval() const {
+  return std::clamp<Duration>(context_.settings.deletion_delay / 16, 100ms, 1min);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,263 @@
+#include "master/control/liveness/liveness.h"
+
+#include <algorithm>
+#include <functional>
+
+#include <spdlog/spdlog.h>
+
+namespace rackfs {
+namespace {
+
+constexpr Method<proto::GetLivenessViewRequest, proto::LivenessView> kGetLivenessViewMethod{
+    250, "GetLivenessView", MethodAccess::kServer};
+
+constexpr Duration kRefreshInterval = 100ms;
+constexpr int kRefreshesPerExchange = 2;
+constexpr int kRefreshesPerServerCount = 100;
+constexpr int kMaxOneWayRefreshCount = 30;
+constexpr Duration kMinReportedSilence = 500ms;
+constexpr Duration kMaxViewAge = 1s;
+constexpr Duration kMaxUnregisteredAge = 5s;
+constexpr size_t kArrivalsPerSlice = 256;
+
+Duration GetSilence(const std::vector<Duration>& silences, ServerIndex server_index) {
+  return server_index < silences.size() ? silences[server_index] : Duration();
+}
+
+}  // namespace
+
+LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
+                                 RpcServer& rpc_server, RpcClient& rpc_client, ClusterKeys keys,
+                                 MasterContext& context, std::string master_name)
+    : runtime_(runtime),
+      heartbeat_runtime_(heartbeat_runtime),
+      rpc_client_(rpc_client),
+      context_(context),
+      master_name_(std::move(master_name)),
+      receiver_(heartbeat_runtime, std::move(keys), master_name_),
+      collection_mutex_(runtime, 1),
+      clock_offsets_(ClusterTime() + (runtime.GetUnixTimeMs() - GetMonotonicMs())) {
+  rpc_server.RegisterHandler(
+      kGetLivenessViewMethod,
+      [this](auto /*context*/,
+             auto /*request*/) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
+        one_way_refresh_count_ = 0;
+        co_await CollectArrivals();
+        co_return Message<proto::LivenessView>{BuildLocalView()};
+      });
+}
+
+Task<absl::Status> LivenessMonitor::Start(Address address,
+                                          std::function<void(bool)> set_unreachable) {
+  set_unreachable_ = std::move(set_unreachable);
+  const Promise<absl::Status> result(runtime_);
+  // The promise is touched only on this runtime.
+  heartbeat_runtime_.Post([this, address = std::move(address), &result] {
+    runtime_.Post([status = receiver_.Start(address), &result] { result.SetValue(status); });
+  });
+  CO_RETURN_IF_ERROR((co_await result.TakeValue()).value_or(absl::CancelledError()));
+  runtime_.Spawn(RefreshPeriodically());
+  co_return absl::OkStatus();
+}
+
+std::shared_ptr<const proto::Heartbeat> LivenessMonitor::GetHeartbeat(
+    ServerIndex server_index) const {
+  return server_index < arrivals_.size() ? arrivals_[server_index].heartbeat : nullptr;
+}
+
+std::vector<std::shared_ptr<const proto::Heartbeat>> LivenessMonitor::GetUnregisteredHeartbeats()
+    const {
+  std::vector<std::shared_ptr<const proto::Heartbeat>> heartbeats;
+  for (const auto& [name, arrival] : unregistered_arrivals_) {
+    if (!context_.GetClusterState().GetServers().FindServer(name)) {
+      heartbeats.push_back(arrival.heartbeat);
+    }
+  }
+  return heartbeats;
+}
+
+Duration LivenessMonitor::GetLocalSilence(ServerIndex server_index) const {
+  if (server_index >= arrivals_.size()) return {};
+  // During a collection, an arrival can be newer than listening_time_.
+  return std::max(listening_time_ - arrivals_[server_index].listening_time, Duration());
+}
+
+Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
+  return GetSilence(majority_silences_, server_index);
+}
+
+int64_t LivenessMonitor::GetMonotonicMs() const {
+  return ToMilliseconds(runtime_.GetTime().time_since_epoch());
+}
+
+Task<> LivenessMonitor::RefreshPeriodically() {
+  for (uint64_t refresh_count = 0;; ++refresh_count) {
+    co_await CollectArrivals();
+    const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
+    CombineViews(members);
+    if (refresh_count % kRefreshesPerExchange == 0) RequestPeerViews(members);
+    if (refresh_count % kRefreshesPerServerCount == 0 ||
+        published_server_count_ != arrivals_.size()) {
+      PublishServerCounts();
+    }
+    co_await runtime_.Sleep(kRefreshInterval);
+  }
+}
+
+Task<> LivenessMonitor::CollectArrivals() {
+  const Semaphore::Permit lock = co_await collection_mutex_.Acquire();
+  HeartbeatReceiver::Arrivals arrivals = receiver_.TakeArrivals();
+  // The silence of a server starts when this master learns of it.
+  arrivals_.resize(context_.GetClusterState().GetServers().GetServerCount(),
+                   {.listening_time = arrivals.listening_time});
+  for (auto& [name, arrival] : std::exchange(unregistered_arrivals_, {})) {
+    StoreArrival(std::move(arrival));
+  }
+  for (size_t count = 0; HeartbeatReceiver::Arrival & arrival : arrivals.latest) {
+    StoreArrival(std::move(arrival));
+    if (++count % kArrivalsPerSlice == 0) co_await runtime_.Yield();
+  }
+  // Advancing the time earlier would make the servers of later slices appear silent.
+  listening_time_ = arrivals.listening_time;
+}
+
+void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
+  if (arrival.sender_index >= server_indexes_.size()) {
+    server_indexes_.resize(arrival.sender_index + 1);
+  }
+  ServerIndex& server_index = server_indexes_[arrival.sender_index];
+  if (IsLatestHeartbeat(server_index, arrival.heartbeat.get())) {
+    arrivals_[server_index].listening_time = arrival.listening_time;
+    return;
+  }
+  const std::string& name = arrival.heartbeat->name();
+  const std::optional<ServerIndex> index = context_.GetClusterState().GetServers().FindServer(name);
+  if (index && *index < arrivals_.size()) {
+    server_index = *index;
+    arrivals_[*index] = std::move(arrival);
+  } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
+    unregistered_arrivals_[name] = arrival;
+  }
+}
+
+void LivenessMonitor::PublishServerCounts() {
+  const ServerTable& servers = context_.GetClusterState().GetServers();
+  published_server_count_ = servers.GetServerCount();
+  std::vector<uint32_t> counts_by_host(servers.GetHostCount());
+  std::vector<uint32_t> counts_by_rack(servers.GetRackCount());
+  for (ServerIndex index = 0; index < published_server_count_; ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    ++counts_by_host[server.host_index];
+    ++counts_by_rack[server.rack_index];
+  }
+  absl::flat_hash_map<std::string, HeartbeatReceiver::ServerCounts> counts_by_name(
+      published_server_count_);
+  for (ServerIndex index = 0; index < published_server_count_; ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    counts_by_name[server.name] = {counts_by_host[server.host_index],
+                                   counts_by_rack[server.rack_index]};
+  }
+  receiver_.SetServerCounts(std::move(counts_by_name));
+}
+
+void LivenessMonitor::RequestPeerViews(const std::vector<MemberStatus>& members) {
+  for (const MemberStatus& status : members) {
+    if (status.member.name == master_name_) continue;
+    if (!std::exchange(peer_views_[status.member.name].is_request_pending, true)) {
+      runtime_.Spawn(FetchPeerView(status.member));
+    }
+  }
+}
+
+Task<> LivenessMonitor::FetchPeerView(Member member) {
+  // Dating the view by its request keeps a reply that was delayed from appearing fresh.
+  const TimePoint request_time = runtime_.GetTime();
+  const auto reply = co_await rpc_client_.Call(kGetLivenessViewMethod, member.address, {},
+                                               {.deadline = request_time + kMaxViewAge});
+  PeerView& view = peer_views_[member.name];
+  view.is_request_pending = false;
+  if (!reply.ok() || reply->header.server_indexes_size() != reply->header.silences_ms_size()) {
+    co_return;
+  }
+  view.request_time = request_time;
+  view.clock_offset_ms = reply->header.wall_clock_unix_ms() - GetMonotonicMs();
+  view.silences.assign(arrivals_.size(), Duration());
+  for (int index = 0; index < reply->header.server_indexes_size(); ++index) {
+    if (reply->header.server_indexes(index) >= view.silences.size()) continue;
+    view.silences[reply->header.server_indexes(index)] =
+        std::chrono::milliseconds(reply->header.silences_ms(index));
+  }
+}
+
+void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
+  std::vector<const PeerView*> fresh_views;
+  std::vector<int64_t> clock_offsets_ms;
+  HeartbeatReceiver::ReplyContent reply_content;
+  for (const MemberStatus& status : members) {
+    reply_content.master_addresses.push_back(status.member.address);
+    if (status.member.name == master_name_) {
+      clock_offsets_ms.push_back(runtime_.GetUnixTimeMs() - GetMonotonicMs());
+    }
+    const auto view = peer_views_.find(status.member.name);
+    if (view == peer_views_.end() || view->second.request_time == TimePoint::min()) continue;
+    // The clock of an unreachable master is extrapolated.
+    clock_offsets_ms.push_back(view->second.clock_offset_ms);
+    if (view->second.request_time + kMaxViewAge < runtime_.GetTime()) continue;
+    fresh_views.push_back(&view->second);
+  }
+  const size_t majority = members.size() / 2 + 1;
+  UpdateMajoritySilences(fresh_views, majority);
+  UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
+
+  if (const auto offsets = CombineClocks(std::move(clock_offsets_ms), members.size())) {
+    clock_offsets_ = *offsets;
+    has_cluster_time_ = true;
+  }
+  if (has_cluster_time_) reply_content.clock_offset_ms = clock_offsets_.median_ms;
+  receiver_.SetReplyContent(std::move(reply_content));
+}
+
+void LivenessMonitor::UpdateMajoritySilences(const std::vector<const PeerView*>& views,
+                                             size_t majority) {
+  majority_silences_.assign(arrivals_.size(), Duration());
+  std::vector<Duration> votes;
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    votes.clear();
+    const auto add_vote = [&](Duration silence) {
+      if (silence >= kMinReportedSilence) votes.push_back(silence);
+    };
+    add_vote(GetLocalSilence(index));
+    for (const PeerView* view : views) add_vote(GetSilence(view->silences, index));
+    if (votes.size() < majority) continue;
+    std::ranges::sort(votes, std::greater());
+    majority_silences_[index] = votes[majority - 1];
+  }
+}
+
+void LivenessMonitor::UpdateReachability(bool has_answering_peers) {
+  if (has_answering_peers && one_way_refresh_count_ < kMaxOneWayRefreshCount)
+    ++one_way_refresh_count_;
+  const bool is_unreachable = one_way_refresh_count_ == kMaxOneWayRefreshCount;
+  if (std::exchange(is_unreachable_, is_unreachable) == is_unreachable) return;
+  if (is_unreachable) {
+    spdlog::warn(
+        "the other masters answer but do not call this one, so it does not lead; check its address "
+        "and firewall");
+  }
+  set_unreachable_(is_unreachable);
+}
+
+proto::LivenessView LivenessMonitor::BuildLocalView() const {
+  proto::LivenessView view;
+  view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (GetLocalSilence(index) < kMinReportedSilence) continue;
+    view.add_server_indexes(index);
+    view.add_silences_ms(ToMilliseconds(GetLocalSilence(index)));
+  }
+  return view;
+}
+
+}  // namespace rackfs

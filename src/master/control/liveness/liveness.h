@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "master/control/cluster_clock.h"
+#include "master/control/liveness/heartbeat_receiver.h"
+#include "master/control/master_context.h"
+#include "proto/liveness.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Tracks, on every master, the latest heartbeat of each chunkserver and how long the masters have
+// been without one. It reports observations, refreshed every 100 ms; the controller draws the
+// conclusions. Silence never includes time during which a master was stalled or not running.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Shutdown() of both runtimes.
+class LivenessMonitor {
+ public:
+  LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime, RpcServer& rpc_server,
+                  RpcClient& rpc_client, ClusterKeys keys, MasterContext& context,
+                  std::string master_name);
+
+  // Binds the heartbeat socket to `address` and starts exchanging views with the other masters.
+  // Calls `set_unreachable` when it changes whether the masters that answer this one fail to call
+  // it.
+  Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
+
+  // The latest heartbeat under the name of a registered server, or null if this master has received
+  // none. It may be old: see GetLocalSilence() and HeartbeatReceiver::Arrival.
+  std::shared_ptr<const proto::Heartbeat> GetHeartbeat(ServerIndex server_index) const;
+
+  // True if GetHeartbeat() would return `heartbeat`. Cheaper, because it reads only the pointer.
+  bool IsLatestHeartbeat(ServerIndex server_index, const proto::Heartbeat* heartbeat) const {
+    return server_index < arrivals_.size() && arrivals_[server_index].heartbeat.get() == heartbeat;
+  }
+
+  // Recent heartbeats whose name is not in the server table, in name order.
+  std::vector<std::shared_ptr<const proto::Heartbeat>> GetUnregisteredHeartbeats() const;
+
+  // The time since this master received a heartbeat of the server.
+  Duration GetLocalSilence(ServerIndex server_index) const;
+
+  // The longest time for which a majority of the masters has been without a heartbeat of the
+  // server. An unreachable master does not count as having lost it. Values below 500 ms may read as
+  // zero.
+  Duration GetMajoritySilence(ServerIndex server_index) const;
+
+  // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
+  ClusterTime GetClusterTime() const { return clock_offsets_ + GetMonotonicMs(); }
+  int64_t GetClusterTimeMs() const { return GetClusterTime().median_ms; }
+
+  // True once the clocks of a majority of the masters have been read.
+  bool HasClusterTime() const { return has_cluster_time_; }
+
+  // Tells the chunkservers, for the next seconds, to keep client traffic from starving repair.
+  void AnnounceRepair() { receiver_.AnnounceRepair(); }
+
+ private:
+  struct PeerView {
+    TimePoint request_time = TimePoint::min();
+    int64_t clock_offset_ms = 0;
+    // Indexed by ServerIndex. An omitted server is not silent.
+    std::vector<Duration> silences;
+    bool is_request_pending = false;
+  };
+
+  Task<> RefreshPeriodically();
+  Task<> CollectArrivals();
+  void StoreArrival(HeartbeatReceiver::Arrival arrival);
+  void PublishServerCounts();
+  void RequestPeerViews(const std::vector<MemberStatus>& members);
+  Task<> FetchPeerView(Member member);
+  void CombineViews(const std::vector<MemberStatus>& members);
+  void UpdateMajoritySilences(const std::vector<const PeerView*>& views, size_t majority);
+  void UpdateReachability(bool has_answering_peers);
+  proto::LivenessView BuildLocalView() const;
+  int64_t GetMonotonicMs() const;
+
+  Runtime& runtime_;
+  Runtime& heartbeat_runtime_;
+  RpcClient& rpc_client_;
+  MasterContext& context_;
+  const std::string master_name_;
+  HeartbeatReceiver receiver_;
+
+  Semaphore collection_mutex_;
+  Duration listening_time_{};
+  // Both are indexed by ServerIndex.
+  std::vector<HeartbeatReceiver::Arrival> arrivals_;
+  std::vector<Duration> majority_silences_;
+  // By Arrival::sender_index: the server under which the latest arrival was stored.
+  std::vector<ServerIndex> server_indexes_;
+  absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
+  absl::btree_map<std::string, PeerView> peer_views_;
+  // The cluster time at monotonic time zero.
+  ClusterTime clock_offsets_;
+  bool has_cluster_time_ = false;
+  size_t published_server_count_ = 0;
+
+  std::function<void(bool)> set_unreachable_;
+  // The refreshes since the last request of a peer at which a majority was answering this master.
+  int one_way_refresh_count_ = 0;
+  bool is_unreachable_ = false;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,120 @@
+#include "master/control/liveness/rollback_detector.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rackfs {
+namespace {
+
+// A foreign chunkserver that has been silent for this long counts as stopped.
+constexpr Duration kForeignServerTimeout = 2s;
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
+
+std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
+                              const Leadership& leadership, LogIndex applied_log_index) {
+  if (stamp.history_id() == 0) return "";
+  if (stamp.history_id() != state.GetHistoryId()) {
+    return absl::StrFormat("server_history_id=%016x master_history_id=%016x", stamp.history_id(),
+                           state.GetHistoryId());
+  }
+  if (stamp.epoch() < state.GetEpoch()) return "";
+  if (stamp.epoch() > state.GetEpoch()) {
+    return absl::StrFormat("server_epoch=%d master_epoch=%d", stamp.epoch(), state.GetEpoch());
+  }
+  const Ballot ballot = {stamp.ballot_round(), stamp.ballot_boot_id()};
+  if (ballot > leadership.ballot) {
+    return absl::StrFormat("server_ballot_round=%d master_ballot_round=%d", ballot.round,
+                           leadership.ballot.round);
+  }
+  // Everything that an earlier leader applied precedes the first entry of this one.
+  const LogIndex known_log_index =
+      ballot == leadership.ballot ? applied_log_index : leadership.first_log_index - 1;
+  if (stamp.applied_log_index() <= known_log_index) return "";
+  return absl::StrFormat("server_log_index=%d master_log_index=%d", stamp.applied_log_index(),
+                         known_log_index);
+}
+
+RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
+  const ClusterState& state = context_.GetState();
+  // The stamps need not reveal a restore: the lost history may have sent none.
+  if (state.GetHistoryId() != 0 && !context_.IsFrozen() &&
+      state.GetRestoreEpoch() != context_.GetLeadership().restore_epoch) {
+    context_.SetFreezing(true);
+    context_.Spawn(FreezeRestoredCluster());
+  }
+}
+
+bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
+  if (FindConflict(stamp).empty()) return true;
+  if (stamp.history_id() == context_.GetState().GetHistoryId()) {
+    highest_epoch_ = std::max(highest_epoch_, stamp.epoch());
+  } else {
+    foreign_server_name_ = server_name;
+    foreign_server_time_ = context_.GetTime();
+  }
+  if (!context_.IsFrozen()) {
+    context_.SetFreezing(true);
+    context_.Spawn(ConfirmRollback(server_name, stamp));
+  }
+  return false;
+}
+
+Task<absl::Status> RollbackDetector::AcceptRestore() {
+  if (!foreign_server_name_.empty() &&
+      context_.GetTime() < foreign_server_time_ + kForeignServerTimeout) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "a chunkserver holds the data of another master group; restore that group's state, or stop "
+        "the chunkserver: server=%s",
+        foreign_server_name_));
+  }
+  if (!context_.IsFrozen()) co_return absl::OkStatus();
+  if (context_.GetState().GetFreezeReason().empty()) {
+    co_return absl::UnavailableError("the leader is still examining a possible rollback");
+  }
+  proto::ClusterCommand command;
+  command.mutable_start_epoch()->set_epoch(
+      std::max(highest_epoch_, context_.GetState().GetEpoch()) + 1);
+  command.mutable_start_epoch()->set_restore_epoch(context_.GetLeadership().restore_epoch);
+  spdlog::warn("accepting the restored master state: epoch={}", command.start_epoch().epoch());
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+std::string RollbackDetector::FindConflict(const proto::LeaderStamp& stamp) const {
+  return FindStampConflict(stamp, context_.GetState(), context_.GetLeadership(),
+                           context_.master.GetLog().GetAppliedIndex());
+}
+
+Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderStamp stamp) {
+  // A deposed leader also sees newer stamps; the quorum check ends its term.
+  do {
+    const absl::Status status = co_await context_.master.WaitForReadIndex(
+        context_.GetTime() + LeaderContext::kDefaultTimeout);
+    if (!status.ok() || !context_.IsActive()) continue;
+    const std::string conflict = FindConflict(stamp);
+    if (conflict.empty()) break;
+    const std::string reason = absl::StrFormat(
+        "a chunkserver has seen a master state that these masters do not have: server=%s %s",
+        server_name, conflict);
+    if ((co_await Freeze(reason)).ok()) break;
+  } while (co_await context_.Sleep(kRetryInterval));
+  context_.SetFreezing(false);
+}
+
+Task<> RollbackDetector::FreezeRestoredCluster() {
+  while (!(co_await Freeze("the masters were restored and may have lost recent changes")).ok()) {
+    if (!co_await context_.Sleep(kRetryInterval)) co_return;
+  }
+  context_.SetFreezing(false);
+}
+
+Task<absl::Status> RollbackDetector::Freeze(std::string reason) {
+  proto::ClusterCommand command;
+  command.mutable_freeze_cluster()->set_reason(reason);
+  CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
+  spdlog::error("the cluster is frozen: {}", reason);
+  co_return absl::OkStatus();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,331 @@
+#include "master/control/liveness/server_monitor.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kRefreshInterval = 100ms;
+constexpr Duration kTrafficInterval = 1s;
+constexpr size_t kServersPerSlice = 256;
+constexpr size_t kMaxConcurrentCommands = 64;
+
+// The silences that the other masters report are up to this old.
+constexpr Duration kPeerViewLag = 300ms;
+
+// Repair is announced this long before a death, so that full socket buffers drain before it starts.
+constexpr Duration kRepairLeadTime = 5s;
+
+// A server is suspect after this many consecutive failed requests over at least this time.
+constexpr uint32_t kMinFailureCount = 3;
+constexpr Duration kMinFailureDuration = 5s;
+
+std::array<uint64_t, 4> GetByteCounters(const proto::Heartbeat& heartbeat) {
+  return {heartbeat.client_read_bytes(), heartbeat.client_write_bytes(), heartbeat.repair_bytes(),
+          heartbeat.scrub_bytes()};
+}
+
+const proto::DiskHealth* FindDiskHealth(const proto::Heartbeat* heartbeat, DiskId disk_id) {
+  if (heartbeat == nullptr) return nullptr;
+  const auto health = std::ranges::find(heartbeat->disks(), disk_id, &proto::DiskHealth::disk_id);
+  return health == heartbeat->disks().end() ? nullptr : &*health;
+}
+
+// Returns for how long `is_true` has been set in consecutive calls with one `start_time`.
+Duration TrackDuration(bool is_true, TimePoint now, std::optional<TimePoint>& start_time) {
+  start_time = is_true ? start_time.value_or(now) : std::optional<TimePoint>();
+  return now - start_time.value_or(now);
+}
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(LeaderContext& context, RollbackDetector& rollback_detector,
+                             Callbacks callbacks)
+    : context_(context),
+      rollback_detector_(rollback_detector),
+      callbacks_(std::move(callbacks)),
+      registrar_(context, rollback_detector),
+      death_queue_(context, kMaxConcurrentCommands,
+                   [this](ServerIndex server) { return DeclareDeath(server); }),
+      seal_queue_(context, kMaxConcurrentCommands,
+                  [this](DiskIndex disk) { return SealOpenChunks(disk); }),
+      change_(context.runtime),
+      traffic_start_time_(context.GetTime()) {
+  context_.Spawn(RefreshContinuously());
+}
+
+void ServerMonitor::NoteServerChange(ServerIndex server_index) {
+  changed_servers_.insert(server_index);
+  change_.NotifyOne();
+}
+
+bool ServerMonitor::IsInMaintenance(const ServerRecord& server) const {
+  return server.maintenance_until_unix_ms > context_.liveness.GetClusterTimeMs();
+}
+
+Task<> ServerMonitor::RefreshContinuously() {
+  while (context_.IsActive() && context_.GetState().GetHistoryId() == 0) {
+    proto::ClusterCommand command;
+    command.mutable_initialize_cluster()->set_history_id(context_.runtime.GetRandom() | 1);
+    command.mutable_initialize_cluster()->set_restore_epoch(context_.GetLeadership().restore_epoch);
+    if (!(co_await context_.Propose(std::move(command))).ok()) {
+      co_await context_.Sleep(kRefreshInterval);
+    }
+  }
+  while (context_.IsActive()) {
+    co_await RefreshAllServers();
+    const TimePoint next_time = context_.GetTime() + kRefreshInterval;
+    for (size_t count = 1; context_.IsActive() && context_.GetTime() < next_time;) {
+      if (changed_servers_.empty()) {
+        co_await change_.Wait(next_time);
+        continue;
+      }
+      RefreshServer(changed_servers_.extract(changed_servers_.begin()).value());
+      if (count++ % kServersPerSlice == 0) co_await context_.EndSlice();
+    }
+  }
+}
+
+Task<> ServerMonitor::RefreshAllServers() {
+  // Precedes the deaths that this refresh may declare.
+  UpdateRepairHold();
+  host_server_counts_.assign(context_.GetServers().GetHostCount(), 0);
+  for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
+    const ServerRecord& server = context_.GetServers().GetServer(index);
+    if (!server.is_removed) ++host_server_counts_[server.host_index];
+  }
+  size_t count = 0;
+  for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
+    if (!NeedsRefresh(index)) continue;
+    RefreshServer(index);
+    if (++count % kServersPerSlice != 0) continue;
+    // Allocations wait for the first refresh of a term, so it does not slow down under load.
+    Task<bool> pause =
+        is_ready_ ? context_.EndSlice() : context_.Sleep(LeaderContext::kMinSlicePause);
+    if (!co_await pause) co_return;
+  }
+  is_ready_ = true;
+  UpdateTraffic();
+  if (!context_.GetState().GetRepairTasks().empty()) context_.liveness.AnnounceRepair();
+
+  for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
+    rollback_detector_.CheckStamp(heartbeat->name(), heartbeat->highest_stamp());
+    registrar_.RequestRegistration(*heartbeat);
+    if (++count % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
+  }
+}
+
+bool ServerMonitor::NeedsRefresh(ServerIndex server_index) {
+  return server_index >= servers_.size() || !servers_[server_index].is_settled ||
+         !context_.liveness.IsLatestHeartbeat(server_index,
+                                              servers_[server_index].heartbeat.get()) ||
+         context_.liveness.GetLocalSilence(server_index) >= context_.settings.GetSuspectTimeout() ||
+         context_.GetRequestFailures(server_index).count > 0 || IsDeathImminent(server_index);
+}
+
+void ServerMonitor::RefreshServer(ServerIndex server_index) {
+  servers_.resize(context_.GetServers().GetServerCount());
+  disk_times_.resize(context_.GetServers().GetDiskCount());
+  const ServerRecord& record = context_.GetServers().GetServer(server_index);
+  Server& server = servers_[server_index];
+  server.is_reachable = !record.is_removed && AcceptHeartbeat(server_index);
+
+  const bool is_failing = server.is_reachable && IsFailingRequests(server_index);
+  // Fetching the registration also probes a server that receives no other requests.
+  if (is_failing) registrar_.RequestRegistration(*server.heartbeat);
+  server.is_live = server.is_reachable && !is_failing && !server.heartbeat->is_stalled();
+
+  const bool is_replaced = !server.is_reachable && !context_.IsFrozen() && IsHeard(server_index);
+  server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
+
+  if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
+  if (IsDeathImminent(server_index)) context_.liveness.AnnounceRepair();
+  if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
+  for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
+  server.is_settled =
+      server.is_live && !server.heartbeat->has_findings() &&
+      MatchesRegistration(context_.GetServers(), server_index, *server.heartbeat) &&
+      std::ranges::all_of(record.disks, [&](DiskIndex disk_index) {
+        return context_.GetCatalog().GetDisk(disk_index).condition == DiskCondition::kHealthy;
+      });
+}
+
+bool ServerMonitor::IsHeard(ServerIndex server_index) const {
+  return context_.liveness.GetHeartbeat(server_index) != nullptr &&
+         context_.liveness.GetLocalSilence(server_index) < context_.settings.GetSuspectTimeout();
+}
+
+bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
+  const ServerRecord& record = context_.GetServers().GetServer(server_index);
+  if (!IsHeard(server_index)) return false;
+  std::shared_ptr<const proto::Heartbeat> heartbeat = context_.liveness.GetHeartbeat(server_index);
+  const bool is_trusted = rollback_detector_.CheckStamp(record.name, heartbeat->highest_stamp());
+  if (!MatchesRegistration(context_.GetServers(), server_index, *heartbeat)) {
+    registrar_.RequestRegistration(*heartbeat);
+  }
+
+  std::shared_ptr<const proto::Heartbeat>& previous = servers_[server_index].heartbeat;
+  const bool has_previous = previous != nullptr && previous->boot_id() == record.boot_id;
+  if (heartbeat->boot_id() != record.boot_id) {
+    // The heartbeats of a clone can hide those of the registered boot.
+    return has_previous && !record.is_dead && registrar_.IsClone(*heartbeat);
+  }
+  if (has_previous && previous != heartbeat) {
+    for (size_t index = 0; index < traffic_bytes_.size(); ++index) {
+      traffic_bytes_[index] +=
+          GetByteCounters(*heartbeat)[index] - GetByteCounters(*previous)[index];
+    }
+  }
+  previous = std::move(heartbeat);
+  return is_trusted && !record.is_dead;
+}
+
+void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
+  const DiskRecord& disk = context_.GetServers().GetDisk(disk_index);
+  const ServerRecord& record = context_.GetServers().GetServer(disk.server_index);
+  const proto::DiskHealth* health = FindDiskHealth(server.heartbeat.get(), disk.disk_id);
+  const size_t open_chunk_count = context_.GetChunks().GetInventory(disk_index).open_slots.size();
+
+  DiskView view = {.rack = record.rack_index, .server = disk.server_index};
+  if (record.host_index < host_server_counts_.size()) {
+    view.host_server_count = std::max(1U, host_server_counts_[record.host_index]);
+  }
+  view.is_reachable = server.is_reachable && health != nullptr && !disk.is_failed;
+  const bool is_working = view.is_reachable && server.is_live && !health->is_unhealthy();
+  view.condition = GetCondition(disk_index, is_working);
+
+  // This drain is not logged, so it ends when the disk works again.
+  const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
+                          !context_.IsFrozen() && !IsInMaintenance(record);
+  const bool is_evacuated =
+      TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
+      context_.settings.GetFailureTimeout();
+  view.is_draining = disk.is_draining || is_evacuated;
+  view.stored_bytes = context_.GetChunks().GetInventory(disk_index).sealed_bytes;
+  if (health != nullptr) {
+    view.is_full = !health->accepts_writes();
+    view.capacity_bytes = health->capacity_bytes();
+    view.available_bytes = health->available_bytes();
+    view.load = health->queue_length() + open_chunk_count;
+  }
+  context_.GetCatalog().PutDisk(disk_index, view);
+  callbacks_.on_disk_refreshed(disk_index);
+
+  // Only sealed chunks can be copied. Sealing earlier would interrupt writers on a false suspicion.
+  if (open_chunk_count > 0 && (is_evacuated || view.condition == DiskCondition::kOverdue)) {
+    seal_queue_.Schedule(disk_index);
+  }
+}
+
+DiskCondition ServerMonitor::GetCondition(DiskIndex disk_index, bool is_working) {
+  const DiskRecord& disk = context_.GetServers().GetDisk(disk_index);
+  const bool is_dead = !context_.GetServers().IsDiskAvailable(disk_index);
+  if (TrackDuration(is_dead, context_.GetTime(), disk_times_[disk_index].dead_since) >
+      context_.settings.dead_replica_retention) {
+    return DiskCondition::kExpired;
+  }
+  if (is_dead) return DiskCondition::kDead;
+  if (is_working && disk.is_reconciled) return DiskCondition::kHealthy;
+  return GetConfirmedSilence(disk.server_index) >= context_.settings.GetOverdueTimeout()
+             ? DiskCondition::kOverdue
+             : DiskCondition::kSuspect;
+}
+
+bool ServerMonitor::IsFailingRequests(ServerIndex server_index) {
+  const RequestFailures& failures = context_.GetRequestFailures(server_index);
+  return failures.count >= kMinFailureCount &&
+         context_.GetTime() >= failures.first_time + kMinFailureDuration;
+}
+
+Duration ServerMonitor::GetConfirmedSilence(ServerIndex server_index) const {
+  const Duration majority_silence = context_.liveness.GetMajoritySilence(server_index);
+  if (majority_silence == Duration()) return {};
+  return std::min(context_.liveness.GetLocalSilence(server_index), majority_silence + kPeerViewLag);
+}
+
+bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
+  const bool is_gone = GetConfirmedSilence(server_index) >= context_.settings.dead_timeout ||
+                       servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
+  return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
+         !IsInMaintenance(server);
+}
+
+bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
+  const Duration silence = GetConfirmedSilence(server_index);
+  if (silence == Duration() || silence + kRepairLeadTime < context_.settings.dead_timeout) {
+    return false;
+  }
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  return !server.is_dead && !server.is_removed && !IsInMaintenance(server);
+}
+
+Task<absl::Status> ServerMonitor::DeclareDeath(ServerIndex server_index) {
+  if (!IsDeathDue(server_index)) co_return absl::OkStatus();
+  proto::ClusterCommand command;
+  command.mutable_declare_server_dead()->set_name(
+      context_.GetServers().GetServer(server_index).name);
+  spdlog::warn("declaring a chunkserver dead: server={} silence={}",
+               command.declare_server_dead().name(),
+               FormatDuration(GetConfirmedSilence(server_index)));
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+Task<absl::Status> ServerMonitor::SealOpenChunks(DiskIndex disk_index) {
+  proto::ClusterCommand command;
+  for (const ChunkSlot slot : context_.GetChunks().GetInventory(disk_index).open_slots) {
+    command.mutable_seal_chunks()->add_chunk_ids(context_.GetChunks().GetChunkId(slot));
+    if (command.seal_chunks().chunk_ids_size() == 1024) break;
+  }
+  if (!command.has_seal_chunks()) co_return absl::OkStatus();
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+void ServerMonitor::UpdateRepairHold() {
+  const ServerTable& servers = context_.GetServers();
+  const ControlSettings& settings = context_.settings;
+  std::vector<size_t> silent_counts(servers.GetRackCount());
+  size_t server_count = 0;
+  size_t silent_count = 0;
+  size_t worst_rack_count = 0;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    ++server_count;
+    // The hold follows from the silences alone, so a new leader continues it.
+    const Duration silence = context_.liveness.GetLocalSilence(index);
+    if (silence < settings.GetSuspectTimeout() ||
+        silence > settings.dead_timeout + settings.mass_silence_hold) {
+      continue;
+    }
+    ++silent_count;
+    worst_rack_count = std::max(worst_rack_count, ++silent_counts[server.rack_index]);
+  }
+  const bool is_held = static_cast<double>(silent_count - worst_rack_count) >
+                       settings.mass_silence_fraction * static_cast<double>(server_count);
+  if (std::exchange(is_repair_held_, is_held) != is_held) {
+    spdlog::warn("restriction of repair to last replicas {}: silent_servers={} servers={}",
+                 is_held ? "starts" : "ends", silent_count, server_count);
+  }
+}
+
+void ServerMonitor::UpdateTraffic() {
+  const Duration elapsed_time = context_.GetTime() - traffic_start_time_;
+  if (elapsed_time < kTrafficInterval) return;
+  const auto take_rate = [&](size_t index) {
+    return static_cast<uint64_t>(static_cast<double>(std::exchange(traffic_bytes_[index], 0)) /
+                                 ToSeconds(elapsed_time));
+  };
+  traffic_.set_client_read(take_rate(0));
+  traffic_.set_client_write(take_rate(1));
+  traffic_.set_repair(take_rate(2));
+  traffic_.set_scrub(take_rate(3));
+  traffic_start_time_ = context_.GetTime();
+}
+
+}  // namespace rackfs

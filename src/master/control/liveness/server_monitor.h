@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+
+#include "master/control/liveness/server_registrar.h"
+#include "proto/administration.pb.h"
+
+namespace rackfs {
+
+// Derives the state of every server and disk from heartbeats, failed requests and the server table,
+// and publishes it in the disk catalog. It requests registrations and declares deaths.
+class ServerMonitor {
+ public:
+  struct Callbacks {
+    // Called after each refresh of a disk's view, whether or not the view changed. That of a
+    // healthy disk is refreshed only when LivenessMonitor::GetHeartbeat() or its record changes.
+    std::function<void(DiskIndex)> on_disk_refreshed;
+    std::function<void(ServerIndex)> on_findings;
+  };
+
+  ServerMonitor(LeaderContext& context, RollbackDetector& rollback_detector, Callbacks callbacks);
+
+  // Refreshes the server soon. Does not access the cluster state.
+  void NoteServerChange(ServerIndex server_index);
+
+  // True once the catalog covers every disk that existed at the start of the term.
+  bool IsReady() const { return is_ready_; }
+
+  // True while mass silence restricts repair to last replicas.
+  bool IsRepairHeld() const { return is_repair_held_; }
+
+  bool IsLive(ServerIndex server_index) const {
+    return server_index < servers_.size() && servers_[server_index].is_live;
+  }
+  bool IsInMaintenance(const ServerRecord& server) const;
+  const proto::ClusterStatus::Traffic& GetTraffic() const { return traffic_; }
+
+ private:
+  struct Server {
+    // The latest heartbeat of the registered boot.
+    std::shared_ptr<const proto::Heartbeat> heartbeat;
+    // Heartbeats of the registered boot are arriving, and its stamp is consistent.
+    bool is_reachable = false;
+    bool is_live = false;
+    // The server is live, has no findings, and all its disks are healthy.
+    bool is_settled = false;
+    // Set while heartbeats arrive from a boot that has not been registered.
+    std::optional<TimePoint> replaced_since;
+    Duration replaced_time{};
+  };
+
+  struct DiskTimes {
+    std::optional<TimePoint> failing_since;
+    std::optional<TimePoint> dead_since;
+  };
+
+  Task<> RefreshContinuously();
+  Task<> RefreshAllServers();
+  // False if only a new heartbeat, silence or a logged change could alter the views of the server.
+  bool NeedsRefresh(ServerIndex server_index);
+  void RefreshServer(ServerIndex server_index);
+  bool IsHeard(ServerIndex server_index) const;
+  bool AcceptHeartbeat(ServerIndex server_index);
+  void RefreshDisk(DiskIndex disk_index, const Server& server);
+  DiskCondition GetCondition(DiskIndex disk_index, bool is_working);
+  bool IsFailingRequests(ServerIndex server_index);
+  Duration GetConfirmedSilence(ServerIndex server_index) const;
+  bool IsDeathDue(ServerIndex server_index) const;
+  bool IsDeathImminent(ServerIndex server_index) const;
+  Task<absl::Status> DeclareDeath(ServerIndex server_index);
+  Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
+  void UpdateRepairHold();
+  void UpdateTraffic();
+
+  LeaderContext& context_;
+  RollbackDetector& rollback_detector_;
+  const Callbacks callbacks_;
+  ServerRegistrar registrar_;
+  WorkQueue<ServerIndex> death_queue_;
+  WorkQueue<DiskIndex> seal_queue_;
+  ConditionVariable change_;
+  absl::btree_set<ServerIndex> changed_servers_;
+  std::vector<Server> servers_;
+  std::vector<DiskTimes> disk_times_;
+  std::vector<uint32_t> host_server_counts_;
+  bool is_ready_ = false;
+  bool is_repair_held_ = false;
+
+  // The bytes since `traffic_start_time_`, and the rates of the interval before it.
+  std::array<uint64_t, 4> traffic_bytes_ = {};
+  TimePoint traffic_start_time_;
+  proto::ClusterStatus::Traffic traffic_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,51 @@
+#include "master/control/placement/disk_catalog.h"
+
+#include <algorithm>
+
+namespace rackfs {
+namespace {
+
+void SetSortedMembership(std::vector<uint32_t>& values, uint32_t value, bool is_member) {
+  const auto position = std::ranges::lower_bound(values, value);
+  const bool was_member = position != values.end() && *position == value;
+  if (is_member && !was_member) values.insert(position, value);
+  if (!is_member && was_member) values.erase(position);
+}
+
+}  // namespace
+
+void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
+  if (index >= disks_.size()) {
+    disks_.resize(index + 1, {.condition = DiskCondition::kDead, .is_reachable = false});
+  }
+  if (view.rack >= racks_.size()) racks_.resize(view.rack + 1);
+  DiskView& stored_view = disks_[index];
+  total_capacity_bytes_ += view.capacity_bytes - stored_view.capacity_bytes;
+  max_capacity_bytes_ = std::max(max_capacity_bytes_, view.capacity_bytes);
+
+  const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full;
+  if (has_changed) IndexDisk(index, -1);
+  stored_view = view;
+  if (has_changed) IndexDisk(index, 1);
+}
+
+uint64_t DiskCatalog::GetReferenceCapacity() const {
+  return std::min(max_capacity_bytes_, total_capacity_bytes_ / disks_.size() * 4);
+}
+
+void DiskCatalog::IndexDisk(DiskIndex index, int sign) {
+  ++version_;
+  const DiskView& view = disks_[index];
+  if (!view.IsInService()) return;
+  Rack& rack = racks_[view.rack];
+  rack_in_service_count_ -= rack.disk_in_service_count > 0 ? 1 : 0;
+  rack.disk_in_service_count += sign;
+  rack_in_service_count_ += rack.disk_in_service_count > 0 ? 1 : 0;
+
+  if (!view.IsWritable()) return;
+  SetSortedMembership(writable_disks_, index, sign > 0);
+  SetSortedMembership(rack.writable_disks, index, sign > 0);
+  SetSortedMembership(writable_racks_, view.rack, !rack.writable_disks.empty());
+}
+
+}  // namespace rackfs

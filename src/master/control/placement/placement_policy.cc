@@ -1,0 +1,198 @@
+#include "master/control/placement/placement_policy.h"
+
+#include <algorithm>
+
+#include "common/replica_digest.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+constexpr int kMaxAttemptCount = 32;
+
+// A disk is in three times as many copysets as it anchors, with two peers in each.
+constexpr uint64_t kPeersPerAnchoredCopyset = 6;
+
+// The risk from simultaneous failures follows the total number of copysets, so the default width
+// shrinks as the cluster grows. Below the minimum, placement no longer keeps the disks balanced.
+constexpr uint64_t kTargetCopysetCount = 120'000;
+constexpr uint64_t kMinDefaultScatterWidth = 60;
+constexpr uint64_t kMaxDefaultScatterWidth = 200;
+
+// A cluster this small uses nearly every copyset anyway, so any disk may be a substitute.
+constexpr size_t kMaxUnrestrictedDiskCount = 32;
+
+// One open chunk or queued request costs as much as this fraction of a disk's capacity.
+constexpr double kLoadCost = 0.005;
+
+uint64_t CombineKeys(uint64_t first_key, uint64_t second_key) {
+  return HashReplica(first_key, second_key);
+}
+
+// Lamping and Veach's jump consistent hash: raising `bucket_count` moves keys only to new buckets.
+uint32_t GetConsistentBucket(uint64_t key, size_t bucket_count) {
+  double bucket = 0;
+  for (double next_bucket = 0; next_bucket < static_cast<double>(bucket_count);) {
+    bucket = static_cast<uint32_t>(next_bucket);
+    key = key * 2862933555777941757ULL + 1;
+    next_bucket = (bucket + 1) * 0x1p31 / static_cast<double>((key >> 33) + 1);
+  }
+  return static_cast<uint32_t>(bucket);
+}
+
+bool ContainsDisk(std::span<const DiskIndex> disks, DiskIndex disk) {
+  return std::ranges::find(disks, disk) != disks.end();
+}
+
+}  // namespace
+
+uint64_t PlacementPolicy::GetScatterWidth() const {
+  if (options_.scatter_width != 0)
+    return std::max(options_.scatter_width, kPeersPerAnchoredCopyset);
+  // The count includes dead disks, so that an outage does not add copysets.
+  return std::clamp(
+      kTargetCopysetCount * kPeersPerAnchoredCopyset / std::max<size_t>(catalog_.GetDiskCount(), 1),
+      kMinDefaultScatterWidth, kMaxDefaultScatterWidth);
+}
+
+absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
+    std::span<const DiskIndex> avoided_disks, const std::function<bool(DiskIndex)>& is_slow) {
+  RETURN_IF_ERROR(CheckWritableRacks());
+  const auto is_usable = [&](DiskIndex disk) {
+    return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
+  };
+  const auto get_rank = [&](const DiskList& copyset) {
+    return std::pair(is_slow && std::ranges::any_of(copyset, is_slow), GetCost(copyset));
+  };
+  DiskList disks;
+  size_t choice_count = 0;
+  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
+       ++attempt) {
+    const std::optional<DiskList> copyset = SampleCopyset();
+    if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
+    if (choice_count++ == 0 || get_rank(*copyset) < get_rank(disks)) disks = *copyset;
+  }
+  AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
+  AddDisksFromOtherRacks(random_(), {}, kReplicaCount, disks);
+
+  Placement placement = {disks[0], disks[1], disks[2]};
+  std::ranges::shuffle(placement, random_);
+  return placement;
+}
+
+DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count) const {
+  DiskList substitutes;
+  if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) {
+    for (const DiskIndex disk : catalog_.GetWritableDisks()) {
+      if (!SharesRack(kept_disks, catalog_.GetDisk(disk).rack)) substitutes.push_back(disk);
+    }
+    return substitutes;
+  }
+
+  uint64_t key = 0;
+  for (const DiskIndex disk : kept_disks) key += CombineKeys(disk, 1);
+  for (size_t index = 0; index < max_count; ++index) {
+    const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, index), kept_disks);
+    if (peer && catalog_.GetDisk(*peer).IsWritable() && !ContainsDisk(substitutes, *peer)) {
+      substitutes.push_back(*peer);
+    }
+  }
+  if (!substitutes.empty()) return substitutes;
+
+  DiskList disks = kept_disks;
+  AddDisksFromOtherRacks(key, {}, kept_disks.size() + max_count, disks);
+  return {disks.begin() + kept_disks.size(), disks.end()};
+}
+
+size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const {
+  if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) return kMaxUnrestrictedDiskCount;
+  return 1 + byte_count / (GetUsualCopysetBytes(source) / options_.substitute_count + 1);
+}
+
+uint64_t PlacementPolicy::GetUsualCopysetBytes(DiskIndex disk) const {
+  return catalog_.GetDisk(disk).stored_bytes / (GetScatterWidth() / 2);
+}
+
+std::optional<DiskList> PlacementPolicy::SampleCopyset() {
+  const std::vector<DiskIndex>& writable_disks = catalog_.GetWritableDisks();
+  const DiskIndex anchor = writable_disks[random_() % writable_disks.size()];
+  if (!PassesCapacityFilter(anchor, random_())) return std::nullopt;
+
+  const uint64_t key =
+      CombineKeys(anchor, random_() % (GetScatterWidth() / kPeersPerAnchoredCopyset));
+  DiskList disks = {anchor};
+  while (disks.size() < kReplicaCount) {
+    const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, disks.size()), disks);
+    if (!peer) return std::nullopt;
+    disks.push_back(*peer);
+  }
+  return disks;
+}
+
+std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const DiskList& disks) const {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    key = CombineKeys(key, attempt);
+    const DiskIndex peer = GetConsistentBucket(key, catalog_.GetDiskCount());
+    const DiskView& view = catalog_.GetDisk(peer);
+    if (view.IsMember() && !SharesRack(disks, view.rack) &&
+        PassesCapacityFilter(peer, CombineKeys(key, peer))) {
+      return peer;
+    }
+  }
+  return std::nullopt;
+}
+
+void PlacementPolicy::AddDisksFromOtherRacks(uint64_t key, std::span<const DiskIndex> avoided_disks,
+                                             size_t count, DiskList& disks) const {
+  const std::vector<RackIndex>& racks = catalog_.GetWritableRacks();
+  for (size_t rack_offset = 0; rack_offset < racks.size() && disks.size() < count; ++rack_offset) {
+    const RackIndex rack = racks[(key % racks.size() + rack_offset) % racks.size()];
+    if (SharesRack(disks, rack)) continue;
+    const std::vector<DiskIndex>& candidates = catalog_.GetWritableDisksInRack(rack);
+    const size_t first_index = CombineKeys(key, rack) % candidates.size();
+    for (size_t offset = 0; offset < candidates.size(); ++offset) {
+      const DiskIndex candidate = candidates[(first_index + offset) % candidates.size()];
+      if (ContainsDisk(avoided_disks, candidate)) continue;
+      disks.push_back(candidate);
+      break;
+    }
+  }
+}
+
+bool PlacementPolicy::PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const {
+  const double threshold = static_cast<double>(random_bits) * 0x1p-64;
+  const uint64_t capacity_bytes = catalog_.GetDisk(disk).capacity_bytes;
+  // An unknown capacity passes, so that a silent disk does not alter the copysets.
+  return capacity_bytes == 0 ||
+         static_cast<double>(capacity_bytes) >=
+             threshold * static_cast<double>(catalog_.GetReferenceCapacity());
+}
+
+bool PlacementPolicy::SharesRack(const DiskList& disks, RackIndex rack) const {
+  return std::ranges::any_of(disks,
+                             [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
+}
+
+double PlacementPolicy::GetCost(const DiskList& disks) const {
+  double cost = 0;
+  for (const DiskIndex disk : disks) {
+    cost += catalog_.GetDisk(disk).GetUsedFraction() + kLoadCost * catalog_.GetDisk(disk).load;
+  }
+  return cost;
+}
+
+absl::Status PlacementPolicy::CheckWritableRacks() const {
+  const size_t writable_rack_count = catalog_.GetWritableRacks().size();
+  if (writable_rack_count >= kReplicaCount) return absl::OkStatus();
+  const std::string counts =
+      absl::StrFormat("required_racks=%d writable_racks=%d live_racks=%d", kReplicaCount,
+                      writable_rack_count, catalog_.GetRackInServiceCount());
+  if (catalog_.GetRackInServiceCount() >= kReplicaCount) {
+    return WithReason(absl::ResourceExhaustedError("too few racks have free space: " + counts),
+                      ErrorReason::kNoSpace);
+  }
+  return WithReason(absl::UnavailableError("too few racks accept writes: " + counts),
+                    ErrorReason::kTooFewRacks);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <random>
+#include <span>
+
+#include <absl/status/statusor.h>
+
+#include "master/control/placement/disk_catalog.h"
+
+namespace rackfs {
+
+// Chooses the disks of new chunks and of replacement replicas. Performs no I/O.
+//
+// Each disk anchors GetScatterWidth() / 6 copysets, whose two other members follow from a
+// consistent hash. The copysets are therefore the same under every leader without being stored, and
+// adding or losing a disk changes only those that contain it.
+//
+// Lifetime: `catalog` must outlive the policy.
+class PlacementPolicy {
+ public:
+  using Placement = std::array<DiskIndex, kReplicaCount>;
+
+  // journal/placement.md and journal/durability.md measure these defaults.
+  struct Options {
+    // Zero derives it from the number of disks.
+    uint64_t scatter_width = 0;
+    // The copysets that are compared for each chunk.
+    size_t choice_count = 2;
+    // The destinations among which the replacements of one copyset's replica are spread.
+    size_t substitute_count = 3;
+  };
+
+  PlacementPolicy(const DiskCatalog& catalog, Options options, uint64_t seed)
+      : catalog_(catalog), options_(options), random_(seed) {}
+
+  uint64_t GetScatterWidth() const;
+
+  // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
+  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. Of the
+  // copysets that it samples, it prefers one without a disk for which `is_slow` is true.
+  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
+                                            const std::function<bool(DiskIndex)>& is_slow = {});
+
+  // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
+  // of a chunk. The result is empty only if no such disk exists.
+  DiskList FindSubstitutes(const DiskList& kept_disks) const {
+    return FindSubstitutes(kept_disks, options_.substitute_count);
+  }
+
+  // The same, but with up to `max_count` disks.
+  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
+
+  // Returns how many of the substitutes may share `byte_count` bytes of one copyset of `source`.
+  // Each one used is a new copyset, so the parts of a divided copyset are not divided again.
+  size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
+
+  // Returns the bytes that an undivided copyset of `disk` holds on average.
+  uint64_t GetUsualCopysetBytes(DiskIndex disk) const;
+
+ private:
+  std::optional<DiskList> SampleCopyset();
+
+  // Returns the member that `key` selects outside the racks of `disks`, with a probability
+  // proportional to its capacity.
+  std::optional<DiskIndex> FindPeer(uint64_t key, const DiskList& disks) const;
+
+  // Appends writable disks from further racks, ignoring copysets, until there are `count`.
+  void AddDisksFromOtherRacks(uint64_t key, std::span<const DiskIndex> avoided_disks, size_t count,
+                              DiskList& disks) const;
+
+  bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
+  bool SharesRack(const DiskList& disks, RackIndex rack) const;
+  double GetCost(const DiskList& disks) const;
+  absl::Status CheckWritableRacks() const;
+
+  const DiskCatalog& catalog_;
+  const Options options_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,171 @@
+#include "master/control/placement/placement_policy.h"
+
+#include <algorithm>
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "common/testing.h"
+#include "master/control/model/cluster_model.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using Copysets = std::set<PlacementPolicy::Placement>;
+
+void ChangeDisk(ClusterModel& model, DiskIndex disk, const std::function<void(DiskView&)>& change) {
+  DiskView view = model.GetCatalog().GetDisk(disk);
+  change(view);
+  model.GetCatalog().PutDisk(disk, view);
+}
+
+Copysets SampleCopysets(ClusterModel& model, size_t chunk_count) {
+  Copysets copysets;
+  for (size_t count = 0; count < chunk_count; ++count) {
+    PlacementPolicy::Placement placement = model.PlaceChunk(1);
+    std::ranges::sort(placement);
+    copysets.insert(placement);
+  }
+  return copysets;
+}
+
+TEST(PlacementPolicyTest, UsesThreeRacksAndOnlyWritableDisks) {
+  ClusterModel model({.rack_sizes = {8, 1, 3, 2}});
+  ChangeDisk(model, 0, [](DiskView& view) { view.condition = DiskCondition::kSuspect; });
+  ChangeDisk(model, 1, [](DiskView& view) { view.condition = DiskCondition::kDead; });
+  ChangeDisk(model, 2, [](DiskView& view) { view.is_draining = true; });
+  ChangeDisk(model, 3, [](DiskView& view) { view.is_full = true; });
+  for (const PlacementPolicy::Placement& copyset : SampleCopysets(model, 2000)) {
+    std::set<RackIndex> racks;
+    for (const DiskIndex disk : copyset) racks.insert(model.GetCatalog().GetDisk(disk).rack);
+    EXPECT_EQ(racks.size(), kReplicaCount);
+    EXPECT_GE(copyset.front(), 4);
+  }
+}
+
+TEST(PlacementPolicyTest, DistinguishesTooFewRacksFromFullDisks) {
+  ClusterModel model({.rack_sizes = {2, 2, 1}});
+  ChangeDisk(model, 4, [](DiskView& view) { view.is_full = true; });
+  absl::Status status = model.GetPlacement().ChoosePlacement({}).status();
+  EXPECT_EQ(status.code(), absl::StatusCode::kResourceExhausted);
+  EXPECT_EQ(GetReason(status), ErrorReason::kNoSpace);
+
+  ChangeDisk(model, 4, [](DiskView& view) { view.condition = DiskCondition::kSuspect; });
+  status = model.GetPlacement().ChoosePlacement({}).status();
+  EXPECT_EQ(status.code(), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(GetReason(status), ErrorReason::kTooFewRacks);
+  EXPECT_THAT(std::string(status.message()), HasSubstr("writable_racks=2"));
+}
+
+TEST(PlacementPolicyTest, RarelyUsesASlowDisk) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(12, 6)});
+  const auto is_slow = [](DiskIndex disk) { return disk == 7; };
+  int slow_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    slow_count += std::ranges::any_of(*model.GetPlacement().ChoosePlacement({}, is_slow), is_slow);
+  }
+  // An even spread would give 42.
+  EXPECT_LT(slow_count, 10);
+}
+
+TEST(PlacementPolicyTest, UsesAnAvoidedDiskOnlyWhereItsRackIsNeeded) {
+  ClusterModel model({.rack_sizes = {2, 1, 1}});
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK_AND_ASSIGN(const auto placement,
+                         model.GetPlacement().ChoosePlacement(DiskList{0, 2}));
+    EXPECT_THAT(placement, ::testing::UnorderedElementsAre(1, 2, 3));
+  }
+}
+
+TEST(PlacementPolicyTest, VariesTheHeadOfTheChain) {
+  ClusterModel model({.rack_sizes = {1, 1, 1}});
+  std::array<int, kReplicaCount> head_counts = {};
+  for (int count = 0; count < 3000; ++count) ++head_counts[model.PlaceChunk(1).front()];
+  EXPECT_GT(std::ranges::min(head_counts), 850);
+}
+
+TEST(PlacementPolicyTest, FillsUnequalDisksInUnequalRacksEvenly) {
+  ClusterModel model({.rack_sizes = {30, 30, 20, 10, 5, 5}});
+  uint64_t total_capacity = 0;
+  for (DiskIndex disk = 0; disk < 100; ++disk) {
+    model.SetCapacity(disk, 1000 << (disk % 3));
+    total_capacity += model.GetCatalog().GetDisk(disk).capacity_bytes;
+  }
+  SampleCopysets(model, total_capacity / 2 / kReplicaCount);
+  for (DiskIndex disk = 0; disk < 100; ++disk) {
+    EXPECT_NEAR(model.GetCatalog().GetDisk(disk).GetUsedFraction(), 0.5, 0.03) << "disk=" << disk;
+  }
+}
+
+TEST(PlacementPolicyTest, GivesAnEmptyDiskAtMostAboutTwiceItsShare) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(10, 10)});
+  for (DiskIndex disk = 1; disk < 100; ++disk) {
+    ChangeDisk(model, disk, [](DiskView& view) { view.available_bytes /= 4; });
+  }
+  int chunk_count = 0;
+  for (int count = 0; count < 10'000; ++count)
+    chunk_count += std::ranges::count(model.PlaceChunk(1), 0);
+  EXPECT_GT(chunk_count, 400);
+  EXPECT_LT(chunk_count, 750);
+}
+
+TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
+  ClusterModel model({.rack_sizes = {2, 2, 2}});
+  ChangeDisk(model, 0, [](DiskView& view) { view.load = 20; });
+  int chunk_count = 0;
+  for (int count = 0; count < 1000; ++count)
+    chunk_count += std::ranges::count(model.PlaceChunk(1), 0);
+  EXPECT_LT(chunk_count, 350);
+}
+
+TEST(PlacementPolicyTest, BoundsCopysetsAcrossLeadersAndAfterGrowth) {
+  ClusterModel::Options options = {.rack_sizes = std::vector<size_t>(20, 10),
+                                   .placement = {.scatter_width = 24}};
+  ClusterModel first_model(options);
+  Copysets copysets = SampleCopysets(first_model, 50'000);
+  EXPECT_LE(copysets.size(), 200 * 24 / 6);
+
+  options.seed = 2;
+  options.rack_sizes.push_back(10);
+  ClusterModel grown_model(options);
+  copysets.merge(SampleCopysets(grown_model, 50'000));
+  EXPECT_LE(copysets.size(), 1.15 * 210 * 24 / 6);
+}
+
+TEST(PlacementPolicyTest, OffersAFewStableSubstitutesInOtherRacks) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(20, 10)});
+  const DiskList substitutes = model.GetPlacement().FindSubstitutes({0, 10});
+  EXPECT_THAT(substitutes, Not(IsEmpty()));
+  EXPECT_LE(substitutes.size(), PlacementPolicy::Options().substitute_count);
+  EXPECT_GE(std::ranges::min(substitutes), 20);
+  EXPECT_EQ(model.GetPlacement().FindSubstitutes({0, 10}), substitutes);
+
+  ChangeDisk(model, substitutes.front(), [](DiskView& view) { view.is_full = true; });
+  EXPECT_THAT(model.GetPlacement().FindSubstitutes({0, 10}), Not(Contains(substitutes.front())));
+}
+
+TEST(PlacementPolicyTest, FindsTheOnlyPossibleSubstitute) {
+  ClusterModel model({.rack_sizes = {500, 500, 1}});
+  EXPECT_THAT(model.GetPlacement().FindSubstitutes({0, 500}), ElementsAre(1000));
+  EXPECT_THAT(model.GetPlacement().FindSubstitutes({0, 500, 1000}), IsEmpty());
+}
+
+TEST(PlacementPolicyTest, DefaultScatterWidthShrinksAsTheClusterGrows) {
+  const auto get_scatter_width = [](size_t rack_count) {
+    return ClusterModel({.rack_sizes = std::vector<size_t>(rack_count, 30)})
+        .GetPlacement()
+        .GetScatterWidth();
+  };
+  EXPECT_EQ(get_scatter_width(20), 200);
+  EXPECT_EQ(get_scatter_width(200), 120);
+  EXPECT_EQ(get_scatter_width(400), 60);
+  EXPECT_EQ(get_scatter_width(800), 60);
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "master/control/placement/placement_policy.h"
+#include "master/control/repair/redundancy_tracker.h"
+
+namespace rackfs {
+
+// Moves replicas from disks that hold clearly more than their share to disks that hold clearly
+// less, while nothing else is being copied. A share is proportional to the disk's capacity. It only
+// chooses the moves; they run as the least urgent tasks of the repair scheduler. It moves all
+// chunks of a copyset to the same disk, which leaves the number of copysets unchanged.
+class Rebalancer {
+ public:
+  Rebalancer(LeaderContext& context, const PlacementPolicy& placement, const RepairQueue& queue,
+             RedundancyTracker& tracker)
+      : context_(context), placement_(placement), queue_(queue), tracker_(tracker) {}
+
+  Task<> Run();
+
+ private:
+  struct Balance {
+    // The stored bytes minus the share, counting the requested moves as complete.
+    double excess_bytes = 0;
+    // The deviation that random placement explains. Zero for a disk that is out of service.
+    double tolerance_bytes = 0;
+    double incoming_bytes = 0;
+  };
+
+  // The move of the chunks of one copyset away from `source`.
+  struct Migration {
+    DiskIndex source = 0;
+    DiskList kept_disks;
+    ChunkSlot next_slot = 0;
+  };
+
+  bool HasMoreUrgentWork() const;
+  void ComputeBalances();
+  void CountMove(ReplicaMove move, double byte_count);
+  Task<size_t> RequestMoves();
+
+  // Starts the migration of a random copyset of `source` if that improves the balance, and returns
+  // its destination.
+  std::optional<DiskIndex> StartMigration(DiskIndex source);
+
+  // Requests moves until the destination has enough in flight, and returns their number. Ends the
+  // migration if it is complete or would upset the balance.
+  Task<size_t> ContinueMigration(DiskIndex destination);
+  bool KeepsBalance(ReplicaMove move, double byte_count) const;
+
+  // Returns the sorted other disks of a chunk of `source`, or none if the chunk is open.
+  DiskList ListKeptDisks(ChunkId chunk_id, DiskIndex source) const;
+
+  LeaderContext& context_;
+  const PlacementPolicy& placement_;
+  const RepairQueue& queue_;
+  RedundancyTracker& tracker_;
+  std::vector<Balance> balances_;
+  // By destination.
+  std::map<DiskIndex, Migration> migrations_;
+  size_t visited_slot_count_ = 0;
+};
+
+}  // namespace rackfs

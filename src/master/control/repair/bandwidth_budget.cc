@@ -1,0 +1,93 @@
+#include "master/control/repair/bandwidth_budget.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace rackfs {
+
+ResourceList BandwidthBudget::ListResources(const DiskList& sources,
+                                            std::optional<DiskIndex> destination) const {
+  ResourceList resources;
+  const auto add_resource = [&](Kind kind, DiskIndex disk) {
+    const Resource resource = GetResource(kind, disk);
+    if (std::ranges::find(resources, resource) == resources.end()) resources.push_back(resource);
+  };
+  if (destination) add_resource(Kind::kDisk, *destination);
+  for (const DiskIndex source : sources) {
+    add_resource(Kind::kDisk, source);
+    if (!destination || source == *destination) continue;
+    add_resource(Kind::kHostOut, source);
+    add_resource(Kind::kHostIn, *destination);
+    if (catalog_.GetDisk(source).rack == catalog_.GetDisk(*destination).rack) continue;
+    add_resource(Kind::kRackOut, source);
+    add_resource(Kind::kRackIn, *destination);
+  }
+  return resources;
+}
+
+ResourceList BandwidthBudget::ListOutgoingResources(DiskIndex source) const {
+  return {GetResource(Kind::kDisk, source), GetResource(Kind::kHostOut, source),
+          GetResource(Kind::kRackOut, source)};
+}
+
+uint64_t BandwidthBudget::GetAvailableRate(const ResourceList& resources, double fraction) const {
+  uint64_t available_rate = std::numeric_limits<uint64_t>::max();
+  for (const Resource& resource : resources) {
+    const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
+    const uint64_t reserved_rate =
+        resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
+    available_rate = std::min(available_rate, limit - std::min(limit, reserved_rate));
+  }
+  return available_rate;
+}
+
+void BandwidthBudget::ReserveRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  ++reservation_count_;
+  for (const Resource& resource : resources) {
+    if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
+    reserved_rates_[resource.id] += bytes_per_second;
+  }
+}
+
+void BandwidthBudget::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  --reservation_count_;
+  for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
+}
+
+bool BandwidthBudget::ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
+  const ResourceList uplinks = SelectUplinks(resources);
+  if (GetAvailableRate(uplinks, /*fraction=*/0.5) < bytes_per_second) return false;
+  for (const Resource& uplink : uplinks) reserved_rates_[uplink.id] += bytes_per_second;
+  return true;
+}
+
+void BandwidthBudget::ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
+  for (const Resource& uplink : SelectUplinks(resources)) {
+    reserved_rates_[uplink.id] -= bytes_per_second;
+  }
+}
+
+ResourceList BandwidthBudget::SelectUplinks(ResourceList resources) {
+  const auto others = std::ranges::remove_if(resources, [](const Resource& resource) {
+    const auto kind = static_cast<Kind>(resource.id % static_cast<uint32_t>(Kind::kCount));
+    return kind != Kind::kRackOut && kind != Kind::kRackIn;
+  });
+  resources.erase(others.begin(), others.end());
+  return resources;
+}
+
+Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
+  const auto make_resource = [&](uint32_t index, uint64_t bandwidth) {
+    const double fraction = kind == Kind::kDisk ? kDiskFraction : kLinkFraction;
+    return Resource{index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
+                    static_cast<uint64_t>(static_cast<double>(bandwidth) * fraction) + 1};
+  };
+  const DiskView& view = catalog_.GetDisk(disk);
+  if (kind == Kind::kDisk) return make_resource(disk, bandwidths_.disk_bandwidth);
+  if (kind == Kind::kRackOut || kind == Kind::kRackIn)
+    return make_resource(view.rack, bandwidths_.rack_bandwidth);
+  // The servers of one host enforce equal shares of its cap, so each share is a resource.
+  return make_resource(view.server, bandwidths_.host_bandwidth / view.host_server_count);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/settings.h"
+#include "master/control/placement/disk_catalog.h"
+
+namespace rackfs {
+
+// A disk, or one direction of a server's share of its host link or of a rack uplink.
+struct Resource {
+  // Dense, so that it can index a vector.
+  uint32_t id = 0;
+  // The bytes per second that background tasks may use.
+  uint64_t capacity = 0;
+
+  bool operator==(const Resource&) const = default;
+};
+
+using ResourceList = absl::InlinedVector<Resource, 6>;
+
+// The rates that running background tasks have reserved on each resource. Performs no I/O.
+//
+// Lifetime: `catalog` must outlive the budget.
+class BandwidthBudget {
+ public:
+  // Rates are payload. The rest of kBackgroundBandwidthFraction is left for bursts and, on a link,
+  // for protocol overhead.
+  static constexpr double kLinkFraction = 0.225;
+  static constexpr double kDiskFraction = 0.235;
+
+  BandwidthBudget(const DiskCatalog& catalog, const BandwidthSettings& bandwidths)
+      : catalog_(catalog), bandwidths_(bandwidths) {}
+
+  // The distinct resources that a copy from any of `sources` can cross. Without a destination,
+  // the task only reads the disks.
+  ResourceList ListResources(const DiskList& sources, std::optional<DiskIndex> destination) const;
+
+  // The disk, the outgoing host link and the outgoing rack uplink of `source`.
+  ResourceList ListOutgoingResources(DiskIndex source) const;
+
+  // The rate that is free on all `resources` if only `fraction` of each capacity may be used.
+  uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
+
+  // May exceed the capacities, to account for tasks that are already running.
+  void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
+  void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
+
+  // Adds `bytes_per_second` to a reservation, only on the uplinks among its `resources`. Returns
+  // false, without effect, if that would take one of them above half of its capacity.
+  bool ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
+  void ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
+
+  size_t GetReservationCount() const { return reservation_count_; }
+
+ private:
+  enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
+
+  static ResourceList SelectUplinks(ResourceList resources);
+  Resource GetResource(Kind kind, DiskIndex disk) const;
+
+  const DiskCatalog& catalog_;
+  const BandwidthSettings bandwidths_;
+  std::vector<uint64_t> reserved_rates_;
+  size_t reservation_count_ = 0;
+};
+
+}  // namespace rackfs

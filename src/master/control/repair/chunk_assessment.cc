@@ -1,0 +1,178 @@
+#include "master/control/repair/chunk_assessment.h"
+
+#include <algorithm>
+
+namespace rackfs {
+namespace {
+
+class Assessor {
+ public:
+  Assessor(const ReplicaList& replicas, std::span<const DiskView> disks,
+           const RepairHistory& history, std::optional<ReplicaMove> move)
+      : replicas_(replicas), disks_(disks), history_(history), move_(move) {}
+
+  ChunkAssessment Assess() const {
+    ChunkAssessment assessment = {.request = PlanNextStep()};
+    const size_t healthy_rack_count = CountGoodRacks(DiskCondition::kHealthy);
+    if (healthy_rack_count >= kReplicaCount) {
+      const bool is_trimmed =
+          assessment.request && assessment.request->priority == RepairPriority::kTrim;
+      assessment.redundancy = is_trimmed ? Redundancy::kSurplus : Redundancy::kFull;
+    } else if (healthy_rack_count > 0) {
+      assessment.redundancy =
+          healthy_rack_count == 1 ? Redundancy::kOneRack : Redundancy::kTwoRacks;
+    } else {
+      assessment.redundancy = IsLost() ? Redundancy::kLost : Redundancy::kNoLiveRack;
+    }
+    return assessment;
+  }
+
+ private:
+  // Returns the disks, in list order, for which `predicate(state, view)` holds.
+  template <typename Predicate>
+  DiskList SelectDisks(Predicate predicate) const {
+    DiskList selection;
+    for (const Replica& replica : replicas_) {
+      if (predicate(ReplicaState{replica.state}, disks_[replica.disk_index])) {
+        selection.push_back(DiskIndex{replica.disk_index});
+      }
+    }
+    return selection;
+  }
+
+  DiskList SelectGoodDisks(DiskCondition worst_condition, bool excludes_draining = false) const {
+    return SelectDisks([&](ReplicaState state, const DiskView& view) {
+      return state == ReplicaState::kGood && view.condition <= worst_condition &&
+             !(excludes_draining && view.is_draining);
+    });
+  }
+
+  bool SharesRack(const DiskList& selection, DiskIndex disk) const {
+    return std::ranges::any_of(
+        selection, [&](DiskIndex other) { return disks_[other].rack == disks_[disk].rack; });
+  }
+
+  DiskList SelectFirstOfEachRack(const DiskList& candidates) const {
+    DiskList selection;
+    for (const DiskIndex disk : candidates) {
+      if (!SharesRack(selection, disk)) selection.push_back(disk);
+    }
+    return selection;
+  }
+
+  size_t CountGoodRacks(DiskCondition worst_condition) const {
+    return SelectFirstOfEachRack(SelectGoodDisks(worst_condition)).size();
+  }
+
+  bool IsLost() const {
+    if (CountGoodRacks(DiskCondition::kOverdue) > 0) return false;
+    const DiskList damaged_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
+      return state == ReplicaState::kDamaged && view.condition < DiskCondition::kDead;
+    });
+    const bool has_tried_all = std::ranges::all_of(
+        damaged_disks, [&](DiskIndex disk) { return disks_[disk].is_reachable; });
+    return damaged_disks.empty() || (has_tried_all && history_.has_unreadable_block);
+  }
+
+  std::optional<RepairRequest> PlanNextStep() const {
+    const DiskList kept_disks =
+        SelectGoodDisks(DiskCondition::kOverdue, /*excludes_draining=*/true);
+    if (CountGoodRacks(DiskCondition::kSuspect) <= 1) {
+      return PlanCopy(RepairPriority::kLastReplica, kept_disks);
+    }
+    if (CountGoodRacks(DiskCondition::kOverdue) < kReplicaCount) {
+      return PlanCopy(RepairPriority::kRepair, kept_disks);
+    }
+    if (SelectFirstOfEachRack(kept_disks).size() < kReplicaCount) {
+      return PlanCopy(RepairPriority::kDrain, kept_disks);
+    }
+    if (replicas_.size() > kReplicaCount) return PlanTrim();
+    return move_ ? PlanMove(kept_disks) : std::nullopt;
+  }
+
+  std::optional<RepairRequest> PlanCopy(RepairPriority priority, DiskList kept_disks) const {
+    RepairRequest request = {.priority = priority,
+                             .sources = SelectGoodDisks(DiskCondition::kHealthy),
+                             .kept_disks = std::move(kept_disks),
+                             .avoided_destination = history_.failed_destination};
+    if (request.sources.empty() || history_.has_unreadable_block || history_.failure_count >= 2) {
+      // Includes replicas marked missing: a transient fault may have hidden them.
+      request.needs_all_sources = true;
+      request.sources = SelectDisks(
+          [](ReplicaState /*state*/, const DiskView& view) { return view.is_reachable; });
+    }
+    if (request.sources.empty()) return std::nullopt;
+
+    // Repair in place preserves the copyset and reuses intact blocks. Every third attempt tries
+    // another disk.
+    DiskList bad_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
+      return state != ReplicaState::kGood && view.IsInService();
+    });
+    const auto is_rack_taken = [&](DiskIndex disk) { return SharesRack(request.kept_disks, disk); };
+    bad_disks.erase(std::ranges::remove_if(bad_disks, is_rack_taken).begin(), bad_disks.end());
+    if (!bad_disks.empty() && history_.failure_count % 3 != 2) {
+      request.preferred_destination = bad_disks[history_.failure_count % bad_disks.size()];
+    }
+    std::ranges::sort(request.sources);
+    std::ranges::sort(request.kept_disks);
+    return request;
+  }
+
+  // Keeps the oldest replicas, which restores the original copyset when a server returns.
+  std::optional<RepairRequest> PlanTrim() const {
+    DiskList candidates = SelectGoodDisks(DiskCondition::kHealthy, /*excludes_draining=*/true);
+    if (move_) {
+      auto* source = std::ranges::find(candidates, move_->source);
+      if (source != candidates.end()) std::rotate(source, source + 1, candidates.end());
+    }
+    RepairRequest request = {.priority = RepairPriority::kTrim,
+                             .sources = SelectFirstOfEachRack(candidates),
+                             .needs_all_sources = true};
+    if (request.sources.size() < kReplicaCount) return std::nullopt;
+    request.sources.resize(kReplicaCount);
+    std::ranges::sort(request.sources);
+
+    const DiskList removable_disks = SelectDisks([](ReplicaState /*state*/, const DiskView& view) {
+      return view.condition == DiskCondition::kHealthy ||
+             view.condition == DiskCondition::kExpired || view.is_draining;
+    });
+    for (const DiskIndex disk : removable_disks) {
+      if (!std::ranges::binary_search(request.sources, disk)) request.trimmed_disks.push_back(disk);
+    }
+    if (request.trimmed_disks.empty()) return std::nullopt;
+    return request;
+  }
+
+  std::optional<RepairRequest> PlanMove(DiskList kept_disks) const {
+    const auto* source = std::ranges::find(kept_disks, move_->source);
+    if (source == kept_disks.end() || CountGoodRacks(DiskCondition::kHealthy) < kReplicaCount) {
+      return std::nullopt;
+    }
+    kept_disks.erase(source);
+    std::optional<RepairRequest> request = PlanCopy(RepairPriority::kRebalance, kept_disks);
+    request->preferred_destination = move_->destination;
+    return request;
+  }
+
+  const ReplicaList& replicas_;
+  const std::span<const DiskView> disks_;
+  const RepairHistory& history_;
+  const std::optional<ReplicaMove> move_;
+};
+
+}  // namespace
+
+bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks) {
+  return replicas.size() == kReplicaCount &&
+         std::ranges::all_of(replicas, [&](const Replica& replica) {
+           return replica.state == ReplicaState::kGood && disks[replica.disk_index].IsInService();
+         });
+}
+
+ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
+                            const RepairHistory& history, std::optional<ReplicaMove> move) {
+  if (!move && HasOrdinaryReplicas(replicas, disks)) return {};
+  return Assessor(replicas, disks, history, move).Assess();
+}
+
+}  // namespace rackfs

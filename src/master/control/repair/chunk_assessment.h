@@ -1,0 +1,70 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "master/control/placement/disk_catalog.h"
+#include "metadata/cluster/chunk_table.h"
+
+// Decides, from the replicas of one chunk, how safe it is and what to do next. Performs no I/O.
+
+namespace rackfs {
+
+// Ordered from most to least urgent.
+enum class RepairPriority : uint8_t { kLastReplica, kRepair, kTrim, kDrain, kRebalance };
+inline constexpr size_t kRepairPriorityCount = 5;
+
+// The next step for a chunk: a copy or, for kTrim, the verification of the sources followed by the
+// removal of `trimmed_disks`. Chunks with equal requests can share a task.
+struct RepairRequest {
+  RepairPriority priority = RepairPriority::kRepair;
+  // Sorted and not empty. Any one suffices, unless `needs_all_sources` is set.
+  DiskList sources;
+  bool needs_all_sources = false;
+  // Sorted. The destination must be outside their racks.
+  DiskList kept_disks;
+  // Used if it is writable.
+  std::optional<DiskIndex> preferred_destination;
+  // Used only if there is no other.
+  std::optional<DiskIndex> avoided_destination;
+  DiskList trimmed_disks;
+
+  std::strong_ordering operator<=>(const RepairRequest&) const = default;
+  bool operator==(const RepairRequest&) const = default;
+};
+
+// The failed attempts since the chunk last made progress.
+struct RepairHistory {
+  uint32_t failure_count = 0;
+  std::optional<DiskIndex> failed_destination;
+  // The sources of the latest attempt could not supply some block.
+  bool has_unreadable_block = false;
+};
+
+// A replica that the rebalancer wants on another disk.
+struct ReplicaMove {
+  DiskIndex source = 0;
+  DiskIndex destination = 0;
+};
+
+enum class Redundancy : uint8_t { kFull, kSurplus, kTwoRacks, kOneRack, kNoLiveRack, kLost };
+inline constexpr size_t kRedundancyCount = 6;
+
+struct ChunkAssessment {
+  // Counts the racks with a good replica on a healthy disk. kLost also requires that no replica on
+  // a suspect disk and no merge of damaged replicas can restore the chunk.
+  Redundancy redundancy = Redundancy::kFull;
+  std::optional<RepairRequest> request;
+};
+
+// `disks` is indexed by DiskIndex. Returns true for exactly three good replicas on disks in
+// service, which are always in three racks.
+bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks);
+
+ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
+                            const RepairHistory& history = {},
+                            std::optional<ReplicaMove> move = std::nullopt);
+
+}  // namespace rackfs

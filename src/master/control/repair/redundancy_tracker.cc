@@ -1,0 +1,299 @@
+#include "master/control/repair/redundancy_tracker.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kChunksPerSlice = 1024;
+
+// After a mass restart every disk is briefly suspect, and walking them all would only be undone.
+constexpr Duration kDeferredWalkPause = 5ms;
+
+// About 150 MB. Beyond it only last replicas are queued, and the rest is found again by a walk.
+constexpr size_t kMaxQueuedChunkCount = 4'000'000;
+
+// The replicas of a disk with more bad ones are spread over its substitutes, which is faster than
+// writing them all to that disk.
+constexpr size_t kMaxInPlaceBacklog = 256;
+
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 30s;
+
+// Another attempt reads all replicas again, and succeeds only if the fault was transient.
+constexpr Duration kMaxUnreadableBackoff = 1h;
+
+}  // namespace
+
+RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
+                                     Callbacks callbacks)
+    : context_(context),
+      queue_(queue),
+      callbacks_(std::move(callbacks)),
+      change_(context.runtime) {}
+
+void RedundancyTracker::Start() {
+  for (DiskIndex disk = 0; disk < assessed_disks_.size(); ++disk) {
+    if (context_.GetChunks().GetInventory(disk).bad_slots.empty()) continue;
+    unassessed_disks_.insert(disk);
+    ScheduleWalk(disk);
+  }
+  context_.Spawn(AssessContinuously());
+}
+
+Task<> RedundancyTracker::AssessContinuously() {
+  if (context_.IsActive()) co_await LoadSurplusChunks();
+  while (context_.IsActive()) {
+    AssessSlice();
+    if (!changed_chunk_ids_.empty() || walk_ || !waiting_walks_.empty()) {
+      Task<bool> pause = HasUrgentWork() ? context_.EndSlice() : context_.Sleep(kDeferredWalkPause);
+      co_await pause;
+      continue;
+    }
+    const TimePoint timer = backoff_timers_.empty() ? kNoDeadline : backoff_timers_.begin()->first;
+    co_await change_.Wait(std::min(timer, context_.GetTime() + LeaderContext::kMaxWaitTime));
+  }
+}
+
+bool RedundancyTracker::HasUrgentWork() const {
+  return !changed_chunk_ids_.empty() || (walk_ && !walk_->is_deferred) ||
+         (!waiting_walks_.empty() && !waiting_walks_.begin()->first);
+}
+
+void RedundancyTracker::NoteChunkChange(ChunkId chunk_id) {
+  changed_chunk_ids_.push_back(chunk_id);
+  change_.NotifyOne();
+}
+
+void RedundancyTracker::ExamineDisk(DiskIndex disk) {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  if (disk >= assessed_disks_.size()) assessed_disks_.resize(disk + 1);
+  const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
+  DiskView& assessed_view = assessed_disks_[disk];
+  assessed_view.rack = catalog.GetDisk(disk).rack;
+  if (inventory.slots.empty()) assessed_view = catalog.GetDisk(disk);
+  if (!assessed_view.HasSameState(catalog.GetDisk(disk))) ScheduleWalk(disk);
+}
+
+void RedundancyTracker::BeginTask(ChunkId chunk_id) {
+  busy_chunk_ids_.insert(chunk_id);
+  queue_.RemoveChunk(chunk_id);
+}
+
+void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
+                                std::optional<DiskIndex> destination) {
+  busy_chunk_ids_.erase(busy_chunk_ids_.find(chunk_id));
+  NoteChunkChange(chunk_id);
+  if (!outcome) return;
+  if (outcome == proto::REPLICA_OUTCOME_OK || context_.GetChunks().FindChunk(chunk_id) == nullptr) {
+    ForgetBackoff(chunk_id);
+    return;
+  }
+  moves_.erase(chunk_id);
+  Backoff& backoff = backoffs_[chunk_id];
+  RepairHistory& history = backoff.history;
+  const bool is_unreadable = outcome == proto::REPLICA_OUTCOME_DAMAGED;
+  history.failed_destination = is_unreadable ? std::nullopt : destination;
+  history.has_unreadable_block |= is_unreadable;
+  ++history.failure_count;
+  const Duration delay =
+      backoff.delays.AdvanceDelay(kMinBackoff, is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
+  backoff_timers_.erase({backoff.end_time, chunk_id});
+  backoff.end_time = context_.GetTime() + delay;
+  backoff.reachable_disks = ListReachableDisks(chunk_id);
+  backoff_timers_.emplace(backoff.end_time, chunk_id);
+}
+
+void RedundancyTracker::RequestMove(ChunkId chunk_id, ReplicaMove move) {
+  moves_[chunk_id] = move;
+  NoteChunkChange(chunk_id);
+}
+
+bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
+  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  return !moves_.contains(chunk_id) && !busy_chunk_ids_.contains(chunk_id) &&
+         HasOrdinaryReplicas(replicas, assessed_disks_);
+}
+
+void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
+  const auto get_count = [&](Redundancy redundancy) {
+    return redundancy_counts_[static_cast<size_t>(redundancy)];
+  };
+  counts.set_surplus(get_count(Redundancy::kSurplus));
+  counts.set_single_replica(get_count(Redundancy::kOneRack));
+  counts.set_lost(get_count(Redundancy::kLost));
+
+  uint64_t count = get_count(Redundancy::kTwoRacks) + counts.single_replica() +
+                   get_count(Redundancy::kNoLiveRack) + counts.lost();
+  for (const auto& [is_deferred, disk] : waiting_walks_) count += CountPossiblyDegradedChunks(disk);
+  if (walk_) count += CountPossiblyDegradedChunks(walk_->disk);
+  counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
+}
+
+Task<> RedundancyTracker::LoadSurplusChunks() {
+  size_t loaded_count = 0;
+  for (size_t page = 0; page < context_.GetChunks().GetExtraReplicas().GetPageCount(); ++page) {
+    for (const auto& [slot, replicas] : context_.GetChunks().GetExtraReplicas().GetPage(page)) {
+      changed_chunk_ids_.push_back(context_.GetChunks().GetChunkId(slot));
+      ++loaded_count;
+    }
+    if (loaded_count < kChunksPerSlice) continue;
+    loaded_count = 0;
+    if (!co_await context_.EndSlice()) break;
+  }
+}
+
+void RedundancyTracker::AssessSlice() {
+  size_t count = 0;
+  for (; count < kChunksPerSlice && !backoff_timers_.empty() &&
+         backoff_timers_.begin()->first <= context_.GetTime();
+       ++count) {
+    RefreshChunk(backoff_timers_.extract(backoff_timers_.begin()).value().second);
+  }
+  for (; count < kChunksPerSlice && !changed_chunk_ids_.empty(); ++count) {
+    callbacks_.on_chunk_changed(changed_chunk_ids_.front());
+    RefreshChunk(changed_chunk_ids_.front());
+    changed_chunk_ids_.pop_front();
+  }
+  if (waiting_walks_.empty() && !overflowed_disks_.empty() &&
+      queue_.GetChunkCount() < kMaxQueuedChunkCount / 2) {
+    const DiskIndex disk = overflowed_disks_.extract(overflowed_disks_.begin()).value();
+    unassessed_disks_.insert(disk);
+    ScheduleWalk(disk);
+  }
+  while (count < kChunksPerSlice && (walk_ || !waiting_walks_.empty())) {
+    if (!walk_) StartNextWalk();
+    count += 1 + (walk_ ? ContinueWalk(kChunksPerSlice - count) : 0);
+  }
+}
+
+void RedundancyTracker::ScheduleWalk(DiskIndex disk) {
+  // A change between healthy and suspect affects the counts but hardly the queue.
+  const DiskView& view = context_.GetCatalog().GetDisk(disk);
+  const bool is_deferred =
+      std::max(view.condition, assessed_disks_[disk].condition) <= DiskCondition::kSuspect &&
+      !view.is_draining && !unassessed_disks_.contains(disk);
+  waiting_walks_.erase({!is_deferred, disk});
+  waiting_walks_.emplace(is_deferred, disk);
+  change_.NotifyOne();
+}
+
+void RedundancyTracker::StartNextWalk() {
+  const auto [is_deferred, disk] = waiting_walks_.extract(waiting_walks_.begin()).value();
+  const DiskView& view = context_.GetCatalog().GetDisk(disk);
+  if (unassessed_disks_.erase(disk) == 0 && assessed_disks_[disk].HasSameState(view)) return;
+  assessed_disks_[disk] = view;
+  walk_ = {.disk = disk, .is_deferred = is_deferred};
+}
+
+size_t RedundancyTracker::ContinueWalk(size_t max_count) {
+  const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(walk_->disk).slots;
+  size_t count = 0;
+  const auto first_slot = slots.lower_bound(walk_->next_slot);
+  auto slot = first_slot;
+  for (; slot != slots.end() && count < max_count; ++slot, ++count) {
+    context_.GetChunks().PrefetchRecord(*slot);
+  }
+  for (const ChunkSlot visited_slot : std::ranges::subrange(first_slot, slot)) {
+    RefreshChunk(context_.GetChunks().GetChunkId(visited_slot));
+  }
+  if (slot == slots.end()) {
+    walk_.reset();
+  } else {
+    walk_->next_slot = *slot;
+  }
+  return count;
+}
+
+void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
+  const ChunkTable& chunks = context_.GetChunks();
+  const ChunkRecord* record = chunks.FindChunk(chunk_id);
+  if (record == nullptr || record->length == 0) {
+    UpdateQueue(chunk_id, 0, std::nullopt);
+    SetRedundancy(GetChunkSlot(chunk_id), Redundancy::kFull);
+    const ChunkId successor_id = chunks.GetChunkId(GetChunkSlot(chunk_id));
+    if (successor_id != chunk_id) RefreshChunk(successor_id);
+    return;
+  }
+
+  auto backoff = backoffs_.find(chunk_id);
+  if (backoff != backoffs_.end() &&
+      backoff->second.reachable_disks != ListReachableDisks(chunk_id)) {
+    ForgetBackoff(chunk_id);
+    backoff = backoffs_.end();
+  }
+  const auto move = moves_.find(chunk_id);
+  ChunkAssessment assessment =
+      AssessChunk(chunks.GetReplicas(chunk_id), assessed_disks_,
+                  backoff == backoffs_.end() ? RepairHistory() : backoff->second.history,
+                  move == moves_.end() ? std::nullopt : std::optional(move->second));
+  SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
+  if (!record->is_sealed) assessment.request.reset();
+  if (assessment.request && IsSlowInPlace(*assessment.request)) {
+    assessment.request->preferred_destination.reset();
+  }
+  const bool is_waiting =
+      backoff != backoffs_.end() && backoff->second.end_time > context_.GetTime();
+  if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
+}
+
+bool RedundancyTracker::IsSlowInPlace(const RepairRequest& request) const {
+  return request.preferred_destination && !request.needs_all_sources &&
+         context_.GetChunks().GetInventory(*request.preferred_destination).bad_slots.size() >
+             kMaxInPlaceBacklog;
+}
+
+void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
+                                    const std::optional<RepairRequest>& request) {
+  if (busy_chunk_ids_.contains(chunk_id)) return;
+  if (!request) {
+    queue_.RemoveChunk(chunk_id);
+    ForgetBackoff(chunk_id);
+    moves_.erase(chunk_id);
+  } else if (queue_.GetChunkCount() < kMaxQueuedChunkCount ||
+             request->priority == RepairPriority::kLastReplica) {
+    queue_.PutChunk(chunk_id, length, *request);
+    callbacks_.on_chunk_queued();
+  } else {
+    queue_.RemoveChunk(chunk_id);
+    overflowed_disks_.insert(walk_ && context_.GetChunks().FindReplica(chunk_id, walk_->disk)
+                                 ? walk_->disk
+                                 : request->sources.front());
+  }
+}
+
+void RedundancyTracker::SetRedundancy(ChunkSlot slot, Redundancy redundancy) {
+  const size_t page_index = slot / kSlotsPerPage;
+  if (page_index >= redundancy_pages_.size()) redundancy_pages_.resize(page_index + 1);
+  auto& page = redundancy_pages_[page_index];
+  if (page == nullptr && redundancy == Redundancy::kFull) return;
+  if (page == nullptr) page = std::make_unique<std::array<Redundancy, kSlotsPerPage>>();
+  // The count of kFull is not used.
+  --redundancy_counts_[static_cast<size_t>(
+      std::exchange((*page)[slot % kSlotsPerPage], redundancy))];
+  ++redundancy_counts_[static_cast<size_t>(redundancy)];
+}
+
+void RedundancyTracker::ForgetBackoff(ChunkId chunk_id) {
+  if (const auto backoff = backoffs_.extract(chunk_id)) {
+    backoff_timers_.erase({backoff.mapped().end_time, chunk_id});
+  }
+}
+
+DiskList RedundancyTracker::ListReachableDisks(ChunkId chunk_id) const {
+  DiskList disks;
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+    if (assessed_disks_[replica.disk_index].is_reachable)
+      disks.push_back(DiskIndex{replica.disk_index});
+  }
+  return disks;
+}
+
+uint64_t RedundancyTracker::CountPossiblyDegradedChunks(DiskIndex disk) const {
+  const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
+  const bool is_healthy = context_.GetCatalog().GetDisk(disk).condition == DiskCondition::kHealthy;
+  return is_healthy ? inventory.bad_slots.size() : inventory.slots.size();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "common/exponential_backoff.h"
+#include "master/control/leader_context.h"
+#include "master/control/repair/repair_queue.h"
+#include "proto/administration.pb.h"
+#include "proto/chunkserver.pb.h"
+
+namespace rackfs {
+
+// Keeps the redundancy counts and the repair queue up to date. It assesses a chunk when the chunk
+// changes, and walks the inventory of a disk, in slices, when the state of that disk changes.
+class RedundancyTracker {
+ public:
+  struct Callbacks {
+    // Called for each chunk of NoteChunkChange(), outside the application of a command.
+    std::function<void(ChunkId)> on_chunk_changed;
+    std::function<void()> on_chunk_queued;
+  };
+
+  RedundancyTracker(LeaderContext& context, RepairQueue& queue, Callbacks callbacks);
+
+  // Requires that the disk catalog covers every disk with replicas.
+  void Start();
+
+  // Does not access the cluster state.
+  void NoteChunkChange(ChunkId chunk_id);
+
+  // Schedules a walk of the disk if its state in the catalog has changed.
+  void ExamineDisk(DiskIndex disk);
+
+  // A chunk is not queued between these calls. EndTask() takes the outcome of the attempt, or
+  // nullopt if the attempt says nothing about the chunk.
+  void BeginTask(ChunkId chunk_id);
+  void EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
+               std::optional<DiskIndex> destination);
+
+  // The move is forgotten when it is complete, has failed or no longer applies.
+  void RequestMove(ChunkId chunk_id, ReplicaMove move);
+  const absl::btree_map<ChunkId, ReplicaMove>& GetMoves() const { return moves_; }
+
+  // True if `chunk_id` has three good replicas in service and no others.
+  bool IsChunkOrdinary(ChunkId chunk_id) const;
+
+  // Sets the redundancy counts. `under_replicated` includes an upper bound for the chunks that are
+  // still to be assessed, so it is never zero by ignorance.
+  void FillCounts(proto::ClusterStatus::Chunks& counts) const;
+
+ private:
+  static constexpr size_t kSlotsPerPage = 1 << 16;
+
+  struct Backoff {
+    ExponentialBackoff delays;
+    RepairHistory history;
+    TimePoint end_time;
+    // The reachable replicas at the time of the failure. A change ends the backoff.
+    DiskList reachable_disks;
+  };
+
+  struct Walk {
+    DiskIndex disk = 0;
+    ChunkSlot next_slot = 0;
+    bool is_deferred = false;
+  };
+
+  Task<> AssessContinuously();
+  Task<> LoadSurplusChunks();
+  bool HasUrgentWork() const;
+  void AssessSlice();
+  void ScheduleWalk(DiskIndex disk);
+  void StartNextWalk();
+  size_t ContinueWalk(size_t max_count);
+  void RefreshChunk(ChunkId chunk_id);
+  bool IsSlowInPlace(const RepairRequest& request) const;
+  void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
+  void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
+  void ForgetBackoff(ChunkId chunk_id);
+  DiskList ListReachableDisks(ChunkId chunk_id) const;
+  uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;
+
+  LeaderContext& context_;
+  RepairQueue& queue_;
+  const Callbacks callbacks_;
+  ConditionVariable change_;
+
+  // The view of each disk as of the start of its latest walk. A disk that returns to that state
+  // before the next walk starts needs none, which saves most walks after a mass restart.
+  std::vector<DiskView> assessed_disks_;
+  // Ordered by urgency (true sorts last) and index.
+  absl::btree_set<std::pair<bool, DiskIndex>> waiting_walks_;
+  // Disks that need a walk even though their state has not changed.
+  absl::btree_set<DiskIndex> unassessed_disks_;
+  // Disks whose chunks did not fit into the queue.
+  absl::btree_set<DiskIndex> overflowed_disks_;
+  std::optional<Walk> walk_;
+  std::deque<ChunkId> changed_chunk_ids_;
+
+  // One byte per slot, in pages that are allocated when they first hold a value other than kFull.
+  std::vector<std::unique_ptr<std::array<Redundancy, kSlotsPerPage>>> redundancy_pages_;
+  std::array<uint64_t, kRedundancyCount> redundancy_counts_ = {};
+
+  absl::btree_multiset<ChunkId> busy_chunk_ids_;
+  absl::btree_map<ChunkId, Backoff> backoffs_;
+  absl::btree_set<std::pair<TimePoint, ChunkId>> backoff_timers_;
+  absl::btree_map<ChunkId, ReplicaMove> moves_;
+};
+
+}  // namespace rackfs

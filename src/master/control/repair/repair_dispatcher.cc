@@ -1,0 +1,279 @@
+#include "master/control/repair/repair_dispatcher.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kSearchesPerSlice = 32;
+constexpr Duration kIdlePassInterval = 250ms;
+constexpr Duration kAdoptionInterval = 5s;
+constexpr Duration kRetryInterval = 100ms;
+
+// Longer tasks lose too little time to their log commands and syncs to need headroom.
+constexpr Duration kMaxHeadroomTaskDuration = 2s;
+
+uint64_t ComputeHeadroom(uint64_t bytes_per_second) { return bytes_per_second / 4; }
+
+Duration GetTaskTimeout(const RepairTask& task) {
+  return GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second);
+}
+
+OutcomesByChunk FillOutcomes(const RepairTask& task, proto::ReplicaOutcome outcome) {
+  OutcomesByChunk outcomes;
+  for (const ChunkId chunk_id : task.chunk_ids) outcomes[chunk_id] = outcome;
+  return outcomes;
+}
+
+}  // namespace
+
+RepairDispatcher::RepairDispatcher(LeaderContext& context, Dependencies dependencies)
+    : context_(context), dependencies_(dependencies), change_(context.runtime) {}
+
+Task<> RepairDispatcher::Run() {
+  settled_log_index_ = context_.master.GetLog().GetAppliedIndex();
+  for (TimePoint adoption_time = context_.GetTime(); context_.IsActive();) {
+    if (context_.GetTime() >= adoption_time) {
+      AdoptLoggedTasks();
+      adoption_time = context_.GetTime() + kAdoptionInterval;
+    }
+    is_pass_requested_ = false;
+    if (!context_.IsFrozen()) co_await RunPass();
+    if (!is_pass_requested_) co_await change_.Wait(context_.GetTime() + kIdlePassInterval);
+  }
+}
+
+void RepairDispatcher::RequestPass() {
+  is_pass_requested_ = true;
+  change_.NotifyOne();
+}
+
+Duration RepairDispatcher::GetRemainingTime() const {
+  const Duration running_time =
+      std::max<Duration>(latest_nominal_end_time_ - context_.GetTime(), 1s);
+  return dependencies_.scheduler.GetRemainingTime() + (running_task_count_ > 0 ? running_time : 0s);
+}
+
+Task<> RepairDispatcher::RunPass() {
+  RepairScheduler& scheduler = dependencies_.scheduler;
+  const std::vector<RackIndex> racks = scheduler.StartPass(context_.GetTime(), GetRateFractions());
+  const TimePoint end_time = context_.GetTime() + RepairScheduler::GetPassInterval(racks.size());
+  size_t search_count = 0;
+  for (auto rack = racks.begin(); rack != racks.end();) {
+    if (std::optional<RepairTask> task = scheduler.CreateTask(*rack)) {
+      BeginTask(*task);
+      const bool is_copy = task->destination.has_value();
+      context_.Spawn(is_copy ? CopyReplicas(*std::move(task)) : TrimReplicas(*std::move(task)));
+    } else {
+      ++rack;
+    }
+    if (++search_count % kSearchesPerSlice == 0 && !co_await context_.EndSlice()) co_return;
+  }
+  co_await context_.Sleep(end_time - context_.GetTime());
+}
+
+RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
+  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
+  const double repair = GetRateFraction(policy.has_repair_rate(), policy.repair_rate());
+  if (dependencies_.monitor.IsRepairHeld()) return {repair};
+  const double move = GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
+  return {repair, repair, move, move, move};
+}
+
+void RepairDispatcher::BeginTask(const RepairTask& task) {
+  ++running_task_count_;
+  running_byte_count_ += task.byte_count;
+  latest_nominal_end_time_ =
+      std::max(latest_nominal_end_time_, context_.GetTime() + task.GetNominalDuration());
+  for (const ChunkId chunk_id : task.chunk_ids) dependencies_.tracker.BeginTask(chunk_id);
+}
+
+void RepairDispatcher::ReserveHeadroom(RepairTask& task) {
+  // Chunkservers enforce only the whole cap, not an operator's fraction of it.
+  if (GetRateFractions()[static_cast<size_t>(task.request.priority)] < 1) return;
+  if (task.GetNominalDuration() > kMaxHeadroomTaskDuration) return;
+  const uint64_t headroom = ComputeHeadroom(task.bytes_per_second);
+  if (dependencies_.budget.ReserveHeadroom(task.resources, headroom)) {
+    task.headroom_bytes_per_second = headroom;
+  }
+}
+
+void RepairDispatcher::ReleaseBudget(const RepairTask& task) {
+  dependencies_.budget.ReleaseHeadroom(task.resources, task.headroom_bytes_per_second);
+  dependencies_.budget.ReleaseRate(task.resources, task.bytes_per_second);
+  RequestPass();
+}
+
+void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& outcomes) {
+  --running_task_count_;
+  running_byte_count_ -= task.byte_count;
+  if (!context_.IsActive()) return;
+  for (const ChunkId chunk_id : task.chunk_ids) {
+    const auto outcome = outcomes.find(chunk_id);
+    dependencies_.tracker.EndTask(
+        chunk_id, outcome == outcomes.end() ? std::nullopt : std::optional(outcome->second),
+        task.destination);
+  }
+}
+
+Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
+  const absl::StatusOr<LogIndex> task_id = co_await context_.Propose(BuildStartCommand(task));
+  if (!task_id.ok()) {
+    co_await context_.Sleep(kRetryInterval);
+    ReleaseBudget(task);
+    EndTask(task, {});
+    co_return;
+  }
+  owned_task_ids_.insert(*task_id);
+  ReserveHeadroom(task);
+  const OutcomesByChunk outcomes = co_await RequestCopies(task, *task_id);
+  ReleaseBudget(task);
+  co_await LogTaskEnd(*task_id, outcomes);
+  for (const auto& [chunk_id, outcome] : outcomes) {
+    if (outcome == proto::REPLICA_OUTCOME_OK)
+      dependencies_.checker.NoteRepair(*task.destination, chunk_id);
+  }
+  EndTask(task, outcomes);
+}
+
+Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, LogIndex task_id) {
+  proto::RepairReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(*task.destination));
+  request.set_placement_log_index(context_.AddEpochToIndex(task_id));
+  request.set_bytes_per_second(task.bytes_per_second);
+  request.set_headroom_bytes_per_second(task.headroom_bytes_per_second);
+  const auto& logged_tasks = context_.GetState().GetRepairTasks();
+  if (const auto logged_task = logged_tasks.find(task_id); logged_task != logged_tasks.end()) {
+    for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
+      context_.AddSealedChunk(chunk_id, *request.mutable_chunks());
+    }
+  }
+  for (const DiskIndex source : task.sources) {
+    if (source == task.destination) continue;
+    proto::ReplicaLocation& location = *request.add_sources();
+    location.set_disk_id(context_.GetDiskId(source));
+    location.set_address(context_.GetServers().GetServerOfDisk(source).address);
+    location.set_rack(context_.GetServers().GetServerOfDisk(source).rack);
+  }
+
+  OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
+  if (request.chunks().empty()) co_return outcomes;
+  const TimePoint nominal_end_time = context_.GetTime() + task.GetNominalDuration();
+  const absl::StatusOr<proto::ReplicaOutcomes> reply = co_await context_.CallServerOfDisk(
+      kRepairReplicasMethod, *task.destination, request, GetTaskTimeout(task));
+  if (!reply.ok()) {
+    // The destination may still be copying at the reserved rate.
+    const bool may_be_running = context_.CheckCallable(*task.destination).ok() &&
+                                GetReason(reply.status()) != ErrorReason::kNotSent;
+    if (may_be_running) co_await context_.Sleep(nominal_end_time - context_.GetTime());
+    co_return outcomes;
+  }
+  for (const auto& [chunk_id, outcome] : MatchOutcomes(request.chunks(), *reply)) {
+    outcomes[chunk_id] = outcome;
+  }
+  co_return outcomes;
+}
+
+proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task) const {
+  proto::ClusterCommand command;
+  proto::StartRepair& start = *command.mutable_start_repair();
+  start.set_disk_id(context_.GetDiskId(*task.destination));
+  start.mutable_chunk_ids()->Add(task.chunk_ids.begin(), task.chunk_ids.end());
+  for (const DiskIndex source : task.sources) start.add_source_disk_ids(context_.GetDiskId(source));
+  start.set_bytes_per_second(task.bytes_per_second);
+  start.set_timeout_ms(ToMilliseconds(GetTaskTimeout(task)));
+  return command;
+}
+
+Task<> RepairDispatcher::LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes) {
+  proto::ClusterCommand command;
+  command.mutable_finish_repair()->set_task_id(task_id);
+  for (const auto& [chunk_id, outcome] : outcomes) {
+    if (outcome != proto::REPLICA_OUTCOME_OK) continue;
+    command.mutable_finish_repair()->add_repaired_chunk_ids(chunk_id);
+  }
+  while (!(co_await context_.Propose(command)).ok()) {
+    if (!co_await context_.Sleep(kRetryInterval)) co_return;
+  }
+  owned_task_ids_.erase(task_id);
+  static auto& copies = GetCounter("rackfs_master_copied_replicas_total",
+                                   "Replicas created by repair, drain and rebalancing");
+  static auto& failures =
+      GetCounter("rackfs_master_failed_copies_total", "Attempts to create a replica that failed");
+  copies.Increment(command.finish_repair().repaired_chunk_ids_size());
+  failures.Increment(std::ssize(outcomes) - command.finish_repair().repaired_chunk_ids_size());
+}
+
+Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
+  std::vector<Task<absl::StatusOr<OutcomesByChunk>>> verifications;
+  for (const DiskIndex disk : task.sources) {
+    verifications.push_back(
+        dependencies_.checker.VerifyReplicas(disk, task.chunk_ids, task.bytes_per_second));
+  }
+  const auto results = co_await WaitForAll(context_.runtime, std::move(verifications));
+  ReleaseBudget(task);
+
+  OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
+  proto::ClusterCommand command;
+  for (const ChunkId chunk_id : task.chunk_ids) {
+    const bool is_verified = std::ranges::all_of(results, [&](const auto& result) {
+      return result.ok() && result->contains(chunk_id) &&
+             result->at(chunk_id) == proto::REPLICA_OUTCOME_OK;
+    });
+    if (!is_verified || !context_.IsActive()) continue;
+    outcomes[chunk_id] = proto::REPLICA_OUTCOME_OK;
+    for (const DiskIndex trimmed_disk : task.request.trimmed_disks) {
+      proto::TrimReplicas::Item& item = *command.mutable_trim_replicas()->add_items();
+      item.set_chunk_id(chunk_id);
+      item.set_disk_id(context_.GetDiskId(trimmed_disk));
+      for (const DiskIndex disk : task.sources)
+        item.add_verified_disk_ids(context_.GetDiskId(disk));
+    }
+  }
+  if (command.has_trim_replicas() && !(co_await context_.Propose(std::move(command))).ok()) {
+    outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
+  }
+  EndTask(task, outcomes);
+}
+
+void RepairDispatcher::AdoptLoggedTasks() {
+  const ServerTable& servers = context_.GetServers();
+  for (const auto& [task_id, logged_task] : context_.GetState().GetRepairTasks()) {
+    if (task_id > settled_log_index_ || !owned_task_ids_.insert(task_id).second) continue;
+    RepairTask task = {
+        .destination = servers.FindDisk(logged_task.disk_id()),
+        .chunk_ids = {logged_task.chunk_ids().begin(), logged_task.chunk_ids().end()},
+        // Headroom is not logged, so every task may have it.
+        .bytes_per_second =
+            logged_task.bytes_per_second() + ComputeHeadroom(logged_task.bytes_per_second())};
+    for (const DiskId disk_id : logged_task.source_disk_ids()) {
+      if (const auto source = servers.FindDisk(disk_id)) task.sources.push_back(*source);
+    }
+    task.resources = dependencies_.budget.ListResources(task.sources, task.destination);
+    dependencies_.budget.ReserveRate(task.resources, task.bytes_per_second);
+    BeginTask(task);
+    context_.Spawn(EndAdoptedTask(task_id, std::move(task),
+                                  std::chrono::milliseconds(logged_task.timeout_ms())));
+  }
+  settled_log_index_ = context_.master.GetLog().GetAppliedIndex();
+}
+
+Task<> RepairDispatcher::EndAdoptedTask(LogIndex task_id, RepairTask task, Duration timeout) {
+  const TimePoint expiry_time = context_.GetTime() + timeout;
+  // Spreads the requests of a new leader that inherits thousands of tasks.
+  Duration delay(context_.runtime.GetRandomBelow(running_task_count_) * 100us);
+  while (co_await context_.Sleep(std::exchange(delay, kRetryInterval)) &&
+         context_.GetTime() < expiry_time &&
+         context_.GetServers().IsDiskAvailable(*task.destination)) {
+    // A chunkserver stops the tasks of earlier leaders when it sees this leader's stamp.
+    if ((co_await context_.SendStamp(*task.destination)).ok()) break;
+  }
+  ReleaseBudget(task);
+  co_await LogTaskEnd(task_id, {});
+  EndTask(task, {});
+}
+
+}  // namespace rackfs

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "master/control/inventory/replica_checker.h"
+#include "master/control/liveness/server_monitor.h"
+#include "master/control/repair/redundancy_tracker.h"
+#include "master/control/repair/repair_scheduler.h"
+
+namespace rackfs {
+
+// Runs the tasks that the scheduler creates: logged copies, and verifications followed by a trim.
+// It schedules again whenever a task ends or a chunk is queued.
+class RepairDispatcher {
+ public:
+  struct Dependencies {
+    const ServerMonitor& monitor;
+    RedundancyTracker& tracker;
+    ReplicaChecker& checker;
+    RepairScheduler& scheduler;
+    BandwidthBudget& budget;
+  };
+
+  RepairDispatcher(LeaderContext& context, Dependencies dependencies);
+
+  // Requires that the disk catalog covers every disk with replicas or logged tasks.
+  Task<> Run();
+
+  void RequestPass();
+
+  size_t GetRunningTaskCount() const { return running_task_count_; }
+  uint64_t GetRunningByteCount() const { return running_byte_count_; }
+
+  // Estimates the time until the running and the waiting tasks have ended.
+  Duration GetRemainingTime() const;
+
+ private:
+  Task<> RunPass();
+  RepairScheduler::RateFractions GetRateFractions() const;
+  void BeginTask(const RepairTask& task);
+  // Lets a short copy recover the time for which its hosts and disks were idle since the last one.
+  void ReserveHeadroom(RepairTask& task);
+  void ReleaseBudget(const RepairTask& task);
+  void EndTask(const RepairTask& task, const OutcomesByChunk& outcomes);
+
+  Task<> CopyReplicas(RepairTask task);
+  Task<OutcomesByChunk> RequestCopies(const RepairTask& task, LogIndex task_id);
+  proto::ClusterCommand BuildStartCommand(const RepairTask& task) const;
+  Task<> LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes);
+
+  Task<> TrimReplicas(RepairTask task);
+
+  // Charges the logged tasks that no coroutine of this term runs, and ends them.
+  void AdoptLoggedTasks();
+  Task<> EndAdoptedTask(LogIndex task_id, RepairTask task, Duration timeout);
+
+  LeaderContext& context_;
+  const Dependencies dependencies_;
+  ConditionVariable change_;
+  bool is_pass_requested_ = true;
+  size_t running_task_count_ = 0;
+  uint64_t running_byte_count_ = 0;
+  TimePoint latest_nominal_end_time_;
+  absl::btree_set<LogIndex> owned_task_ids_;
+  // A task of this term up to this index is in `owned_task_ids_` unless its proposal seemed to
+  // fail.
+  LogIndex settled_log_index_ = 0;
+};
+
+}  // namespace rackfs

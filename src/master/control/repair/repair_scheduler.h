@@ -1,0 +1,109 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/clock.h"
+#include "master/control/placement/placement_policy.h"
+#include "master/control/repair/bandwidth_budget.h"
+#include "master/control/repair/repair_queue.h"
+
+namespace rackfs {
+
+struct RepairTask {
+  RepairRequest request;
+  // The subset of `request.sources` that the task reads.
+  DiskList sources;
+  // Absent for RepairPriority::kTrim.
+  std::optional<DiskIndex> destination;
+  std::vector<ChunkId> chunk_ids;
+  uint64_t byte_count = 0;
+  // Reserved on each of `resources`. The caller releases it when the task has ended.
+  uint64_t bytes_per_second = 0;
+  ResourceList resources;
+  // Reserved in addition on the uplinks among `resources`.
+  uint64_t headroom_bytes_per_second = 0;
+
+  Duration GetNominalDuration() const {
+    return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+  }
+};
+
+// Turns waiting chunks into tasks that fit the bandwidth budget. It serves the most urgent priority
+// of each source and, within that, the sources with the longest backlog, so that all bottlenecks
+// finish together. Performs no I/O. journal/repair-scheduling.md has the measurements.
+//
+// A scheduling pass calls StartPass(), and then CreateTask() for each returned rack until it
+// returns nullopt. The queue, budget and catalog may change between any two calls.
+//
+// Lifetime: the arguments of the constructor must outlive the scheduler.
+class RepairScheduler {
+ public:
+  // For each priority, the fraction of the budget that it may use.
+  using RateFractions = std::array<double, kRepairPriorityCount>;
+
+  RepairScheduler(const DiskCatalog& catalog, const PlacementPolicy& placement, RepairQueue& queue,
+                  BandwidthBudget& budget)
+      : catalog_(catalog), placement_(placement), queue_(queue), budget_(budget) {}
+
+  static constexpr size_t kMaxTaskCount = 8192;
+
+  // The least time between two passes, whose cost grows with the number of racks that have work.
+  static Duration GetPassInterval(size_t rack_count) {
+    return static_cast<int64_t>(rack_count) * 100us;
+  }
+
+  // Returns the racks that have waiting sources, the most urgent first.
+  std::vector<RackIndex> StartPass(TimePoint now, const RateFractions& rate_fractions);
+
+  // Removes the chunks of one task with a source in `rack` from the queue and reserves its rate.
+  std::optional<RepairTask> CreateTask(RackIndex rack);
+
+  // The time that the waiting chunks needed at the start of the latest pass.
+  Duration GetRemainingTime() const { return FromSeconds(remaining_seconds_); }
+
+ private:
+  struct Candidate {
+    RepairGroup* group = nullptr;
+    DiskIndex source = 0;
+    std::optional<DiskIndex> destination;
+    uint64_t bytes_per_second = 0;
+    double score = 0;
+    // The rate of the group's fastest pair of a source and a destination if both were idle.
+    double max_capacity = 0;
+  };
+
+  // These replace `best` if they find a better task.
+  void ConsiderSource(DiskIndex source, std::vector<RepairGroup*>& blocked_groups, Candidate& best);
+  void ConsiderTask(Candidate candidate, Candidate& best) const;
+
+  // Returns false if `group` lacks a reachable source or a destination.
+  bool RefreshDestinations(RepairGroup& group) const;
+
+  size_t CountUsableDestinations(const RepairGroup& group, DiskIndex source) const;
+  double FindMaxCapacity(const RepairGroup& group) const;
+
+  // Returns zero if too little bandwidth is free.
+  uint64_t ChooseRate(const Candidate& candidate, const ResourceList& resources) const;
+  double GetMinRateFraction() const;
+  double GetBacklogScore(DiskIndex source) const;
+  double GetRateFraction(RepairPriority priority) const;
+  RepairTask BuildTask(const Candidate& candidate);
+
+  const DiskCatalog& catalog_;
+  const PlacementPolicy& placement_;
+  RepairQueue& queue_;
+  BandwidthBudget& budget_;
+
+  // For each source, the id of the group at which its next search starts.
+  std::vector<uint64_t> group_cursors_;
+
+  // Valid during one pass.
+  TimePoint now_;
+  RateFractions rate_fractions_ = {};
+  double remaining_seconds_ = 0;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,161 @@
+#include "master/control/repair/repair_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "master/control/model/cluster_model.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// Disk N is on its own server in rack N.
+class RepairSchedulerTest : public ::testing::Test {
+ protected:
+  static constexpr uint32_t kChunkBytes = 256 * kMiB;
+
+  std::vector<RepairTask> RunPass(const RepairScheduler::RateFractions& fractions = {1, 1, 1, 1,
+                                                                                     1}) {
+    std::vector<RepairTask> tasks;
+    for (const RackIndex rack : scheduler_.StartPass(now_, fractions)) {
+      while (auto task = scheduler_.CreateTask(rack)) tasks.push_back(*std::move(task));
+    }
+    return tasks;
+  }
+
+  ClusterModel model_{{.rack_sizes = std::vector<size_t>(5, 1)}};
+  DiskCatalog& catalog_ = model_.GetCatalog();
+  BandwidthBudget budget_{catalog_,
+                          {.host_bandwidth = 40'000'000, .disk_bandwidth = 1'000'000'000}};
+  RepairQueue queue_{catalog_, budget_};
+  RepairScheduler scheduler_{catalog_, model_.GetPlacement(), queue_, budget_};
+  TimePoint now_;
+};
+
+TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion) {
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  queue_.PutChunk(2, kChunkBytes, {RepairPriority::kLastReplica, {0}, false, {0}});
+  std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
+  EXPECT_THAT(RunPass(), IsEmpty());
+
+  budget_.ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(1));
+  EXPECT_GE(tasks[0].destination, 2);
+}
+
+TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
+  queue_.PutChunk(1, kChunkBytes,
+                  {.sources = {0, 1, 2}, .needs_all_sources = true, .preferred_destination = 0});
+  ASSERT_THAT(RunPass(), SizeIs(1));
+  for (const DiskIndex source : {1, 2}) {
+    EXPECT_EQ(budget_.GetAvailableRate(budget_.ListOutgoingResources(source), 1), 0);
+  }
+}
+
+TEST_F(RepairSchedulerTest, ChunkWithoutADestinationWaitsWithoutBlockingOthers) {
+  catalog_.PutDisk(4, {.rack = 4, .server = 4, .is_full = true});
+  queue_.PutChunk(1, kChunkBytes, {RepairPriority::kLastReplica, {0}, false, {0, 1, 2, 3}});
+  queue_.PutChunk(2, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
+
+  budget_.ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  catalog_.PutDisk(4, {.rack = 4, .server = 4});
+  now_ += 1s;
+  tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_EQ(tasks[0].destination, 4);
+}
+
+TEST_F(RepairSchedulerTest, AppliesTheRateFractionOfEachPriority) {
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  queue_.PutChunk(2, kChunkBytes, {RepairPriority::kDrain, {0}, false, {1, 2}});
+  const std::vector<RepairTask> tasks = RunPass({0, 0, 0.5, 0.5, 0.5});
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
+  EXPECT_EQ(tasks[0].bytes_per_second, 4'500'000);
+}
+
+TEST_F(RepairSchedulerTest, BatchesSmallChunksAndSplitsTheLinkOfASharedHost) {
+  catalog_.PutDisk(0, {.host_server_count = 3});
+  for (ChunkId id = 1; id <= 1000; ++id)
+    queue_.PutChunk(id, kMiB, {.sources = {0}, .kept_disks = {0}});
+  const std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_NEAR(tasks[0].bytes_per_second, 3'000'000, 1);
+  EXPECT_THAT(tasks[0].chunk_ids, SizeIs(5));
+}
+
+TEST_F(RepairSchedulerTest, HeadroomTakesAtMostHalfOfAnUplinkAndNothingOfAHost) {
+  const ResourceList resources = budget_.ListResources({0}, 1);
+  const ResourceList uplink = {budget_.ListOutgoingResources(0).back()};
+  const uint64_t host_rate = budget_.GetAvailableRate(resources, 1);
+  const uint64_t headroom = uplink[0].capacity / 2 - 1000;
+  budget_.ReserveRate(resources, 1000);
+
+  EXPECT_FALSE(budget_.ReserveHeadroom(resources, headroom + 1));
+  EXPECT_TRUE(budget_.ReserveHeadroom(resources, headroom));
+  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), 0);
+  EXPECT_EQ(budget_.GetAvailableRate(resources, 1), host_rate - 1000);
+
+  budget_.ReleaseHeadroom(resources, headroom);
+  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), headroom);
+}
+
+TEST(RepairTailTest, FewChunksOnSharedHostsMeetTheBoundDespiteSlowDispatch) {
+  ClusterModel::Options options = {
+      .rack_sizes = std::vector<size_t>(12, 6),
+      .bandwidths = {.host_bandwidth = 6'250'000, .rack_bandwidth = 12'500'000},
+      .first_host_server_count = 2,
+      .task_latency = 75ms};
+  for (options.seed = 1; options.seed <= 20; ++options.seed) {
+    const ClusterModel::RepairResult result = ClusterModel(options).RepairLostRack(400, 1, kMiB);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.ideal_seconds);
+  }
+}
+
+struct RackLoss {
+  const char* name;
+  ClusterModel::Options options;
+  size_t chunk_count;
+  uint32_t chunk_bytes;
+};
+
+class RackLossTest : public ::testing::TestWithParam<RackLoss> {};
+
+TEST_P(RackLossTest, RepairMeetsTheBoundInsideTheCap) {
+  ClusterModel::Options options = GetParam().options;
+  for (options.seed = 1; options.seed <= 3; ++options.seed) {
+    const ClusterModel::RepairResult result =
+        ClusterModel(options).RepairLostRack(GetParam().chunk_count, 1, GetParam().chunk_bytes);
+    EXPECT_GT(result.replica_count, 100);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LT(result.peak_utilization, kBackgroundBandwidthFraction);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.min_seconds);
+  }
+}
+
+const std::vector<size_t> kFiveRacks(5, 2);
+const BandwidthSettings kSlowHosts = {.host_bandwidth = 20'000'000};
+const BandwidthSettings kSlowUplinks = {.rack_bandwidth = 125'000'000};
+
+INSTANTIATE_TEST_SUITE_P(
+    Bottlenecks, RackLossTest,
+    ::testing::Values(
+        RackLoss{"DiskSmallChunks", {kFiveRacks}, 4000, kMiB},
+        RackLoss{"DiskLargeChunks", {kFiveRacks}, 400, 256 * kMiB},
+        RackLoss{"HostSmallChunks", {kFiveRacks, kSlowHosts}, 1000, kMiB},
+        RackLoss{"HostLargeChunks", {kFiveRacks, kSlowHosts}, 400, 256 * kMiB},
+        RackLoss{"Uplink", {std::vector<size_t>(30, 10), kSlowUplinks}, 40'000, 256 * kMiB}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace rackfs
