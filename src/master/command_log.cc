@@ -43,7 +43,9 @@ template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
   if (!liveness_.HasClusterTime()) return RefuseWithoutClusterTime<Result>();
   if (command.has_client()) last_client_proposal_time_ = runtime_.GetTime();
-  command.set_format_version(kCommandFormatVersion);
+  command.set_format_version(std::max({state_.GetClusterState().GetFeatureLevel(),
+                                       command.cluster().initialize_cluster().feature_level(),
+                                       command.cluster().raise_feature_level().feature_level()}));
   const ClusterTime time = liveness_.GetClusterTime();
   command.set_time_unix_ms(time.earliest_ms);
   command.set_time_uncertainty_ms(time.latest_ms - time.earliest_ms);

@@ -24,7 +24,8 @@ namespace metadata {
 struct Tables;
 }  // namespace metadata
 
-inline constexpr uint32_t kCommandFormatVersion = 1;
+// The highest known Command.format_version.
+inline constexpr uint32_t kCommandFormatVersion = kMaxFeatureLevel;
 
 // The replicated state of the masters: namespace, teams, sessions and the ClusterState. It applies
 // serialized proto::Command messages, and is deterministic and I/O-free.

@@ -10,7 +10,8 @@
 // The snapshot format of the replicated state. The first byte of a record is its RecordKind.
 namespace rackfs::metadata {
 
-inline constexpr uint32_t kSnapshotFormatVersion = 1;
+// The highest known version. The version of a snapshot is the feature level of its state.
+inline constexpr uint32_t kSnapshotFormatVersion = kMaxFeatureLevel;
 
 enum class RecordKind : char {
   // A proto::MetadataRecord. The header comes first, then teams, sessions, segments and inodes.

@@ -75,9 +75,9 @@ class Loader : public SnapshotLoader {
   bool IsTeam(TeamId team_id) const { return team_id < tables_->teams.GetTeamCount(); }
 
   absl::Status LoadHeader(const proto::MetadataRecord::Header& header) {
-    if (header.format_version() != kSnapshotFormatVersion) {
+    if (header.format_version() == 0 || header.format_version() > kSnapshotFormatVersion) {
       return absl::UnimplementedError(
-          absl::StrFormat("the metadata snapshot has format version %d, expected %d",
+          absl::StrFormat("the metadata snapshot has format version %d, expected 1 to %d",
                           header.format_version(), kSnapshotFormatVersion));
     }
     if (header.last_sequence() >> 63 != 0) return MakeSnapshotError("last_sequence is too large");

@@ -87,7 +87,8 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
 class Reader : public SnapshotReader {
  public:
   explicit Reader(Tables& tables)
-      : last_sequence_(tables.last_sequence),
+      : feature_level_(tables.cluster.GetFeatureLevel()),
+        last_sequence_(tables.last_sequence),
         teams_(tables.teams.CaptureTeams()),
         session_shards_(tables.sessions.CaptureShards()),
         segments_(tables.extents.CaptureSegments()),
@@ -118,7 +119,7 @@ class Reader : public SnapshotReader {
       for (const auto& [session_id, session] : *shard) sessions_.emplace_back(session_id, &session);
     }
     proto::MetadataRecord::Header& header = *record.mutable_header();
-    header.set_format_version(kSnapshotFormatVersion);
+    header.set_format_version(feature_level_);
     header.set_last_sequence(last_sequence_);
     header.set_team_count(teams_.size);
   }
@@ -160,6 +161,7 @@ class Reader : public SnapshotReader {
     return std::nullopt;
   }
 
+  FeatureLevel feature_level_;
   uint64_t last_sequence_;
   TeamTable::Teams::Capture teams_;
   SessionTable::Shards::Capture session_shards_;

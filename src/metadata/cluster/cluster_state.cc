@@ -43,6 +43,10 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       if (history_id_ != 0) return absl::OkStatus();
       history_id_ = command.initialize_cluster().history_id();
       restore_epoch_ = command.initialize_cluster().restore_epoch();
+      feature_level_ = std::max(feature_level_, command.initialize_cluster().feature_level());
+      return absl::OkStatus();
+    case proto::ClusterCommand::kRaiseFeatureLevel:
+      feature_level_ = std::max(feature_level_, command.raise_feature_level().feature_level());
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
       freeze_reason_ = command.freeze_cluster().reason();

@@ -12,6 +12,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/copy_on_write.h"
+#include "common/feature_level.h"
 #include "metadata/cluster/backup_holds.h"
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/server_table.h"
@@ -97,6 +98,9 @@ class ClusterState {
   uint32_t GetEpoch() const { return epoch_; }
   uint64_t GetRestoreEpoch() const { return restore_epoch_; }
 
+  FeatureLevel GetFeatureLevel() const { return feature_level_; }
+  bool HasFeatureLevel(FeatureLevel level) const { return feature_level_ >= level; }
+
   // Empty unless the cluster is frozen.
   const std::string& GetFreezeReason() const { return freeze_reason_; }
   // Returns Unavailable while the cluster is frozen.
@@ -167,6 +171,7 @@ class ClusterState {
   uint64_t history_id_ = 0;
   uint32_t epoch_ = 0;
   uint64_t restore_epoch_ = 0;
+  FeatureLevel feature_level_ = kFeatureLevel1;
   std::string freeze_reason_;
   proto::BackgroundPolicy background_policy_;
   ServerTable servers_;

@@ -109,7 +109,9 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
+    feature_level_ = std::max(kFeatureLevel1, record.header().feature_level());
     if (epoch_ > kMaxEpoch) return MakeMalformedError("epoch");
+    if (feature_level_ > kMaxFeatureLevel) return MakeMalformedError("feature_level");
   }
   RETURN_IF_ERROR(LoadServersAndDisks(record, servers_));
   while (pending_deletions_.GetPageCount() < servers_.GetDiskCount()) pending_deletions_.AddPage();

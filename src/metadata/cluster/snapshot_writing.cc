@@ -122,6 +122,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   header.set_freeze_reason(freeze_reason_);
   *header.mutable_background_policy() = background_policy_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
+  if (feature_level_ > kFeatureLevel1) header.set_feature_level(feature_level_);
 
   auto reader = std::make_unique<SectionReader>();
   reader->AddCopy(1, std::array{header}, [](const Record::Header& value, Record& record) {

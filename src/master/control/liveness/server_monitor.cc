@@ -72,6 +72,7 @@ Task<> ServerMonitor::RefreshContinuously() {
     proto::ClusterCommand command;
     command.mutable_initialize_cluster()->set_history_id(context_.runtime.GetRandom() | 1);
     command.mutable_initialize_cluster()->set_restore_epoch(context_.GetLeadership().restore_epoch);
+    command.mutable_initialize_cluster()->set_feature_level(kMaxFeatureLevel);
     if (!(co_await context_.Propose(std::move(command))).ok()) {
       co_await context_.Sleep(kRefreshInterval);
     }

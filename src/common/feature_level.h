@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace rackfs {
+
+// Selects the log commands, state machine rules and stored formats of a cluster. The level is part
+// of the replicated state, so every version computes the same state from the same log. Until the
+// level is raised, a node stores nothing that a binary of the current level cannot read.
+using FeatureLevel = uint32_t;
+
+// Release 0.1.0.
+inline constexpr FeatureLevel kFeatureLevel1 = 1;
+// Release 0.2.0. docs/formats.md lists what it enables.
+inline constexpr FeatureLevel kFeatureLevel2 = 2;
+
+// The highest level that this binary supports, at which a new cluster starts.
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel2;
+
+}  // namespace rackfs
