@@ -13,6 +13,7 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
 
+#include "simulation/coverage_counts.h"
 #include "simulation/simulation.h"
 
 namespace rackfs {
@@ -31,6 +32,7 @@ struct Arguments {
   uint64_t last_seed = 0;
   size_t job_count = std::thread::hardware_concurrency();
   bool is_fail_fast = false;
+  bool requires_coverage = false;
   std::string variant = "default";
   spdlog::level::level_enum log_level = spdlog::level::critical;
 };
@@ -70,7 +72,19 @@ bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid, const Arguments& argum
   return false;
 }
 
+// Prints the number of seeds that reached each probe. Returns true if none is zero.
+bool ReportCoverage(const CoverageCounts& coverage) {
+  bool is_complete = true;
+  for (const auto& [name, seed_count] : coverage.GetCountsByName()) {
+    absl::PrintF("probe=%s seed_count=%d%s\n", name, seed_count,
+                 seed_count == 0 ? " NOT REACHED" : "");
+    is_complete &= seed_count > 0;
+  }
+  return is_complete;
+}
+
 int RunSeeds(const Arguments& arguments) {
+  CoverageCounts coverage;
   std::map<pid_t, uint64_t> seeds_by_pid;
   uint64_t failure_count = 0;
   uint64_t seed = arguments.first_seed;
@@ -82,13 +96,16 @@ int RunSeeds(const Arguments& arguments) {
     RACKFS_CHECK(pid >= 0);
     if (pid == 0) {
       alarm(kSeedTimeoutSeconds);
-      return RunSeed(seed, arguments);
+      const int exit_status = RunSeed(seed, arguments);
+      coverage.AddReachedProbes();
+      return exit_status;
     }
     seeds_by_pid[pid] = seed;
   }
   while (!seeds_by_pid.empty()) failure_count += !WaitForSeed(seeds_by_pid, arguments);
+  const bool is_covered = !arguments.requires_coverage || ReportCoverage(coverage);
   absl::PrintF("%d of %d seeds failed\n", failure_count, seed - arguments.first_seed);
-  return failure_count == 0 ? 0 : 1;
+  return failure_count == 0 && is_covered ? 0 : 1;
 }
 
 void ParseSeedRange(const std::string& text, Arguments& arguments) {
@@ -115,6 +132,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       "Run the inclusive range FIRST..LAST");
   seeds->require_option(1);
   app.add_flag("--fail-fast", arguments.is_fail_fast, "Start no more seeds after a failure");
+  app.add_flag("--require-coverage", arguments.requires_coverage,
+               "With --seeds, fail unless each coverage probe is reached by a seed");
   app.add_option("--variant", arguments.variant, "Kind of scenario")
       ->check(CLI::IsMember(rackfs::kVariants));
   app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);
