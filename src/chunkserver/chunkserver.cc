@@ -25,6 +25,7 @@ void PublishStatus(ServerContext& server) {
     proto::DiskHealth& health = *heartbeat.add_disks();
     health = disk->monitor.GetHealth();
     health.set_disk_id(disk->id);
+    health.set_bandwidth(disk->bandwidth);
   }
   heartbeat.set_has_findings(server.findings.HasFindings());
   if (server.fence.GetState().has_highest_stamp()) {

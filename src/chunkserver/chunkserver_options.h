@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,14 @@ struct ChunkserverOptions {
   // its mount may be missing.
   bool format_empty_disks = false;
   BandwidthSettings bandwidth;
+  // Replaces `bandwidth.disk_bandwidth` for these members of `disk_directories`.
+  std::map<std::string, uint64_t> disk_bandwidths;
   ChunkserverSettings settings;
+
+  uint64_t GetDiskBandwidth(const std::string& directory) const {
+    const auto entry = disk_bandwidths.find(directory);
+    return entry == disk_bandwidths.end() ? bandwidth.disk_bandwidth : entry->second;
+  }
 };
 
 }  // namespace rackfs

@@ -43,6 +43,8 @@ struct ServedDisk {
 
   const DiskId id;
   const std::string path;
+  // In bytes per second.
+  const uint64_t bandwidth;
   const std::shared_ptr<Disk> disk;
   Device device;
   AdmissionController client_buffers;

@@ -1,8 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
 rackfs_add_module(cli DEPENDS rackfs_client rackfs_linux_runtime nlohmann_json::nlohmann_json)
-set_source_files_properties(command.cc PROPERTIES
-                            COMPILE_DEFINITIONS RACKFS_VERSION="${PROJECT_VERSION}")
 
 add_subdirectory(node)
 add_subdirectory(local_cluster)

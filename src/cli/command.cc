@@ -8,6 +8,7 @@
 
 #include "cli/exit_status.h"
 #include "cli/output.h"
+#include "common/release_version.h"
 #include "common/units.h"
 
 namespace rackfs {
@@ -62,7 +63,7 @@ absl::Status RunAction(const Command::Action& action) {
 Command::Command(const std::string& description)
     : Command(std::make_shared<CLI::App>(description, "rackfs"),
               std::make_shared<GlobalOptions>()) {
-  app_->set_version_flag("--version", "rackfs " RACKFS_VERSION);
+  app_->set_version_flag("--version", "rackfs " + GetReleaseVersion());
   AddConfigOption("Configuration file; client commands default to $RACKFS_CONFIG");
   AddTimeoutOption();
 }

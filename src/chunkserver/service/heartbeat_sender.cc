@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/feature_level.h"
+#include "common/release_version.h"
 #include "protocol/signed_message.h"
 
 namespace rackfs {
@@ -36,6 +38,10 @@ Task<> HeartbeatSender::SendHeartbeats() {
     heartbeat.set_format_version(kHeartbeatFormatVersion);
     heartbeat.set_name(options_.name);
     heartbeat.set_address(options_.address);
+    heartbeat.set_release_version(GetReleaseVersion());
+    heartbeat.set_max_feature_level(kMaxFeatureLevel);
+    heartbeat.set_host_bandwidth(options_.bandwidth.host_bandwidth);
+    heartbeat.set_rack_bandwidth(options_.bandwidth.rack_bandwidth);
     heartbeat.set_boot_id(boot_id_);
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_is_stalled(runtime_.GetTime() - publication_time >
