@@ -1,0 +1,74 @@
+"""Clusters that released versions have written must open whole. stored_cluster.py writes them."""
+
+import fcntl
+import json
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MIB, CommandLine, generate_bytes
+from s3_gateway import Gateway
+from stored_cluster import ARCHIVE_DIRECTORY, HOST, describe_cluster
+from test_master_recovery import empty_data_directories, start_restored_cluster
+
+
+@pytest.fixture(params=["0.1.0"])
+def stored_cluster(request, cluster):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz", cluster.directory)
+    # Every copy of an archive has the same addresses.
+    with open(Path(tempfile.gettempdir(), f"rackfs-{HOST}.lock"), "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield cluster
+        cluster.stop_nodes()
+
+
+def assert_contains(actual, expected, location):
+    """A later version may add fields to a report, and may print a number as a string."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value, f"{location}.{key}")
+    elif isinstance(expected, list):
+        assert len(actual) == len(expected), location
+        for index, value in enumerate(expected):
+            assert_contains(actual[index], value, f"{location}[{index}]")
+    else:
+        assert actual in (expected, str(expected)), location
+
+
+def verify_cluster(cluster, description_name, team_names):
+    expected = json.loads((cluster.directory / description_name).read_text())
+    assert_contains(describe_cluster(cluster), expected, description_name)
+    cluster.run_command("fsck", "--deep")
+    for name in team_names:
+        CommandLine(cluster.directory / f"{name}.toml.revoked").get_error("ls", f"/{name}")
+        team = CommandLine(cluster.directory / f"{name}.toml")
+        content = team.read_file(f"/{name}/appended")
+        team.run_command("append", "-", f"/{name}/appended", stdin=generate_bytes(2 * MIB))
+        assert team.read_file(f"/{name}/appended") == content + generate_bytes(2 * MIB)
+        with Gateway(team) as gateway:
+            s3 = gateway.create_client()
+            [upload] = s3.list_multipart_uploads(Bucket=name)["Uploads"]
+            arguments = {"Bucket": name, "Key": upload["Key"], "UploadId": upload["UploadId"]}
+            [part] = s3.list_parts(**arguments)["Parts"]
+            s3.complete_multipart_upload(
+                **arguments, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
+        assert team.read_file(f"/{name}/upload") == b"part"
+
+
+def test_snapshot_log_and_replicas_open_whole(stored_cluster):
+    stored_cluster.start_nodes()
+
+    verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
+
+
+def test_backup_restores_whole(stored_cluster):
+    masters = stored_cluster.get_nodes(role="master")
+    empty_data_directories(masters)
+
+    stored_cluster.run_command("master-state", "restore", stored_cluster.directory / "backup",
+                               "--config", masters[0].config_file)
+    start_restored_cluster(stored_cluster)
+
+    verify_cluster(stored_cluster, "backup.json", ["early"])
