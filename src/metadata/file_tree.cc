@@ -1,6 +1,7 @@
 #include "metadata/file_tree.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rackfs::metadata {
 
@@ -69,6 +70,21 @@ void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
   inode.modification_time_unix_ns = GetTimeUnixNs();
   AddUsage(slot, inode.GetUsage() - old_usage);
   if (tables_.inodes[slot].state == InodeState::kStaged) TouchStagingFile(slot);
+}
+
+InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
+  Detachment detachment = *tables_.inodes[slot].detachment;
+  ReleaseInode(slot);
+  const InodeSlot new_slot = CreateFile();
+  Inode& old_inode = tables_.inodes.GetMutable(slot);
+  std::string key = old_inode.name;
+  auto attributes = old_inode.attributes;
+  ExtentList extents = std::exchange(old_inode.GetFile().extents, {});
+  Inode& new_inode = tables_.inodes.GetMutable(new_slot);
+  new_inode.attributes = std::move(attributes);
+  new_inode.GetFile().extents = std::move(extents);
+  StageFile(new_slot, std::move(key), std::move(detachment));
+  return new_slot;
 }
 
 void FileTree::TouchStagingFile(InodeSlot slot) {

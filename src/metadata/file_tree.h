@@ -38,6 +38,9 @@ class FileTree {
   // modification time. `is_rewrite` tells whether existing bytes are replaced or removed.
   void ModifyContent(InodeSlot slot, bool is_rewrite, absl::FunctionRef<void(ExtentList&)> change);
 
+  // Moves a staging file to a new inode, which it returns. The old id is invalid from then on.
+  InodeSlot ReissueStagingFile(InodeSlot slot);
+
   // Restarts the idle time of a staging file.
   void TouchStagingFile(InodeSlot slot);
 

@@ -66,7 +66,8 @@ struct Detachment {
   TeamId team_id = kAdministratorTeamId;
   // The time of deletion, or of the last use of a staging file with a key.
   int64_t time_unix_ms = 0;
-  std::string trash_path;
+  // The path at deletion, or the target of a file that was staged at feature level 2 or above.
+  std::string path;
   TeamId creator_team_id = kAdministratorTeamId;
   // The owner of a staging file without a key.
   SessionId session_id = 0;

@@ -1,6 +1,7 @@
 #include "metadata/inode_table.h"
 
 #include <algorithm>
+#include <array>
 
 namespace rackfs::metadata {
 namespace {
@@ -10,7 +11,11 @@ constexpr int kEpochShift = 24;
 constexpr uint32_t kCounterMask = (uint32_t{1} << kEpochShift) - 1;
 
 TrashKey MakeTrashKey(const Inode& inode) {
-  return {inode.detachment->team_id, inode.detachment->trash_path + "/", inode.link_sequence};
+  return {inode.detachment->team_id, inode.detachment->path + "/", inode.link_sequence};
+}
+
+std::array<TeamId, 3> GetViewingTeams(const Detachment& staging) {
+  return {staging.creator_team_id, staging.team_id, kAdministratorTeamId};
 }
 
 }  // namespace
@@ -68,6 +73,11 @@ void InodeTable::AttachInode(InodeSlot slot, InodeState state) {
 
 void InodeTable::DetachInode(InodeSlot slot) {
   Inode& inode = inodes_.GetMutable(slot);
+  if (inode.state == InodeState::kStaged) {
+    for (const TeamId team_id : GetViewingTeams(*inode.detachment)) {
+      indexes_.visible_staging.erase({team_id, slot});
+    }
+  }
   if (inode.state == InodeState::kLinked) {
     entries_.RemoveEntry(slot);
     path_bounds_.RemoveEntry(inode);
@@ -123,6 +133,9 @@ bool InodeTable::IndexInode(InodeSlot slot) {
   if (inode.state == InodeState::kTrashed) {
     indexes_.trash_expiry.insert({detachment.time_unix_ms, slot});
     return indexes_.trash.insert({MakeTrashKey(inode), slot}).second;
+  }
+  for (const TeamId team_id : GetViewingTeams(detachment)) {
+    indexes_.visible_staging.insert({team_id, slot});
   }
   if (inode.name.empty()) {
     return indexes_.session_staging[detachment.session_id].insert(slot).second;

@@ -39,6 +39,8 @@ struct InodeIndexes {
   absl::btree_map<std::pair<TeamId, std::string>, InodeSlot> keyed_staging;
   ExpiryQueue staging_expiry;
   absl::btree_map<SessionId, absl::btree_set<InodeSlot>> session_staging;
+  // Each staging file under its creator, the team that is charged for it, and the administrator.
+  absl::btree_set<std::pair<TeamId, InodeSlot>> visible_staging;
 };
 
 // Where the top of the tree that contains an inode is.

@@ -93,9 +93,9 @@ absl::Status Mutation::Undelete(const proto::Undelete& request) {
   ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
   // A copy, because the resolved path points into it.
   const Detachment entry = *tables_.inodes[slot].detachment;
-  ASSIGN_OR_RETURN(ResolvedPath path,
-                   ResolveWritablePath(request.destination().empty() ? entry.trash_path
-                                                                     : request.destination()));
+  ASSIGN_OR_RETURN(
+      ResolvedPath path,
+      ResolveWritablePath(request.destination().empty() ? entry.path : request.destination()));
   ASSIGN_OR_RETURN(const Destination destination,
                    PlanDestination(std::move(path), slot, /*overwrite=*/false,
                                    /*create_parents=*/true));

@@ -18,7 +18,7 @@ std::string GetFirstKey(const std::string& prefix, const std::string& start_afte
 
 size_t EstimateEntryBytes(const Inode& inode) {
   return inode.name.size() + (inode.attributes ? inode.attributes->size() : 0) +
-         (inode.detachment ? inode.detachment->trash_path.size() : 0);
+         (inode.detachment ? inode.detachment->path.size() : 0);
 }
 
 class Query {
@@ -82,6 +82,20 @@ class Query {
     return absl::OkStatus();
   }
 
+  absl::Status ListUploads(const proto::ListUploads& request) {
+    const auto& files = tables_.inodes.GetIndexes().visible_staging;
+    const auto start_slot = static_cast<InodeSlot>(request.start_after_file_id());
+    for (auto entry = files.upper_bound({caller_, start_slot});
+         entry != files.end() && entry->first == caller_; ++entry) {
+      const Inode& inode = tables_.inodes[entry->second];
+      if (!ReserveEntry(EstimateEntryBytes(inode))) break;
+      proto::UploadEntry& upload = *response_.add_uploads();
+      upload.set_target_path(GetTargetPath(*inode.detachment));
+      FillFileInfo(tables_, caller_, entry->second, *upload.mutable_file());
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status ListTrash(const proto::ListTrash& request) {
     ASSIGN_OR_RETURN(const TrashRange range,
                      ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_READ));
@@ -104,7 +118,7 @@ class Query {
       }
       proto::TrashEntry& output = *response_.add_trash_entries();
       output.set_trash_id(tables_.inodes.GetFileId(slot));
-      output.set_path(inode.detachment->trash_path);
+      output.set_path(inode.detachment->path);
       output.set_deletion_time_unix_ms(inode.detachment->time_unix_ms);
       FillFileInfo(tables_, caller_, slot, *output.mutable_file());
     }
@@ -127,6 +141,12 @@ class Query {
   }
 
  private:
+  std::string GetTargetPath(const Detachment& staging) const {
+    if (!staging.path.empty()) return staging.path;
+    return staging.team_id == kAdministratorTeamId ? "/"
+                                                   : "/" + tables_.teams[staging.team_id].name;
+  }
+
   void SetPageLimit(uint32_t limit) {
     if (limit != 0) remaining_entries_ = std::min<uint32_t>(limit, kMaxPageEntries);
   }
@@ -206,6 +226,8 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::Query
       return query.LookupExtents(request.lookup_extents());
     case Request::kListStagingFiles:
       return query.ListStagingFiles(request.list_staging_files());
+    case Request::kListUploads:
+      return query.ListUploads(request.list_uploads());
     case Request::kListTrash:
       return query.ListTrash(request.list_trash());
     case Request::kListTeams:

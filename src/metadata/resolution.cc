@@ -17,6 +17,15 @@ absl::Status MakeNotFoundError(std::string_view subject) {
   return absl::NotFoundError(absl::StrFormat("%s: no such file or directory", subject));
 }
 
+absl::Status MakeUnknownIdError(const Tables& tables, const proto::FileReference& reference) {
+  if (!tables.cluster.HasFeatureLevel(kFeatureLevel2))
+    return MakeNotFoundError(DescribeFile(reference));
+  return absl::NotFoundError(absl::StrFormat(
+      "%s: no such file or directory: it was purged, or its upload was aborted, has expired or was "
+      "taken over by a later attempt",
+      DescribeFile(reference)));
+}
+
 // Resolves the first component only, which determines the owner.
 absl::StatusOr<ResolvedPath> ResolveOwner(const Tables& tables, TeamId caller,
                                           std::string_view path, proto::AccessLevel level) {
@@ -40,12 +49,12 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
                                            const proto::FileReference& reference,
                                            proto::AccessLevel level) {
   const std::optional<InodeSlot> slot = tables.inodes.FindInode(reference.file_id());
-  if (!slot) return MakeNotFoundError(DescribeFile(reference));
+  if (!slot) return MakeUnknownIdError(tables, reference);
   if (const Inode& inode = tables.inodes[*slot]; !inode.IsDirectory()) {
     tables.extents.PrefetchLastSegment(inode.GetFile().extents);
   }
   const InodeLocation location = tables.inodes.LocateInode(*slot);
-  if (location.state == InodeState::kReleased) return MakeNotFoundError(DescribeFile(reference));
+  if (location.state == InodeState::kReleased) return MakeUnknownIdError(tables, reference);
 
   const bool is_public = *slot == kRootSlot && level == proto::ACCESS_LEVEL_READ;
   // An unfinished upload is hidden from grantees other than its creator.

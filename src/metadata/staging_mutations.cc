@@ -15,9 +15,10 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   }
   ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
   const InodeIndexes& indexes = tables_.inodes.GetIndexes();
+  const bool has_level_2 = tables_.cluster.HasFeatureLevel(kFeatureLevel2);
   if (const auto entry = indexes.keyed_staging.find({caller_, request.key()});
       entry != indexes.keyed_staging.end()) {
-    const InodeSlot slot = entry->second;
+    const InodeSlot slot = has_level_2 ? tree_.ReissueStagingFile(entry->second) : entry->second;
     tree_.TouchStagingFile(slot);
     SetResultFile(slot);
     return absl::OkStatus();
@@ -37,6 +38,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   tree_.ModifyInode(slot).attributes = std::move(attributes);
   tree_.StageFile(slot, request.key(),
                   {.team_id = team_id,
+                   .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
                    .creator_team_id = caller_,
                    .session_id = request.key().empty() ? session_id_ : 0});
   SetResultFile(slot);
@@ -60,7 +62,9 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
   ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
   const bool is_charged = publication.destination.path.team_id == file.team_id;
   RETURN_IF_ERROR(CheckQuota(publication.destination, is_charged ? Usage() : inode.GetUsage()));
-  PublishFile(file.slot, publication);
+  // Writers in other sessions may still hold the id of a file with a key.
+  const bool needs_new_id = !inode.name.empty() && tables_.cluster.HasFeatureLevel(kFeatureLevel2);
+  PublishFile(needs_new_id ? tree_.ReissueStagingFile(file.slot) : file.slot, publication);
   return absl::OkStatus();
 }
 

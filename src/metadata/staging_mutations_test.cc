@@ -11,6 +11,28 @@ class StagingTest : public StateFixture {
         StrFormat("publish_staging_file {file_id: %d expected_size: %d target {path: '/f' %s}}",
                   file_id, size, options));
   }
+
+  void RaiseFeatureLevel() { ApplyText("cluster {raise_feature_level {feature_level: 2}}"); }
+
+  void ExpectWritesRefused(FileId file_id) {
+    const std::string file = StrFormat("file {file_id: %d}", file_id);
+    EXPECT_THAT(CommitData(file + " write_at {}", 5), HasCode(StatusCode::kNotFound));
+    EXPECT_THAT(Mutate("truncate {" + file + "}"), HasCode(StatusCode::kNotFound));
+    EXPECT_THAT(PublishFile(file_id, 10, "overwrite: true"), HasCode(StatusCode::kNotFound));
+    // Unknown ids are ignored.
+    EXPECT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", file_id)));
+  }
+
+  // Makes `team` the current client.
+  std::vector<std::string> ListUploadTargets(const std::string& team, FileId start_after = 0) {
+    SelectClient(team);
+    const proto::QueryResponse response =
+        Query(StrFormat("list_uploads {start_after_file_id: %d}", start_after)).value();
+    std::vector<std::string> paths;
+    for (const proto::UploadEntry& upload : response.uploads())
+      paths.push_back(upload.target_path());
+    return paths;
+  }
 };
 
 TEST_F(StagingTest, FileAppearsOnlyWhenCompleteAndPublished) {
@@ -67,6 +89,55 @@ TEST_F(StagingTest, PartsCanBeConcatenatedAtTheQuota) {
                              first_id, second_id)));
   EXPECT_OK(PublishFile(first_id, 30));
   EXPECT_THAT(QueryNames("list_staging_files {}"), IsEmpty());
+}
+
+TEST_F(StagingTest, FeatureLevel1KeepsTheIdOfAResumedAndPublishedFile) {
+  const FileId file_id = StageFile("/f", 10, "key");
+  EXPECT_EQ(StageFile("/f", 10, "key"), file_id);
+  EXPECT_EQ(PublishFile(file_id, 10).value().file().file_id(), file_id);
+}
+
+TEST_F(StagingTest, ResumptionKeepsTheContentAndRefusesTheEarlierWriter) {
+  const FileId old_id = StageFile("/f", 10, "key");
+  RaiseFeatureLevel();
+  ASSERT_OK(Mutate("set_quota {team: 'admin' max_bytes: 10 max_files: 1}"));
+
+  ASSERT_OK_AND_ASSIGN(const auto resumed,
+                       Mutate("create_staging_file {target {path: '/f'} key: 'key'}"));
+
+  ExpectWritesRefused(old_id);
+  EXPECT_OK(PublishFile(resumed.file().file_id(), 10));
+}
+
+TEST_F(StagingTest, PublicationRefusesTheWritersThatShareAKey) {
+  const FileId file_id = StageFile("/f", 10, "key");
+  RaiseFeatureLevel();
+
+  ASSERT_OK_AND_ASSIGN(const auto published, PublishFile(file_id, 10));
+
+  ExpectWritesRefused(file_id);
+  FinishMaintenance();
+  EXPECT_EQ(GetFileInfo("/f").value().version(), published.file().version());
+  EXPECT_EQ(LookUpFileId(published.file().file_id()).value().extents_size(), 1);
+}
+
+TEST_F(StagingTest, UploadsAreListedForTheirCreatorTheChargedTeamAndTheAdministrator) {
+  for (const char* team : {"a", "b", "c"}) AddTeam(team);
+  SelectClient("a");
+  StageFile("/a/level1", 1, "old");
+  RaiseFeatureLevel();
+  ASSERT_OK(Mutate("set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}"));
+  SelectClient("b");
+  const FileId granted_id = StageFile("/a/granted", 1);
+  StageFile("/b/own", 1, "key");
+
+  EXPECT_THAT(ListUploadTargets("admin"), ElementsAre("/a", "/a/granted", "/b/own"));
+  EXPECT_THAT(ListUploadTargets("admin", granted_id), ElementsAre("/b/own"));
+  EXPECT_THAT(ListUploadTargets("b"), ElementsAre("/a/granted", "/b/own"));
+  EXPECT_THAT(ListUploadTargets("c"), IsEmpty());
+  EXPECT_THAT(ListUploadTargets("a"), ElementsAre("/a", "/a/granted"));
+  ASSERT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", granted_id)));
+  EXPECT_THAT(ListUploadTargets("admin"), ElementsAre("/a", "/b/own"));
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
     proto::StoredInode::Detachment& detachment = *stored.mutable_detachment();
     detachment.set_team_id(inode.detachment->team_id);
     detachment.set_time_unix_ms(inode.detachment->time_unix_ms);
-    detachment.set_trash_path(inode.detachment->trash_path);
+    detachment.set_trash_path(inode.detachment->path);
     detachment.set_creator_team_id(inode.detachment->creator_team_id);
     detachment.set_session_id(inode.detachment->session_id);
   }
