@@ -21,7 +21,10 @@ void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
     disk->monitor.ExportMetrics();
-    if (disk->monitor.HasFailed()) continue;
+    if (disk->monitor.HasFailed()) {
+      if (disk->monitor.CheckResponsive().ok()) heartbeat.add_source_only_disk_ids(disk->id);
+      continue;
+    }
     proto::DiskHealth& health = *heartbeat.add_disks();
     health = disk->monitor.GetHealth();
     health.set_disk_id(disk->id);

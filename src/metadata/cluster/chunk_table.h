@@ -34,6 +34,7 @@ struct Replica {
 };
 
 using ReplicaList = absl::InlinedVector<Replica, kReplicaCount + 1>;
+using DiskList = absl::InlinedVector<DiskIndex, kReplicaCount + 1>;
 
 struct ChunkRecord {
   // The total length of the extents that refer to the chunk, which serves as its reference count.

@@ -26,12 +26,14 @@ void ClusterState::EndCommand() {
         backup_holds_.IsHeld(chunk_id)) {
       continue;
     }
-    for (const Replica& replica : chunks_.GetReplicas(chunk_id)) {
-      const bool is_stored = replica.state != ReplicaState::kMissing;
-      ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? record->length : 0);
-    }
+    const uint32_t length = record->length;
+    const ReplicaList replicas = chunks_.GetReplicas(chunk_id);
     unconfirmed_chunks_.erase(chunk_id);
     chunks_.RemoveChunk(chunk_id);
+    for (const Replica& replica : replicas) {
+      const bool is_stored = replica.state != ReplicaState::kMissing;
+      ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? length : 0);
+    }
     NotifyChunkChanged(chunk_id);
   }
   collection_candidates_.clear();
@@ -219,6 +221,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   repair_tasks_.clear();
   repair_targets_.clear();
   pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());
+  unlisted_replicas_.clear();
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     DiskRecord disk = servers_.GetDisk(index);
     disk.is_reconciled = false;

@@ -64,6 +64,9 @@ class ClusterState {
   // proto/cluster.proto describes each operation.
   absl::Status ApplyCommand(const proto::ClusterCommand& command);
 
+  // Returns the error with which ApplyCommand() would refuse `command`.
+  absl::Status ValidateRegistration(const proto::RegisterServer& command) const;
+
   // Creates one open chunk of `owner` for each of up to `max_count` placements whose disks are
   // still writable and in three racks. Returns Unavailable if there is none, or if the session has
   // too many open chunks.
@@ -124,6 +127,10 @@ class ClusterState {
     return pending_deletions_.GetPage(disk_index);
   }
 
+  // Returns the disks with a pending deletion of `chunk_id`, which must exist. They may hold
+  // replicas that were trimmed or that a listing found, and that the chunk table does not list.
+  DiskList FindUnlistedReplicas(ChunkId chunk_id) const;
+
   // `observer` may be null. It is not part of a snapshot, and is lost when one is installed.
   void SetObserver(ClusterObserver* observer) { observer_ = observer; }
 
@@ -136,7 +143,6 @@ class ClusterState {
  private:
   absl::Status StartEpoch(const proto::StartEpoch& command);
   absl::Status RegisterServer(const proto::RegisterServer& command);
-  absl::Status ValidateRegistration(const proto::RegisterServer& command) const;
   absl::Status DeclareServerDead(const proto::DeclareServerDead& command);
   absl::Status MarkDiskReconciled(const proto::MarkDiskReconciled& command);
   absl::Status SetDraining(const proto::SetDraining& command);
@@ -164,6 +170,9 @@ class ClusterState {
   void SealChunksOnDisk(DiskIndex disk_index);
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
   void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length);
+  void PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index, PendingDeletion deletion);
+  void ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index);
+  void MarkRackChanges(const proto::RegisterServer& command);
   void UpdateServer(ServerIndex server_index, ServerRecord server);
   void UpdateDisk(DiskIndex disk_index, DiskRecord disk);
   void NotifyChunkChanged(ChunkId chunk_id);
@@ -186,6 +195,8 @@ class ClusterState {
   // Derived from open_chunks_ and repair_tasks_.
   absl::btree_map<SessionId, absl::btree_set<ChunkId>> session_chunks_;
   absl::btree_set<std::pair<ChunkId, DiskIndex>> repair_targets_;
+  // Derived: the pending deletions whose chunk existed when they were scheduled or loaded.
+  absl::btree_set<std::pair<ChunkId, DiskIndex>> unlisted_replicas_;
 
   // Valid during one command.
   LogIndex log_index_ = 0;

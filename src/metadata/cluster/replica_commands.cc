@@ -35,7 +35,7 @@ absl::Status ClusterState::StartRepair(const proto::StartRepair& command) {
     // A deletion that is already under way cannot remove the new replica, whose placement index is
     // higher.
     if (GetPendingDeletions(destination).contains(chunk_id)) {
-      pending_deletions_.GetMutablePage(destination).erase(chunk_id);
+      ErasePendingDeletion(chunk_id, destination);
     }
   }
   repair_tasks_[log_index_] = std::move(task);
@@ -52,13 +52,13 @@ absl::Status ClusterState::FinishRepair(const proto::FinishRepair& command) {
   // reconciliation that followed did not look for it.
   const bool has_restarted =
       servers_.GetServerOfDisk(destination).registration_log_index > command.task_id();
-  const absl::btree_set<ChunkId> repaired_chunk_ids(command.repaired_chunk_ids().begin(),
-                                                    command.repaired_chunk_ids().end());
+  absl::btree_map<ChunkId, ReplicaState> new_states;
+  for (const ChunkId id : command.partial_chunk_ids()) new_states[id] = ReplicaState::kDamaged;
+  for (const ChunkId id : command.repaired_chunk_ids()) new_states[id] = ReplicaState::kGood;
   for (const ChunkId chunk_id : task.chunk_ids()) {
     repair_targets_.erase({chunk_id, destination});
-    if (!has_restarted && repaired_chunk_ids.contains(chunk_id) &&
-        chunks_.FindChunk(chunk_id) != nullptr) {
-      SetReplicaState(chunk_id, destination, ReplicaState::kGood);
+    if (!has_restarted && new_states.contains(chunk_id) && chunks_.FindChunk(chunk_id) != nullptr) {
+      SetReplicaState(chunk_id, destination, new_states[chunk_id]);
       continue;
     }
     if (!chunks_.FindReplica(chunk_id, destination)) ScheduleDeletion(chunk_id, destination, 0);
@@ -103,6 +103,7 @@ absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {
     }
     if (chunks_.WasIssued(chunk_id, epoch_)) {
       ScheduleDeletion(chunk_id, disk_index, 0);
+      if (chunks_.FindChunk(chunk_id) != nullptr) NotifyChunkChanged(chunk_id);
     } else if (chunks_.FindChunk(chunk_id) != nullptr) {
       SetReplicaState(chunk_id, disk_index, ReplicaState::kDamaged);
     }
@@ -112,11 +113,11 @@ absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {
 
 absl::Status ClusterState::CompleteDeletions(const proto::CompleteDeletions& command) {
   ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
-  PendingDeletions& deletions = pending_deletions_.GetMutablePage(disk_index);
   for (const ChunkId chunk_id : command.chunk_ids()) {
+    const PendingDeletions& deletions = GetPendingDeletions(disk_index);
     const auto deletion = deletions.find(chunk_id);
     if (deletion != deletions.end() && deletion->second.log_index <= command.through_log_index()) {
-      deletions.erase(deletion);
+      ErasePendingDeletion(chunk_id, disk_index);
     }
   }
   return absl::OkStatus();
@@ -133,8 +134,28 @@ void ClusterState::SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, Repli
 }
 
 void ClusterState::ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length) {
-  pending_deletions_.GetMutablePage(disk_index)[chunk_id] = {log_index_, length};
+  PutPendingDeletion(chunk_id, disk_index, {log_index_, length});
   if (observer_ != nullptr) observer_->OnDeletionScheduled(disk_index);
+}
+
+void ClusterState::PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index,
+                                      PendingDeletion deletion) {
+  pending_deletions_.GetMutablePage(disk_index)[chunk_id] = deletion;
+  if (chunks_.FindChunk(chunk_id) != nullptr) unlisted_replicas_.emplace(chunk_id, disk_index);
+}
+
+void ClusterState::ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index) {
+  pending_deletions_.GetMutablePage(disk_index).erase(chunk_id);
+  unlisted_replicas_.erase({chunk_id, disk_index});
+}
+
+DiskList ClusterState::FindUnlistedReplicas(ChunkId chunk_id) const {
+  DiskList disks;
+  for (auto entry = unlisted_replicas_.lower_bound({chunk_id, 0});
+       entry != unlisted_replicas_.end() && entry->first == chunk_id; ++entry) {
+    disks.push_back(entry->second);
+  }
+  return disks;
 }
 
 }  // namespace rackfs

@@ -10,6 +10,22 @@ namespace {
 // Replica::disk_index has 24 bits.
 constexpr size_t kMaxDiskCount = size_t{1} << 24;
 
+// Returns the disks with replicas that `command` would move to another rack.
+std::vector<DiskIndex> ListRackChanges(const ServerTable& servers, const ChunkTable& chunks,
+                                       const proto::RegisterServer& command) {
+  std::vector<DiskIndex> disks;
+  if (const auto index = servers.FindServer(command.name()))
+    disks = servers.GetServer(*index).disks;
+  for (const proto::RegisterServer::Disk& disk : command.disks()) {
+    if (const auto index = servers.FindDisk(disk.disk_id())) disks.push_back(*index);
+  }
+  std::erase_if(disks, [&](DiskIndex disk) {
+    return servers.GetServerOfDisk(disk).rack == command.rack() ||
+           chunks.GetInventory(disk).slots.empty();
+  });
+  return disks;
+}
+
 }  // namespace
 
 absl::Status ClusterState::ValidateRegistration(const proto::RegisterServer& command) const {
@@ -18,13 +34,9 @@ absl::Status ClusterState::ValidateRegistration(const proto::RegisterServer& com
     return absl::InvalidArgumentError("registration has no name, no rack or too many disks");
   }
   const std::optional<ServerIndex> server_index = servers_.FindServer(command.name());
-  std::vector<DiskIndex> affected_disks;
-  if (server_index) affected_disks = servers_.GetServer(*server_index).disks;
-
   absl::btree_set<DiskId> disk_ids;
   for (const proto::RegisterServer::Disk& disk : command.disks()) {
     const std::optional<DiskIndex> disk_index = servers_.FindDisk(disk.disk_id());
-    if (disk_index) affected_disks.push_back(*disk_index);
     const bool is_used_elsewhere = disk_index && servers_.IsDiskAvailable(*disk_index) &&
                                    servers_.GetDisk(*disk_index).server_index != server_index;
     if (!disk_ids.insert(disk.disk_id()).second || is_used_elsewhere) {
@@ -33,20 +45,27 @@ absl::Status ClusterState::ValidateRegistration(const proto::RegisterServer& com
                           command.name(), disk.path(), disk.disk_id()));
     }
   }
-  for (const DiskIndex disk_index : affected_disks) {
-    const std::string& rack = servers_.GetServerOfDisk(disk_index).rack;
-    if (rack != command.rack() && !chunks_.GetInventory(disk_index).slots.empty()) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "a disk with replicas must be drained before it changes rack: server=%s path=%s "
-          "registered_rack=%s new_rack=%s",
-          command.name(), servers_.GetDisk(disk_index).path, rack, command.rack()));
-    }
+  if (HasFeatureLevel(kFeatureLevel2)) return absl::OkStatus();
+  const std::vector<DiskIndex> moved_disks = ListRackChanges(servers_, chunks_, command);
+  if (moved_disks.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "a disk with replicas must be drained before it changes rack: server=%s path=%s "
+      "registered_rack=%s new_rack=%s",
+      command.name(), servers_.GetDisk(moved_disks[0]).path,
+      servers_.GetServerOfDisk(moved_disks[0]).rack, command.rack()));
+}
+
+void ClusterState::MarkRackChanges(const proto::RegisterServer& command) {
+  for (const DiskIndex disk_index : ListRackChanges(servers_, chunks_, command)) {
+    DiskRecord disk = servers_.GetDisk(disk_index);
+    disk.has_changed_rack = true;
+    UpdateDisk(disk_index, std::move(disk));
   }
-  return absl::OkStatus();
 }
 
 absl::Status ClusterState::RegisterServer(const proto::RegisterServer& command) {
   RETURN_IF_ERROR(ValidateRegistration(command));
+  MarkRackChanges(command);
   const std::optional<ServerIndex> known_index = servers_.FindServer(command.name());
   const ServerIndex server_index = known_index.value_or(servers_.GetServerCount());
   UpdateServer(server_index,

@@ -55,6 +55,8 @@ struct DiskRecord {
   // Its inventory has been compared with the chunk table since the latest registration.
   bool is_reconciled = false;
   bool is_draining = false;
+  // It has moved to another rack with replicas, which may share that rack with others.
+  bool has_changed_rack = false;
   ScrubProgress scrub;
 };
 

@@ -56,6 +56,7 @@ absl::Status LoadServersAndDisks(const Record& record, ServerTable& servers) {
                      .is_failed = disk.is_failed(),
                      .is_reconciled = disk.is_reconciled(),
                      .is_draining = disk.is_draining(),
+                     .has_changed_rack = disk.has_changed_rack(),
                      .scrub = {disk.scrub_cursor_chunk_id(), disk.scrub_pass_start_unix_ms(),
                                disk.previous_scrub_pass_start_unix_ms()}});
   }
@@ -137,8 +138,8 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   }
   for (const Record::PendingDeletion& deletion : record.pending_deletions()) {
     if (deletion.disk_index() >= servers_.GetDiskCount()) return MakeMalformedError("deletion");
-    pending_deletions_.GetMutablePage(deletion.disk_index())[deletion.chunk_id()] = {
-        deletion.log_index(), deletion.length()};
+    PutPendingDeletion(deletion.chunk_id(), deletion.disk_index(),
+                       {deletion.log_index(), deletion.length()});
   }
   for (const Record::BackupHold& hold : record.backup_holds()) {
     backup_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});

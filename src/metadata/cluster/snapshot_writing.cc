@@ -28,6 +28,7 @@ void EncodeDisk(const DiskRecord& disk, Record::Disk& output) {
   output.set_is_failed(disk.is_failed);
   output.set_is_reconciled(disk.is_reconciled);
   output.set_is_draining(disk.is_draining);
+  output.set_has_changed_rack(disk.has_changed_rack);
   output.set_scrub_cursor_chunk_id(disk.scrub.cursor_chunk_id);
   output.set_scrub_pass_start_unix_ms(disk.scrub.pass_start_unix_ms);
   output.set_previous_scrub_pass_start_unix_ms(disk.scrub.previous_pass_start_unix_ms);

@@ -3,14 +3,10 @@
 #include <cstdint>
 #include <vector>
 
-#include <absl/container/inlined_vector.h>
-
-#include "common/constants.h"
+#include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/server_table.h"
 
 namespace rackfs {
-
-using DiskList = absl::InlinedVector<DiskIndex, kReplicaCount + 1>;
 
 // Ordered from best to worst.
 enum class DiskCondition : uint8_t {
@@ -34,6 +30,8 @@ struct DiskView {
   DiskCondition condition = DiskCondition::kHealthy;
   // A request to the disk may succeed. Implied by kHealthy.
   bool is_reachable = true;
+  // The disk has failed, but its server still answers fetches from it.
+  bool is_source_only = false;
   bool is_draining = false;
   bool is_full = false;
   // Zero if unknown.
@@ -44,6 +42,7 @@ struct DiskView {
   // Open chunks and queued requests.
   uint32_t load = 0;
 
+  bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
   bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }
   bool IsWritable() const { return IsInService() && !is_full; }
@@ -55,7 +54,8 @@ struct DiskView {
   // True if the replicas of a disk count the same under both views.
   bool HasSameState(const DiskView& other) const {
     return condition == other.condition && is_reachable == other.is_reachable &&
-           is_draining == other.is_draining && rack == other.rack;
+           is_source_only == other.is_source_only && is_draining == other.is_draining &&
+           rack == other.rack;
   }
 };
 
@@ -70,6 +70,7 @@ class DiskCatalog {
 
   size_t GetDiskCount() const { return disks_.size(); }
   const DiskView& GetDisk(DiskIndex index) const { return disks_[index]; }
+  const std::vector<DiskView>& GetDisks() const { return disks_; }
 
   // These three are sorted.
   const std::vector<DiskIndex>& GetWritableDisks() const { return writable_disks_; }

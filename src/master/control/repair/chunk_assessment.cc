@@ -1,6 +1,7 @@
 #include "master/control/repair/chunk_assessment.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace rackfs {
 namespace {
@@ -8,8 +9,13 @@ namespace {
 class Assessor {
  public:
   Assessor(const ReplicaList& replicas, std::span<const DiskView> disks,
-           const RepairHistory& history, std::optional<ReplicaMove> move)
-      : replicas_(replicas), disks_(disks), history_(history), move_(move) {}
+           const RepairHistory& history, std::optional<ReplicaMove> move,
+           const DiskList& unlisted_disks)
+      : replicas_(replicas),
+        disks_(disks),
+        history_(history),
+        move_(move),
+        unlisted_disks_(unlisted_disks) {}
 
   ChunkAssessment Assess() const {
     ChunkAssessment assessment = {.request = PlanNextStep()};
@@ -99,9 +105,12 @@ class Assessor {
       // Includes replicas marked missing: a transient fault may have hidden them.
       request.needs_all_sources = true;
       request.sources = SelectDisks(
-          [](ReplicaState /*state*/, const DiskView& view) { return view.is_reachable; });
+          [](ReplicaState /*state*/, const DiskView& view) { return view.IsReadable(); });
+      std::ranges::copy_if(unlisted_disks_, std::back_inserter(request.sources),
+                           [&](DiskIndex disk) { return disks_[disk].IsReadable(); });
     }
     if (request.sources.empty()) return std::nullopt;
+    if (history_.allows_partial_copy) PlanPartialCopy(request);
 
     // Repair in place preserves the copyset and reuses intact blocks. Every third attempt tries
     // another disk.
@@ -116,6 +125,17 @@ class Assessor {
     std::ranges::sort(request.sources);
     std::ranges::sort(request.kept_disks);
     return request;
+  }
+
+  // While no replica is whole, damaged ones are kept until they are in three racks.
+  void PlanPartialCopy(RepairRequest& request) const {
+    if (CountGoodRacks(DiskCondition::kHealthy) > 0) return;
+    DiskList holders = SelectDisks([](ReplicaState state, const DiskView& view) {
+      return state != ReplicaState::kMissing && view.IsMember();
+    });
+    if (SelectFirstOfEachRack(holders).size() >= kReplicaCount) return;
+    request.allows_partial_copy = true;
+    request.kept_disks = std::move(holders);
   }
 
   // Keeps the oldest replicas, which restores the original copyset when a server returns.
@@ -158,21 +178,25 @@ class Assessor {
   const std::span<const DiskView> disks_;
   const RepairHistory& history_;
   const std::optional<ReplicaMove> move_;
+  const DiskList& unlisted_disks_;
 };
 
 }  // namespace
 
 bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks) {
+  const auto get_rack = [&](const Replica& replica) { return disks[replica.disk_index].rack; };
   return replicas.size() == kReplicaCount &&
          std::ranges::all_of(replicas, [&](const Replica& replica) {
-           return replica.state == ReplicaState::kGood && disks[replica.disk_index].IsInService();
+           return replica.state == ReplicaState::kGood && disks[replica.disk_index].IsInService() &&
+                  std::ranges::count(replicas, get_rack(replica), get_rack) == 1;
          });
 }
 
 ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
-                            const RepairHistory& history, std::optional<ReplicaMove> move) {
+                            const RepairHistory& history, std::optional<ReplicaMove> move,
+                            const DiskList& unlisted_disks) {
   if (!move && HasOrdinaryReplicas(replicas, disks)) return {};
-  return Assessor(replicas, disks, history, move).Assess();
+  return Assessor(replicas, disks, history, move, unlisted_disks).Assess();
 }
 
 }  // namespace rackfs

@@ -23,6 +23,8 @@ struct RepairRequest {
   // Sorted and not empty. Any one suffices, unless `needs_all_sources` is set.
   DiskList sources;
   bool needs_all_sources = false;
+  // Some block was intact nowhere, so the destination is to store all others.
+  bool allows_partial_copy = false;
   // Sorted. The destination must be outside their racks.
   DiskList kept_disks;
   // Used if it is writable.
@@ -41,6 +43,8 @@ struct RepairHistory {
   std::optional<DiskIndex> failed_destination;
   // The sources of the latest attempt could not supply some block.
   bool has_unreadable_block = false;
+  // In addition, the feature level can record a replica with gaps.
+  bool allows_partial_copy = false;
 };
 
 // A replica that the rebalancer wants on another disk.
@@ -60,11 +64,13 @@ struct ChunkAssessment {
 };
 
 // `disks` is indexed by DiskIndex. Returns true for exactly three good replicas on disks in
-// service, which are always in three racks.
+// service in three racks.
 bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks);
 
+// `unlisted_disks` may hold further replicas, which are sources and never count.
 ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
                             const RepairHistory& history = {},
-                            std::optional<ReplicaMove> move = std::nullopt);
+                            std::optional<ReplicaMove> move = std::nullopt,
+                            const DiskList& unlisted_disks = {});
 
 }  // namespace rackfs

@@ -35,7 +35,10 @@ RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
 
 void RedundancyTracker::Start() {
   for (DiskIndex disk = 0; disk < assessed_disks_.size(); ++disk) {
-    if (context_.GetChunks().GetInventory(disk).bad_slots.empty()) continue;
+    if (context_.GetChunks().GetInventory(disk).bad_slots.empty() &&
+        !context_.GetServers().GetDisk(disk).has_changed_rack) {
+      continue;
+    }
     unassessed_disks_.insert(disk);
     ScheduleWalk(disk);
   }
@@ -71,8 +74,12 @@ void RedundancyTracker::ExamineDisk(DiskIndex disk) {
   if (disk >= assessed_disks_.size()) assessed_disks_.resize(disk + 1);
   const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
   DiskView& assessed_view = assessed_disks_[disk];
-  assessed_view.rack = catalog.GetDisk(disk).rack;
-  if (inventory.slots.empty()) assessed_view = catalog.GetDisk(disk);
+  if (!context_.GetServers().GetDisk(disk).has_changed_rack) {
+    assessed_view.rack = catalog.GetDisk(disk).rack;
+  }
+  if (inventory.slots.empty() && context_.GetState().GetPendingDeletions(disk).empty()) {
+    assessed_view = catalog.GetDisk(disk);
+  }
   if (!assessed_view.HasSameState(catalog.GetDisk(disk))) ScheduleWalk(disk);
 }
 
@@ -93,15 +100,19 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   moves_.erase(chunk_id);
   Backoff& backoff = backoffs_[chunk_id];
   RepairHistory& history = backoff.history;
-  const bool is_unreadable = outcome == proto::REPLICA_OUTCOME_DAMAGED;
+  const bool is_partial = outcome == proto::REPLICA_OUTCOME_PARTIAL;
+  if (is_partial) backoff.delays = {};
+  const bool is_unreadable = is_partial || outcome == proto::REPLICA_OUTCOME_DAMAGED;
   history.failed_destination = is_unreadable ? std::nullopt : destination;
   history.has_unreadable_block |= is_unreadable;
+  history.allows_partial_copy =
+      history.has_unreadable_block && context_.GetState().HasFeatureLevel(kFeatureLevel2);
   ++history.failure_count;
   const Duration delay =
       backoff.delays.AdvanceDelay(kMinBackoff, is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
   backoff_timers_.erase({backoff.end_time, chunk_id});
   backoff.end_time = context_.GetTime() + delay;
-  backoff.reachable_disks = ListReachableDisks(chunk_id);
+  backoff.disks = ListChunkDisks(chunk_id);
   backoff_timers_.emplace(backoff.end_time, chunk_id);
 }
 
@@ -188,6 +199,7 @@ void RedundancyTracker::StartNextWalk() {
 }
 
 size_t RedundancyTracker::ContinueWalk(size_t max_count) {
+  if (walk_->next_deletion) return ContinueDeletionWalk(max_count);
   const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(walk_->disk).slots;
   size_t count = 0;
   const auto first_slot = slots.lower_bound(walk_->next_slot);
@@ -199,9 +211,24 @@ size_t RedundancyTracker::ContinueWalk(size_t max_count) {
     RefreshChunk(context_.GetChunks().GetChunkId(visited_slot));
   }
   if (slot == slots.end()) {
-    walk_.reset();
+    walk_->next_deletion = 0;
   } else {
     walk_->next_slot = *slot;
+  }
+  return count;
+}
+
+size_t RedundancyTracker::ContinueDeletionWalk(size_t max_count) {
+  const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(walk_->disk);
+  size_t count = 0;
+  auto deletion = deletions.lower_bound(*walk_->next_deletion);
+  for (; deletion != deletions.end() && count < max_count; ++deletion, ++count) {
+    if (context_.GetChunks().FindChunk(deletion->first) != nullptr) RefreshChunk(deletion->first);
+  }
+  if (deletion == deletions.end()) {
+    walk_.reset();
+  } else {
+    walk_->next_deletion = deletion->first;
   }
   return count;
 }
@@ -218,8 +245,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   }
 
   auto backoff = backoffs_.find(chunk_id);
-  if (backoff != backoffs_.end() &&
-      backoff->second.reachable_disks != ListReachableDisks(chunk_id)) {
+  if (backoff != backoffs_.end() && backoff->second.disks != ListChunkDisks(chunk_id)) {
     ForgetBackoff(chunk_id);
     backoff = backoffs_.end();
   }
@@ -227,7 +253,8 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   ChunkAssessment assessment =
       AssessChunk(chunks.GetReplicas(chunk_id), assessed_disks_,
                   backoff == backoffs_.end() ? RepairHistory() : backoff->second.history,
-                  move == moves_.end() ? std::nullopt : std::optional(move->second));
+                  move == moves_.end() ? std::nullopt : std::optional(move->second),
+                  context_.GetState().FindUnlistedReplicas(chunk_id));
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
   if (!record->is_sealed) assessment.request.reset();
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
@@ -281,11 +308,15 @@ void RedundancyTracker::ForgetBackoff(ChunkId chunk_id) {
   }
 }
 
-DiskList RedundancyTracker::ListReachableDisks(ChunkId chunk_id) const {
-  DiskList disks;
+RedundancyTracker::ChunkDisks RedundancyTracker::ListChunkDisks(ChunkId chunk_id) const {
+  ChunkDisks disks;
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
-    if (assessed_disks_[replica.disk_index].is_reachable)
-      disks.push_back(DiskIndex{replica.disk_index});
+    const DiskIndex disk = replica.disk_index;
+    if (assessed_disks_[disk].IsReadable()) disks.readable_disks.push_back(disk);
+    if (assessed_disks_[disk].IsMember()) disks.member_disks.push_back(disk);
+  }
+  for (const DiskIndex disk : context_.GetState().FindUnlistedReplicas(chunk_id)) {
+    if (assessed_disks_[disk].IsReadable()) disks.readable_disks.push_back(disk);
   }
   return disks;
 }
@@ -293,7 +324,9 @@ DiskList RedundancyTracker::ListReachableDisks(ChunkId chunk_id) const {
 uint64_t RedundancyTracker::CountPossiblyDegradedChunks(DiskIndex disk) const {
   const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
   const bool is_healthy = context_.GetCatalog().GetDisk(disk).condition == DiskCondition::kHealthy;
-  return is_healthy ? inventory.bad_slots.size() : inventory.slots.size();
+  return is_healthy && !context_.GetServers().GetDisk(disk).has_changed_rack
+             ? inventory.bad_slots.size()
+             : inventory.slots.size();
 }
 
 }  // namespace rackfs

@@ -58,17 +58,27 @@ class RedundancyTracker {
  private:
   static constexpr size_t kSlotsPerPage = 1 << 16;
 
+  // The disks of a chunk that determine whether another attempt can achieve more.
+  struct ChunkDisks {
+    DiskList readable_disks;
+    DiskList member_disks;
+
+    bool operator==(const ChunkDisks&) const = default;
+  };
+
   struct Backoff {
     ExponentialBackoff delays;
     RepairHistory history;
     TimePoint end_time;
-    // The reachable replicas at the time of the failure. A change ends the backoff.
-    DiskList reachable_disks;
+    // As of the failure. A change ends the backoff.
+    ChunkDisks disks;
   };
 
+  // Visits the listed replicas of a disk, and then its pending deletions.
   struct Walk {
     DiskIndex disk = 0;
     ChunkSlot next_slot = 0;
+    std::optional<ChunkId> next_deletion;
     bool is_deferred = false;
   };
 
@@ -79,12 +89,13 @@ class RedundancyTracker {
   void ScheduleWalk(DiskIndex disk);
   void StartNextWalk();
   size_t ContinueWalk(size_t max_count);
+  size_t ContinueDeletionWalk(size_t max_count);
   void RefreshChunk(ChunkId chunk_id);
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
   void ForgetBackoff(ChunkId chunk_id);
-  DiskList ListReachableDisks(ChunkId chunk_id) const;
+  ChunkDisks ListChunkDisks(ChunkId chunk_id) const;
   uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;
 
   LeaderContext& context_;
