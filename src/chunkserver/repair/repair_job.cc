@@ -41,24 +41,26 @@ struct RepairJob::Copy {
   absl::Status status;
 };
 
-RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
-                     const proto::RepairReplicasRequest& request, TimePoint deadline)
+RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
+                     TimePoint deadline)
     : server_(server),
       disk_(disk),
-      request_(request),
+      request_(std::move(request)),
       deadline_(deadline),
-      request_limiter_(server.runtime, GetRepairRateLimit(server.options.settings,
-                                                          request.bytes_per_second() +
-                                                              request.headroom_bytes_per_second())),
+      request_limiter_(
+          server.runtime,
+          GetRepairRateLimit(server.options.settings,
+                             request_.bytes_per_second() + request_.headroom_bytes_per_second())),
       // A slow request gets small records, so that it holds little of the buffer budget.
       record_bytes_(std::min(
           disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
-          std::clamp(std::bit_floor(request.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
+          std::clamp(std::bit_floor(request_.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
       piece_bytes_(std::min({record_bytes_, ChoosePieceBytes(request_limiter_),
                              ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
-      fetch_mutex_(server.runtime, 1) {
-  for (const proto::ReplicaLocation& location : request.sources()) {
+      fetch_mutex_(server.runtime, 1),
+      state_change_(server.runtime) {
+  for (const proto::ReplicaLocation& location : request_.sources()) {
     remote_sources_.push_back({location});
   }
 }
@@ -66,7 +68,7 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk,
 Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const Semaphore::Permit slots = co_await chunk_slots_.Acquire(
       std::clamp<uint64_t>(committed.length() / kMiB, 1, kChunkSlotCount / 2));
-  CO_RETURN_IF_ERROR(CheckActive());
+  CO_RETURN_IF_ERROR(co_await WaitUntilActive());
   CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(committed.length()));
   const ReplicaName name{.chunk_id = committed.chunk_id(),
                          .placement_index = request_.placement_log_index(),
@@ -77,6 +79,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_await sources.AddLocalReplica();
 
   absl::Status status = co_await BuildReplica(committed, sources, path);
+  if (status.ok()) status = co_await WaitUntilActive();
   if (status.ok()) {
     status = co_await disk_.store.InstallReplica(path, name, [this] { return CheckActive(); });
   }
@@ -84,6 +87,43 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_await disk_.store.RemoveObsoleteFile(path);
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());
+}
+
+void RepairJob::Resume(const proto::LeaderStamp& stamp) {
+  *request_.mutable_stamp() = stamp;
+  resume_deadline_.reset();
+  state_change_.NotifyAll();
+}
+
+void RepairJob::SetOutcomes(proto::ReplicaOutcomes outcomes) {
+  for (const proto::ChunkSummary& chunk : request_.chunks()) {
+    outcomes.add_chunk_ids(chunk.chunk_id());
+  }
+  outcomes_ = std::move(outcomes);
+  state_change_.NotifyAll();
+}
+
+Task<absl::StatusOr<proto::ReplicaOutcomes>> RepairJob::WaitForReply(
+    const proto::RepairReplicasRequest& request) {
+  while (!outcomes_ &&
+         (!request.replies_after_transfer() || transferred_chunk_count_ < request_.chunks_size())) {
+    CO_RETURN_IF_ERROR(server_.fence.CheckStamp(request.stamp()));
+    co_await state_change_.Wait();
+  }
+  co_await request_limiter_.WaitUntilIdle(deadline_);
+  proto::ReplicaOutcomes reply = outcomes_.value_or(proto::ReplicaOutcomes());
+  reply.set_is_running(!outcomes_);
+  co_return reply;
+}
+
+Task<absl::Status> RepairJob::WaitUntilActive() {
+  if (CheckActive().ok()) co_return absl::OkStatus();
+  resume_deadline_ =
+      resume_deadline_.value_or(server_.runtime.GetTime() + server_.options.settings.stall_timeout);
+  const TimePoint deadline = std::min(deadline_, *resume_deadline_);
+  state_change_.NotifyAll();
+  co_await state_change_.WaitUntil([this] { return CheckActive().ok(); }, deadline);
+  co_return CheckActive();
 }
 
 absl::Status RepairJob::CheckActive() const {
@@ -114,6 +154,8 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
     if (attempt >= sources.GetSourceCount()) co_return status;
     sources.RotateSources();
   }
+  ++transferred_chunk_count_;
+  state_change_.NotifyAll();
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
       replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
   co_return co_await device.Run(replica.file->Sync());
@@ -147,7 +189,7 @@ Task<> RepairJob::StartRecord(Copy& copy, RecordHeader& header) {
     const uint64_t length = std::min(piece_bytes_, end - offset);
     auto permit = co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_);
     copy.status.Update(permit.status());
-    copy.status.Update(CheckActive());
+    copy.status.Update(co_await WaitUntilActive());
     if (!copy.status.ok()) break;
     pieces.push_back(
         StartTask(server_.runtime, ReadPiece(copy.sources, offset, length, *std::move(permit))));

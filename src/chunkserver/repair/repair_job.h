@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,25 +15,38 @@ namespace rackfs {
 // Executes one RepairReplicas request. Chunks are fetched one after another, at the rate of the
 // request; the writes, sync and rename of one chunk overlap the fetches of the next.
 //
-// Lifetime: `server`, `disk` and `request` must outlive the job, and the job its calls.
+// Lifetime: `server` and `disk` must outlive the job, and the job its calls.
 class RepairJob {
  public:
-  RepairJob(ServerContext& server, ServedDisk& disk, const proto::RepairReplicasRequest& request,
+  RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
             TimePoint deadline);
+
+  // Holds the stamp of the latest Resume().
+  const proto::RepairReplicasRequest& GetRequest() const { return request_; }
 
   // Returns OK once the disk durably holds a verified replica, DataLoss if the local replica and
   // the sources do not yield the committed CRC, and otherwise Unavailable. Calls may overlap.
   Task<absl::Status> RepairChunk(proto::ChunkSummary committed);
 
-  // Waits until the copied bytes have had their time at the rate of the request, so that
-  // consecutive requests do not exceed that rate either.
-  Task<> WaitForPacing() { return request_limiter_.WaitUntilIdle(deadline_); }
+  // Continues the job under `stamp`, which must be durable on the disk.
+  void Resume(const proto::LeaderStamp& stamp);
+
+  // Ends the job, with one outcome for each chunk of the request.
+  void SetOutcomes(proto::ReplicaOutcomes outcomes);
+
+  // Waits for the state that `request` asks for, and until the copied bytes have had their time at
+  // the rate of the job, so that consecutive jobs do not exceed that rate either. Returns
+  // FailedPrecondition once a newer ballot than that of `request` has paused or resumed the job.
+  Task<absl::StatusOr<proto::ReplicaOutcomes>> WaitForReply(
+      const proto::RepairReplicasRequest& request);
 
  private:
   struct Copy;
   using PendingPiece = Promise<absl::StatusOr<Buffer>>;
 
   absl::Status CheckActive() const;
+  // Pauses until Resume() if the stamp is superseded, and returns CheckActive().
+  Task<absl::Status> WaitUntilActive();
   Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
                                   std::string path);
   Task<absl::StatusOr<ReplicaIndex>> CopyRecords(Copy& copy, uint64_t length);
@@ -43,7 +57,7 @@ class RepairJob {
 
   ServerContext& server_;
   ServedDisk& disk_;
-  const proto::RepairReplicasRequest& request_;
+  proto::RepairReplicasRequest request_;
   const TimePoint deadline_;
   std::vector<RemoteSource> remote_sources_;
   RateLimiter request_limiter_;
@@ -54,6 +68,12 @@ class RepairJob {
   Semaphore chunk_slots_;
   // Held while the fetches of one chunk are started.
   Semaphore fetch_mutex_;
+  // The chunks whose data is written and verified, but perhaps not synced.
+  int transferred_chunk_count_ = 0;
+  // Set while the job is paused.
+  std::optional<TimePoint> resume_deadline_;
+  std::optional<proto::ReplicaOutcomes> outcomes_;
+  ConditionVariable state_change_;
 };
 
 }  // namespace rackfs

@@ -227,6 +227,34 @@ TEST_F(RepairTest, StopsAtTheDeadlineAndAtANewerBallot) {
   EXPECT_EQ(first_.FindReplicaPath(chunk), "");
 }
 
+TEST_F(RepairTest, NewerBallotResumesAPausedJobWithoutRepeatingItsTransfers) {
+  const TestChunk chunk = WriteSealedChunk({&second_}, 8 * kMiB);
+  auto request = MakeRepairRequest(first_, {chunk}, {&second_}, kMiB);
+  StartTask(runtime_, Call(kRepairReplicasMethod, first_, request));
+  world_.RunFor(6s);
+  stamp_.set_ballot_round(6);
+  stamp_.set_first_log_index(21);
+  GetFindings(first_);
+  world_.RunFor(4s);
+  EXPECT_EQ(first_.FindReplicaPath(chunk), "");
+
+  request.clear_chunks();
+  *request.mutable_stamp() = stamp_;
+  const TimePoint resume_time = world_.GetTime();
+  // The second request finds the job ended.
+  for (int request_count = 0; request_count < 2; ++request_count) {
+    const auto reply = Await(Call(kRepairReplicasMethod, first_, request)).value().header;
+    EXPECT_THAT(reply.chunk_ids(), ::testing::ElementsAre(chunk.id));
+    EXPECT_THAT(reply.outcomes(), ::testing::ElementsAre(kOk));
+  }
+  EXPECT_NEAR(ToSeconds(world_.GetTime() - resume_time), 2, 0.5);
+  EXPECT_NE(first_.FindReplicaPath(chunk), "");
+
+  request.set_placement_log_index(request.placement_log_index() + 1);
+  EXPECT_THAT(Await(Call(kRepairReplicasMethod, first_, request)).value().header.outcomes(),
+              IsEmpty());
+}
+
 class PacingTest : public ::testing::Test, public ChunkserverFixture {
  protected:
   static constexpr double kBandwidth = 40e6;

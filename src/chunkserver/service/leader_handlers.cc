@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 
 #include <spdlog/spdlog.h>
 
-#include "chunkserver/repair/repair_job.h"
+#include "chunkserver/repair/repair_job_table.h"
 #include "chunkserver/repair/replica_assembler.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/replica/replica_sealer.h"
@@ -236,17 +237,30 @@ Reply<proto::ReplicaOutcomes> VerifyReplicas(ServerContext& server, RequestConte
   co_return reply;
 }
 
-Reply<proto::ReplicaOutcomes> RepairReplicas(ServerContext& server, RequestContext context,
+Task<Message<proto::ReplicaOutcomes>> RepairChunks(ServerContext& server, RepairJob& job,
+                                                   TimePoint deadline) {
+  ItemRunner runner(server, job.GetRequest().stamp(), deadline, "repair");
+  co_return co_await runner.RunItems(job.GetRequest().chunks(), kRepairConcurrency,
+                                     std::bind_front(&RepairJob::RepairChunk, &job));
+}
+
+Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> jobs,
+                                             ServerContext& server, RequestContext context,
                                              Message<proto::RepairReplicasRequest> request) {
   const proto::RepairReplicasRequest& header = request.header;
   CO_RETURN_IF_ERROR(ValidatePacedRequest(header));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
-  RepairJob job(server, *disk, header, context.deadline);
-  ItemRunner runner(server, header.stamp(), context.deadline, "repair");
-  auto reply = co_await runner.RunItems(header.chunks(), kRepairConcurrency,
-                                        std::bind_front(&RepairJob::RepairChunk, &job));
-  co_await job.WaitForPacing();
-  co_return reply;
+  std::shared_ptr<RepairJob> job;
+  if (header.chunks().empty()) {
+    job = jobs->FindJob(header);
+    if (job == nullptr) co_return Message<proto::ReplicaOutcomes>();
+    job->Resume(header.stamp());
+  } else {
+    job = std::make_shared<RepairJob>(server, *disk, header, context.deadline);
+    jobs->StartJob(job, RepairChunks(server, *job, context.deadline));
+  }
+  CO_ASSIGN_OR_RETURN(proto::ReplicaOutcomes reply, co_await job->WaitForReply(header));
+  co_return Message{std::move(reply)};
 }
 
 Reply<proto::AssembleReplicaResponse> AssembleReplica(
@@ -260,10 +274,8 @@ Reply<proto::AssembleReplicaResponse> AssembleReplica(
 }
 
 // Ends the work of a request early enough for its outcomes to reach the leader.
-template <typename Request, typename Response>
-auto WithReplyMargin(ServerContext& server,
-                     Reply<Response> (*handler)(ServerContext&, RequestContext, Message<Request>)) {
-  return [&server, handler](RequestContext context, Message<Request> request) {
+auto WithReplyMargin(ServerContext& server, auto handler) {
+  return [&server, handler = std::move(handler)](RequestContext context, auto request) {
     context.deadline -= std::min<Duration>((context.deadline - server.runtime.GetTime()) / 16, 1s);
     return handler(server, context, std::move(request));
   };
@@ -280,7 +292,9 @@ void RegisterLeaderHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kSealReplicasMethod, WithReplyMargin(server, SealReplicas));
   rpc_server.RegisterHandler(kDeleteReplicasMethod, WithReplyMargin(server, DeleteReplicas));
   rpc_server.RegisterHandler(kVerifyReplicasMethod, WithReplyMargin(server, VerifyReplicas));
-  rpc_server.RegisterHandler(kRepairReplicasMethod, WithReplyMargin(server, RepairReplicas));
+  const auto jobs = std::make_shared<RepairJobTable>(server.runtime);
+  rpc_server.RegisterHandler(kRepairReplicasMethod,
+                             WithReplyMargin(server, std::bind_front(RepairReplicas, jobs)));
 }
 
 }  // namespace rackfs
