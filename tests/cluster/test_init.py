@@ -46,6 +46,21 @@ def test_each_host_gets_its_nodes_and_a_private_key(tmp_path):
             if b"secret" in content} == {0o600}
 
 
+def test_most_specific_bandwidth_reaches_each_chunkserver(tmp_path):
+    old_rack = RACK6.replace(" }", ', network.rack_bandwidth = "10Gbit", '
+                                   'network.host_bandwidth = "2Gbit" }')
+    get_changes(tmp_path, EXAMPLE.replace(RACK5, RACK5 + old_rack))
+
+    configs = {path.stem: tomllib.loads(path.read_text())
+               for path in tmp_path.glob("output/hosts/*/*.toml")}
+    assert [(configs[name]["network"]["host_bandwidth"], configs[name]["network"]["rack_bandwidth"],
+             configs[name]["disk"]["bandwidth"]) for name in ("store31", "store32", "store61")] == [
+        ("10Gbit", "40Gbit", "150MB/s"), ("1Gbit", "40Gbit", "100MB/s"),
+        ("2Gbit", "10Gbit", "150MB/s")]
+    assert configs["store51-7101"]["disk_bandwidths"] == [
+        {"disk": "/mnt/disk4", "bandwidth": "250MB/s"}]
+
+
 def test_extended_topology_keeps_existing_files(tmp_path):
     get_changes(tmp_path, EXAMPLE)
     previous_files = read_files(tmp_path)
@@ -85,6 +100,12 @@ def test_windows_encoding_and_host_case_change_nothing(tmp_path):
     ("/mnt/disk3", "disk3", "absolute path"),
     ('name = "master1"', 'name = "rack2"', "has the name rack2"),
     ('"10Gbit"', '"10G"', "topology.toml:5"),
+    ('names = ["store32"]', 'names = ["store99"]', "store99 is in no rack"),
+    ('names = ["store32"]', 'names = ["store32", "Store32"]', "store32 is already in hosts"),
+    ('host_bandwidth = "1Gbit"', 'rack_bandwidth = "1Gbit"', "set it in racks"),
+    ('disk = "/mnt/disk4"', 'disk = "/mnt/disk1"', "one of the paths in disks"),
+    ('"250MB/s"', '"250mb/s"', "ambiguous"),
+    ('"250MB/s"', '"0MB/s"', "positive"),
     ("port = 7101", "prot = 7101", 'unknown key "prot"'),
 ])
 def test_unsafe_topology_is_refused(tmp_path, old_text, new_text, expected_error):

@@ -67,6 +67,31 @@ SettingValues ReadSettings(ConfigFile& file) {
   return file.ApplySettings(registry);
 }
 
+absl::StatusOr<DiskBandwidths> ReadDiskBandwidths(ConfigFile& file,
+                                                  const std::vector<std::string>& disks) {
+  DiskBandwidths bandwidths;
+  if (!file.HasKey("disk_bandwidths")) return bandwidths;
+  const auto normalize_path = [](const std::string& path) {
+    return (std::filesystem::path(path) / "").lexically_normal();
+  };
+  uint64_t bytes_per_second = 0;
+  SettingsRegistry registry;
+  registry.AddRate("bandwidth", &bytes_per_second, "");
+  for (ConfigFile& table : file.GetTables("disk_bandwidths")) {
+    const auto disk =
+        std::ranges::find(disks, normalize_path(table.GetString("disk")), normalize_path);
+    const std::string bandwidth = table.GetString("bandwidth");
+    table.ApplySettings(registry);
+    if (disk == disks.end()) {
+      table.RejectValue("disk", "expected one of the paths in disks");
+    } else if (!bandwidths.emplace(disk - disks.begin(), bandwidth).second) {
+      table.RejectValue("disk", "the disk already has a bandwidth");
+    }
+    RETURN_IF_ERROR(table.Validate());
+  }
+  return bandwidths;
+}
+
 std::string GetRoleName(NodeRole role) {
   return role == NodeRole::kMaster ? "master" : "chunkserver";
 }
@@ -103,6 +128,7 @@ absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path) {
   if (file.HasKey("disks")) {
     config.role = NodeRole::kChunkserver;
     config.directories = file.GetStrings("disks");
+    ASSIGN_OR_RETURN(config.disk_bandwidths, ReadDiskBandwidths(file, config.directories));
   } else {
     config.directories = {file.GetString("data_directory")};
     config.audit_log_file = file.GetString("audit_log_file", "");
@@ -141,6 +167,14 @@ std::string FormatNodeConfig(const NodeConfig& config) {
     add_string("data_directory", config.directories.front());
   } else {
     absl::StrAppend(&text, "disks = ", FormatTomlArray(config.directories), "\n");
+  }
+  if (!config.disk_bandwidths.empty()) {
+    text += "disk_bandwidths = [\n";
+    for (const auto& [index, bandwidth] : config.disk_bandwidths) {
+      absl::StrAppendFormat(&text, "  { disk = %s, bandwidth = %s },\n",
+                            QuoteTomlString(config.directories[index]), QuoteTomlString(bandwidth));
+    }
+    text += "]\n";
   }
   text += "\nmasters = [\n";
   for (const Member& master : config.masters) {

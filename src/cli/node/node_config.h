@@ -40,6 +40,13 @@ absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values);
 std::string ReadIdentifier(ConfigFile& file, const std::string& key);
 SettingValues ReadSettings(ConfigFile& file);
 
+// Rates as the operator wrote them, by the index of a disk in the key "disks".
+using DiskBandwidths = std::map<size_t, std::string>;
+
+// Reads the optional key "disk_bandwidths", whose paths must be in `disks`.
+absl::StatusOr<DiskBandwidths> ReadDiskBandwidths(ConfigFile& file,
+                                                  const std::vector<std::string>& disks);
+
 // The configuration file of one master or chunkserver.
 struct NodeConfig {
   NodeRole role = NodeRole::kMaster;
@@ -58,6 +65,7 @@ struct NodeConfig {
   std::string audit_log_file;
   // The data directory of a master, or the disks of a chunkserver.
   std::vector<std::string> directories;
+  DiskBandwidths disk_bandwidths;
   std::vector<Member> masters;
   SettingValues settings;
 };

@@ -21,6 +21,7 @@
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
+#include "common/units.h"
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -125,6 +126,10 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
                                 .bandwidth = settings.bandwidth,
                                 .settings = settings.chunkserver};
   for (const Member& master : config.masters) options.master_addresses.push_back(master.address);
+  for (const auto& [index, bandwidth] : config.disk_bandwidths) {
+    // LoadNodeConfig() has validated the rate.
+    options.disk_bandwidths[config.directories[index]] = ParseRate(bandwidth).value();
+  }
   return options;
 }
 

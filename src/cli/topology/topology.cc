@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <set>
+#include <utility>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -27,6 +28,7 @@ constexpr size_t kMaxNodeCount = 100'000;
 constexpr size_t kMaxHostDirectoryCount = 1000;
 // Leaves room for a port in the name of a chunkserver.
 constexpr size_t kMaxHostBytes = 120;
+constexpr const char* kRackBandwidthKey = "network.rack_bandwidth";
 
 bool IsIpAddress(int family, const std::string& host) {
   in6_addr address{};
@@ -74,6 +76,16 @@ std::string NormalizeDirectory(ConfigFile& table, const std::string& key, const 
   return path;
 }
 
+// The bandwidths of `table` take precedence over `inherited_settings`.
+SettingValues ReadBandwidths(ConfigFile& table, SettingValues inherited_settings) {
+  BandwidthSettings bandwidths;
+  SettingsRegistry registry;
+  bandwidths.Register(registry);
+  SettingValues settings = table.ApplySettings(registry);
+  settings.merge(inherited_settings);
+  return settings;
+}
+
 // Records each error in the table that causes it.
 class TopologyReader {
  public:
@@ -87,12 +99,15 @@ class TopologyReader {
     audit_log_directory_ = file.GetString("audit_log_directory", "");
     if (file.HasKey("listen_host")) listen_host_ = file.GetString("listen_host");
     std::vector<ConfigFile> racks = file.GetTables("racks");
+    std::vector<ConfigFile> hosts;
+    if (file.HasKey("hosts")) hosts = file.GetTables("hosts");
     std::vector<ConfigFile> masters = file.GetTables("masters");
     std::vector<ConfigFile> chunkservers = file.GetTables("chunkservers");
     if (masters.size() > kMaxMasterCount) file.RejectValue("masters", "expected at most 9 masters");
     RETURN_IF_ERROR(file.Validate());
 
     for (ConfigFile& table : racks) RETURN_IF_ERROR(ReadRack(table));
+    for (ConfigFile& table : hosts) RETURN_IF_ERROR(ReadHosts(table));
     for (ConfigFile& table : masters) RETURN_IF_ERROR(ReadMaster(table));
     for (ConfigFile& table : chunkservers) RETURN_IF_ERROR(ReadChunkservers(table));
     for (NodeConfig& node : nodes_) node.masters = masters_;
@@ -104,6 +119,8 @@ class TopologyReader {
 
   struct Host {
     std::string rack;
+    SettingValues settings;
+    bool is_in_hosts_table = false;
     std::map<int64_t, std::string> nodes_by_port;
     std::vector<std::string> directories;
   };
@@ -111,9 +128,10 @@ class TopologyReader {
   absl::Status ReadRack(ConfigFile& table) {
     const std::string rack = ReadIdentifier(table, "name");
     ReserveName(table, "name", rack);
+    const SettingValues settings = ReadBandwidths(table, common_config_.settings);
     for (const std::string& text : table.GetStrings("hosts")) {
       const std::string host = NormalizeHost(text);
-      const auto [position, is_new] = hosts_.try_emplace(host, Host{.rack = rack});
+      const auto [position, is_new] = hosts_.try_emplace(host, Host{rack, settings});
       if (!IsValidHost(host)) {
         table.RejectValue("hosts",
                           absl::StrFormat("expected the name or IP address of one machine, "
@@ -124,6 +142,25 @@ class TopologyReader {
             "hosts", absl::StrCat("host ", host, " is already in rack ", position->second.rack));
       }
       hosts_by_rack_[rack].push_back(host);
+    }
+    return table.Validate();
+  }
+
+  absl::Status ReadHosts(ConfigFile& table) {
+    const SettingValues bandwidths = ReadBandwidths(table, {});
+    if (table.HasKey(kRackBandwidthKey)) {
+      table.RejectValue(kRackBandwidthKey, "all hosts of a rack share its uplink; set it in racks");
+    }
+    for (const std::string& text : table.GetStrings("names")) {
+      const std::string name = NormalizeHost(text);
+      const auto host = hosts_.find(name);
+      if (host == hosts_.end()) {
+        table.RejectValue("names", absl::StrCat("host ", name, " is in no rack"));
+      } else if (std::exchange(host->second.is_in_hosts_table, true)) {
+        table.RejectValue("names", absl::StrCat("host ", name, " is already in hosts"));
+      } else {
+        for (const auto& [key, value] : bandwidths) host->second.settings[key] = value;
+      }
     }
     return table.Validate();
   }
@@ -144,11 +181,12 @@ class TopologyReader {
     const int64_t port = ReadPort(table, kDefaultChunkserverPort);
     std::vector<std::string> disks = table.GetStrings("disks");
     for (std::string& disk : disks) disk = NormalizeDirectory(table, "disks", disk);
+    ASSIGN_OR_RETURN(const DiskBandwidths disk_bandwidths, ReadDiskBandwidths(table, disks));
     for (const std::string& host : SelectHosts(table)) {
       RETURN_IF_ERROR(table.Validate());
       std::string name = absl::StrReplaceAll(host, {{":", "_"}});
       if (port != kDefaultChunkserverPort) absl::StrAppend(&name, "-", port);
-      AddNode(table, NodeRole::kChunkserver, name, host, port, disks);
+      AddNode(table, NodeRole::kChunkserver, name, host, port, disks, disk_bandwidths);
     }
     return table.Validate();
   }
@@ -192,7 +230,8 @@ class TopologyReader {
 
   void AddNode(ConfigFile& table, NodeRole role, const std::string& name,
                const std::string& host_name, int64_t port,
-               const std::vector<std::string>& directories) {
+               const std::vector<std::string>& directories,
+               const DiskBandwidths& disk_bandwidths = {}) {
     const bool is_master = role == NodeRole::kMaster;
     const std::string host_key = is_master ? "host" : "hosts";
     if (!hosts_.contains(host_name)) {
@@ -222,6 +261,9 @@ class TopologyReader {
     node.listen_address = FormatAddress(SelectListenHost(host_name), port);
     node.http_address = FormatAddress(SelectListenHost(host_name), port + kHttpPortOffset);
     node.directories = directories;
+    node.disk_bandwidths = disk_bandwidths;
+    // A master keeps the cluster's values, which it assumes for a chunkserver that reports none.
+    if (!is_master) node.settings = host.settings;
     if (is_master && !audit_log_directory_.empty()) {
       node.audit_log_file = fs::path(audit_log_directory_) / (name + ".audit.log");
     }
