@@ -224,6 +224,7 @@ TEST_F(RepairTest, StopsAtTheDeadlineAndAtANewerBallot) {
   stamp_.set_first_log_index(21);
   GetFindings(first_);
   EXPECT_TRUE(world_.RunUntil([&] { return repair.IsSet(); }, 200ms));
+  world_.RunFor(first_.options.settings.stall_timeout + 200ms);
   EXPECT_EQ(first_.FindReplicaPath(chunk), "");
 }
 
@@ -236,7 +237,7 @@ TEST_F(RepairTest, NewerBallotResumesAPausedJobWithoutRepeatingItsTransfers) {
   stamp_.set_first_log_index(21);
   GetFindings(first_);
   world_.RunFor(4s);
-  EXPECT_EQ(first_.FindReplicaPath(chunk), "");
+  EXPECT_THAT(first_.FindReplicaPath(chunk), ::testing::EndsWith(".partial"));
 
   request.clear_chunks();
   *request.mutable_stamp() = stamp_;
@@ -248,7 +249,7 @@ TEST_F(RepairTest, NewerBallotResumesAPausedJobWithoutRepeatingItsTransfers) {
     EXPECT_THAT(reply.outcomes(), ::testing::ElementsAre(kOk));
   }
   EXPECT_NEAR(ToSeconds(world_.GetTime() - resume_time), 2, 0.5);
-  EXPECT_NE(first_.FindReplicaPath(chunk), "");
+  EXPECT_THAT(first_.FindReplicaPath(chunk), ::testing::EndsWith(".sealed"));
 
   request.set_placement_log_index(request.placement_log_index() + 1);
   EXPECT_THAT(Await(Call(kRepairReplicasMethod, first_, request)).value().header.outcomes(),

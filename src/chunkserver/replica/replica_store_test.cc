@@ -133,6 +133,8 @@ TEST(InterleavingTest, RepairOfAnOlderBallotAddsNothingAfterAListing) {
     const auto request = sweep.MakeCommand<proto::ListReplicasRequest>(node);
     const auto listing = sweep.Await(sweep.Call(kListReplicasMethod, node, request)).value();
     sweep.Await(repair.TakeValue());
+    // A paused job keeps its temporary file for the stall timeout.
+    sweep.world_.RunFor(node.options.settings.stall_timeout + 200ms);
     EXPECT_EQ(listing.header.chunk_ids().empty(), node.FindReplicaPath(chunk).empty());
   });
 }
