@@ -74,7 +74,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     if (CountBytes(parts) >= kMinLimitedBytes) {
       if (!is_assured_) return WriteSlices(std::move(parts));
       if (!retransmitted_bytes_) {
-        retransmitted_bytes_ = GetSendState().retransmitted_bytes;
+        retransmitted_bytes_ = GetTransportState().retransmitted_bytes;
         limiter_.assured_senders_.push_back(weak_from_this());
       }
     }
@@ -88,12 +88,12 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     stream_->MarkAsAssured();
   }
 
-  SendState GetSendState() const override { return stream_->GetSendState(); }
+  TransportState GetTransportState() const override { return stream_->GetTransportState(); }
   void LimitReceiveWindow(uint64_t byte_count) override { stream_->LimitReceiveWindow(byte_count); }
   const std::string& GetIdentity() const override { return stream_->GetIdentity(); }
 
   uint64_t GetBytesInFlight() const {
-    const SendState state = GetSendState();
+    const TransportState state = GetTransportState();
     const uint64_t segment_count = state.unacknowledged_segment_count;
     return writing_bytes_ + state.unsent_bytes +
            (segment_count > kDelayedSegmentCount ? segment_count * state.segment_bytes : 0);
@@ -102,7 +102,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   // Adds the bytes retransmitted since the last call to `byte_count`. Returns true if no more can
   // follow before the next write.
   bool CollectRetransmittedBytes(uint64_t& byte_count) {
-    const SendState state = GetSendState();
+    const TransportState state = GetTransportState();
     const uint64_t previous_bytes = retransmitted_bytes_.value_or(0);
     byte_count += std::max(state.retransmitted_bytes, previous_bytes) - previous_bytes;
     retransmitted_bytes_ = state.retransmitted_bytes;
@@ -116,8 +116,9 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   Task<absl::StatusOr<size_t>> ReadWithinWindow(Buffer destination, size_t minimum_bytes) {
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     has_window_limit_ = true;
-    stream_->LimitReceiveWindow(std::max(2 * limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
-                                         kMinWindowSegmentCount * GetSendState().segment_bytes));
+    stream_->LimitReceiveWindow(
+        std::max(2 * limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
+                 kMinWindowSegmentCount * GetTransportState().segment_bytes));
     absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
     --limiter_.receiver_count_;
     co_return result;
@@ -133,7 +134,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
         // The frame header of a payload of whole slices does not get a slice of its own.
         if (remaining_bytes >= slice_bytes + kMinLimitedBytes) byte_count = slice_bytes;
         // A stream that cannot send now would waste the time of its slice.
-        while (IsLimited() && GetSendState().unsent_bytes >= slice_bytes) {
+        while (IsLimited() && GetTransportState().unsent_bytes >= slice_bytes) {
           co_await limiter_.runtime_.Sleep(kSliceDuration / 2);
         }
         co_await limiter_.AdmitSlice(self, byte_count);
@@ -150,7 +151,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   void DetectLoss() {
     const TimePoint now = limiter_.runtime_.GetTime();
     if (now < sample_time_ + kMinSampleInterval) return;
-    const SendState state = GetSendState();
+    const TransportState state = GetTransportState();
     if (now < sample_time_ + kMaxSampleInterval &&
         state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
       limiter_.active_until_ = now + kActiveDuration;

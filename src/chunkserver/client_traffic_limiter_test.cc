@@ -22,11 +22,11 @@ struct FakeStream : Stream {
     co_return absl::OkStatus();
   }
   void Close() override {}
-  SendState GetSendState() const override { return state; }
+  TransportState GetTransportState() const override { return state; }
   void LimitReceiveWindow(uint64_t byte_count) override { window_bytes = byte_count; }
   const std::string& GetIdentity() const override { return identity; }
 
-  SendState state = {.segment_bytes = 1000, .unacknowledged_segment_count = 16};
+  TransportState state = {.segment_bytes = 1000, .unacknowledged_segment_count = 16};
   std::string written_bytes;
   uint64_t window_bytes = 0;
   std::string identity;

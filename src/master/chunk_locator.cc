@@ -51,6 +51,7 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
     FillLocation(replica.disk_index, location);
     const char* state = DescribeReplica(replica);
     location.set_is_suspect(state != kGoodState);
+    location.set_is_dead(!GetServers().IsDiskAvailable(replica.disk_index));
     if (!include_details) continue;
     location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
     location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);

@@ -17,6 +17,9 @@ constexpr Duration kIdleTimeout = 60s;
 // A call that expires after the server has been silent this long retires the connection.
 constexpr Duration kSilenceTimeout = 1s;
 
+// No server has this method, so its RPC layer refuses it at once, without admission control.
+constexpr uint16_t kPingMethodId = 0;
+
 constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
 // Calls that wait in socket buffers are invisible to admission control. This bounds their delay
 // when the server's loop is saturated, with a refusal that costs the server nothing.
@@ -33,7 +36,7 @@ uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
 
 void ClientConnection::Start(Address address, const RpcClientOptions& options, TimePoint deadline) {
   address_ = std::move(address);
-  const TimePoint now = runtime_.GetTime();
+  const TimePoint now = start_time_ = runtime_.GetTime();
   runtime_.Spawn(
       RunWriter(shared_from_this(), options,
                 std::clamp(deadline, now + kMinConnectTimeout, now + kMaxConnectTimeout)));
@@ -52,6 +55,39 @@ void ClientConnection::SubmitCall(ClientCall& call) {
   unsent_bytes_ += call.request_bytes;
   unsent_calls_.push_back(call);
   writer_wakeup_.NotifyOne();
+}
+
+TimePoint ClientConnection::GetCheckTime(const ClientCall& call) const {
+  const TimePoint deadline = call.options.deadline;
+  if (call.options.silence_timeout == Duration::zero()) return deadline;
+  const TimePoint now = runtime_.GetTime();
+  return std::min(now + SilenceDetector::kSampleInterval, now < deadline ? deadline : kNoDeadline);
+}
+
+void ClientConnection::CheckCall(ClientCall& call) {
+  const CallOptions& options = call.options;
+  if (options.silence_timeout > Duration::zero() && IsServerSilent(options.silence_timeout)) {
+    const absl::Status cause = absl::UnavailableError("the server is silent");
+    CompleteCall(call, cause);
+    // A slow handshake continues, for later calls.
+    if (stream_) Retire(cause);
+    CloseIfDrained();
+    return;
+  }
+  const TimePoint now = runtime_.GetTime();
+  const bool is_delivering = payload_end_time_ > now - options.silence_timeout;
+  if (now - (is_delivering ? options.max_extension : 0s) >= options.deadline) ExpireCall(call);
+}
+
+bool ClientConnection::IsServerSilent(Duration timeout) {
+  const TimePoint now = runtime_.GetTime();
+  if (!stream_) return now - start_time_ >= 2 * timeout;
+  if (now - silence_detector_.GetSampleTime() >= SilenceDetector::kSampleInterval &&
+      silence_detector_.RecordSample(now, stream_->GetTransportState())) {
+    is_ping_due_ = true;
+    writer_wakeup_.NotifyOne();
+  }
+  return silence_detector_.GetSilence() >= timeout;
 }
 
 void ClientConnection::ExpireCall(ClientCall& call) {
@@ -106,17 +142,22 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
       continue;
     }
     if (call.options.is_assured) stream_->MarkAsAssured();
-    batch.AppendFrame({.kind = FrameKind::kRequest,
-                       .method_id = call.method_id,
-                       .team_id = call.options.team_id,
-                       .call_id = call.call_id,
-                       .timeout_ms = GetTimeoutMs(now, call.options.deadline)},
-                      &call.request, std::exchange(call.options.payload, {}));
+    batch.AppendFrame(
+        {.kind = FrameKind::kRequest,
+         .method_id = call.method_id,
+         .team_id = call.options.team_id,
+         .call_id = call.call_id,
+         .timeout_ms = GetTimeoutMs(now - call.options.max_extension, call.options.deadline)},
+        &call.request, std::exchange(call.options.payload, {}));
     call.unlink();
     unsent_bytes_ -= call.request_bytes;
     call.is_sent = true;
     sent_calls_.push_back(call);
     if (!silence_start_) silence_start_ = now;
+  }
+  // Call ids must increase.
+  if (unsent_calls_.empty() && std::exchange(is_ping_due_, false)) {
+    batch.AppendFrame({.method_id = kPingMethodId, .call_id = ++last_call_id_}, nullptr, {});
   }
   return batch.TakeParts();
 }
@@ -125,6 +166,7 @@ Task<> ClientConnection::RunReader([[maybe_unused]] std::shared_ptr<ClientConnec
   FrameReader reader(runtime_, stream_);
   while (!is_closed_) {
     const absl::Status status = co_await ReceiveReply(reader);
+    if (payload_end_time_ == kNoDeadline) payload_end_time_ = runtime_.GetTime();
     if (status.ok()) {
       CloseIfDrained();
       continue;
@@ -148,6 +190,7 @@ Task<absl::Status> ClientConnection::ReceiveReply(FrameReader& reader) {
     co_return absl::OkStatus();
   }
   CO_ASSIGN_OR_RETURN(const std::string_view header, co_await reader.ReadHeader(prefix));
+  if (prefix.payload_bytes > 0) payload_end_time_ = kNoDeadline;
   ClientCall* call = FindSentCall(prefix.call_id);
   if (call == nullptr) co_return co_await reader.SkipBytes(prefix.payload_bytes);
 

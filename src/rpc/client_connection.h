@@ -9,6 +9,7 @@
 
 #include "rpc/frame_reader.h"
 #include "rpc/rpc_client.h"
+#include "rpc/silence_detector.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -54,8 +55,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Queues `call`, or completes it with ErrorReason::kOverloaded if too many calls are pending.
   void SubmitCall(ClientCall& call);
 
-  // Completes the pending `call` with DeadlineExceeded.
-  void ExpireCall(ClientCall& call);
+  // Completes the pending `call` if it has expired or its server is silent. The caller repeats this
+  // at each GetCheckTime().
+  void CheckCall(ClientCall& call);
+  TimePoint GetCheckTime(const ClientCall& call) const;
 
   bool IsIdle() const { return pending_call_count_ == 0; }
 
@@ -75,6 +78,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
                    TimePoint connect_deadline);
   Task<> RunReader(std::shared_ptr<ClientConnection> self);
 
+  void ExpireCall(ClientCall& call);
+  bool IsServerSilent(Duration timeout);
   std::vector<Buffer> EncodeUnsentCalls();
   Task<absl::Status> ReceiveReply(FrameReader& reader);
   absl::Status DecodeReply(FrameKind kind, std::string_view header, ClientCall& call);
@@ -100,6 +105,11 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   uint64_t last_call_id_ = 0;
   // When the first request after the last received frame was sent.
   std::optional<TimePoint> silence_start_;
+  TimePoint start_time_;
+  SilenceDetector silence_detector_;
+  bool is_ping_due_ = false;
+  // When the last reply payload ended, or kNoDeadline while one is arriving.
+  TimePoint payload_end_time_ = TimePoint::min();
 };
 
 }  // namespace rackfs

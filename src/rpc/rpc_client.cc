@@ -86,10 +86,11 @@ Task<absl::StatusOr<Buffer>> RpcClient::CallUntyped(uint16_t method_id, const ch
   const absl::StatusOr<std::shared_ptr<ClientConnection>> connection =
       pool_->SubmitCall(address, call);
   if (!connection.ok()) call.result = connection.status();
-  if (!call.result) co_await call.completion.Wait(call.options.deadline);
-  if (!call.result) (*connection)->ExpireCall(call);
+  while (!call.result) {
+    co_await call.completion.Wait((*connection)->GetCheckTime(call));
+    if (!call.result) (*connection)->CheckCall(call);
+  }
 
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): ExpireCall() sets the result.
   absl::StatusOr<Buffer>& result = *call.result;
   if (call.has_reply) co_return std::move(result);
   const absl::Status error =

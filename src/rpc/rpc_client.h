@@ -23,6 +23,9 @@ struct RpcClientOptions {
   StreamWrapper wrap_stream = std::identity();
 };
 
+// The usual CallOptions::silence_timeout. It allows for two TCP retransmissions.
+inline constexpr Duration kDefaultSilenceTimeout = 750ms;
+
 struct CallOptions {
   // Required. The server receives the remaining time and drops the request once it has expired.
   TimePoint deadline;
@@ -33,6 +36,12 @@ struct CallOptions {
   Buffer payload;
   // For a server that forwards a client's request: the team to which admission control charges it.
   uint32_t team_id = 0;
+  // If not zero, the call fails with Unavailable once the server has sent nothing, not even the
+  // answer to a ping, for this long, or has not accepted the connection in twice this time.
+  Duration silence_timeout{};
+  // The time for which the call outlives `deadline` while its connection keeps delivering reply
+  // payloads. Requires `silence_timeout`.
+  Duration max_extension{};
   // Set by RpcClient::Call() for kServer methods.
   bool is_assured = false;
 };

@@ -8,8 +8,10 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kIdleTimeout = 5min;
-// The time for the transfer of one frame, or one batch of replies.
+// The transfer of a frame, or of a batch of replies, must end or advance by these bytes in this
+// time.
 constexpr Duration kStallTimeout = 30s;
+constexpr uint64_t kMinProgressBytes = 256 * kKiB;
 // The time for the client to read the closing frame, which a TCP reset could otherwise discard.
 constexpr Duration kClosingTimeout = 1s;
 
@@ -18,6 +20,14 @@ constexpr size_t kMaxQueuedReplyCount = 4096;
 
 // Bounds a request of a kClientExempt method.
 constexpr size_t kMaxExemptBytes = 4096;
+
+// Restarts the `deadline` of a transfer whose `byte_count` has advanced since `checked_byte_count`.
+void ExtendDeadline(TimePoint now, uint64_t byte_count, uint64_t& checked_byte_count,
+                    TimePoint& deadline) {
+  if (deadline == kNoDeadline || byte_count < checked_byte_count + kMinProgressBytes) return;
+  checked_byte_count = byte_count;
+  deadline = now + kStallTimeout;
+}
 
 }  // namespace
 
@@ -61,6 +71,11 @@ Task<> ServerConnection::ServeRequests() {
 
 void ServerConnection::EnforceTimeouts() {
   const TimePoint now = runtime_.GetTime();
+  if (std::min(read_deadline_, write_deadline_) != kNoDeadline) {
+    const TransportState state = stream_->GetTransportState();
+    ExtendDeadline(now, state.received_bytes, checked_received_bytes_, read_deadline_);
+    ExtendDeadline(now, state.acknowledged_bytes, checked_acknowledged_bytes_, write_deadline_);
+  }
   if (now >= closing_deadline_) {
     Close(absl::OkStatus());
   } else if (now >= read_deadline_) {

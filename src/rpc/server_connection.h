@@ -65,6 +65,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   TimePoint read_deadline_ = kNoDeadline;
   TimePoint write_deadline_ = kNoDeadline;
   TimePoint closing_deadline_ = kNoDeadline;
+  // The counters of the transport when a deadline was last extended.
+  uint64_t checked_received_bytes_ = 0;
+  uint64_t checked_acknowledged_bytes_ = 0;
   bool is_closed_ = false;
 };
 

@@ -28,8 +28,8 @@ struct PresharedKey {
 // Returns the secret of `identity`, or nullopt to refuse it. Must be thread-safe.
 using KeyResolver = std::function<std::optional<std::string>(const std::string& identity)>;
 
-// What the transport knows about the outgoing direction of a stream. All zero if it is closed.
-struct SendState {
+// What the transport knows about a stream. All zero if it is closed.
+struct TransportState {
   uint64_t segment_bytes = 0;
   // Accepted from the writer, but held back by the congestion window or the peer's window.
   uint64_t unsent_bytes = 0;
@@ -37,6 +37,10 @@ struct SendState {
   uint64_t retransmitted_bytes = 0;
   // The retransmissions so far, without those that the peer has reported as duplicates.
   uint64_t lost_segment_count = 0;
+  uint64_t acknowledged_bytes = 0;
+  // Includes the bytes that have not been read yet.
+  uint64_t received_bytes = 0;
+  Duration round_trip_time{};
 };
 
 // A reliable byte stream whose peer has proved possession of a pre-shared key.
@@ -60,7 +64,7 @@ class Stream {
   // which a network can reserve bandwidth. Idempotent. Other networks ignore it.
   virtual void MarkAsAssured() {}
 
-  virtual SendState GetSendState() const { return {}; }
+  virtual TransportState GetTransportState() const { return {}; }
 
   // Limits the bytes that the peer may have in flight. Zero removes the limit.
   virtual void LimitReceiveWindow(uint64_t /*byte_count*/) {}

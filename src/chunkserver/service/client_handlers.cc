@@ -141,7 +141,8 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
     CallOptions options{.deadline = deadline,
                         .lane = static_cast<uint32_t>(grant.chunk_id() % kForwardingLaneCount),
                         .payload = std::move(request.payload),
-                        .team_id = context.team_id};
+                        .team_id = context.team_id,
+                        .silence_timeout = kDefaultSilenceTimeout};
     downstream =
         StartTask(server.runtime, ForwardFrame(server, grant.replicas(replica_index + 1),
                                                std::move(request.header), std::move(options)));

@@ -6,6 +6,7 @@
 
 #include "client/masters/attempt_set.h"
 #include "client/read/fetch_workers.h"
+#include "client/read/replica_errors.h"
 #include "client/server_probe.h"
 #include "common/crc32c.h"
 #include "protocol/chunkserver_methods.h"
@@ -15,9 +16,15 @@ namespace {
 
 // An expired call also replaces a connection whose server has gone without closing it.
 constexpr Duration kMinCallTimeout = 5s;
+// Bounds a read on a link that keeps delivering data. It allows for about 100 kbit/s.
+constexpr Duration kMaxTransferTime = 10min;
+// Each round over the replicas doubles the silence timeout, so that a very lossy path still works.
+constexpr int kMaxSilenceTimeoutDoublings = 3;
 
 // Without a hedge token, or for a third attempt, a read waits at least this long.
 constexpr Duration kMinFailoverDelay = 500ms;
+// However slow reads are, the next replica is tried within this fraction of the client's timeout.
+constexpr int kFailoverTimeoutDivisor = 4;
 constexpr Duration kChecksumFailoverDelay = 1s;
 
 constexpr size_t kMaxPreferenceCount = 8;
@@ -42,7 +49,8 @@ Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit p
 // Returns a nonempty verified prefix of the range.
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPointer extent,
                                                 size_t replica_index, uint64_t chunk_offset,
-                                                uint64_t length, bool is_fast) {
+                                                uint64_t length, bool is_fast,
+                                                ExtentReader::Round round) {
   const proto::ReplicaLocation& replica = extent->replicas(replica_index);
   const ChunkId chunk_id = extent->extent().chunk_id();
   proto::ReadChunkRequest request;
@@ -56,8 +64,10 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   ChunkFetch fetch{.address = replica.address(),
                    .chunk_id = chunk_id,
                    .request = std::move(request),
-                   .options = {.deadline = start_time + timeout,
-                               .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane}};
+                   .options = {.deadline = std::min(round.deadline, start_time + timeout),
+                               .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane,
+                               .silence_timeout = round.silence_timeout,
+                               .max_extension = kMaxTransferTime}};
   auto call = is_fast && context.fetch_workers != nullptr
                   ? context.fetch_workers->FetchRange(replica_index, std::move(fetch))
                   : FetchChunkRange(context.rpc, std::move(fetch));
@@ -83,20 +93,6 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   }
   if (!range.data.empty()) co_return range;
   co_return absl::DataLossError(absl::StrFormat("checksum mismatch at %s", replica.address()));
-}
-
-// Returns true if `error`, from a chunkserver, says that its replica cannot supply the bytes.
-bool IsReplicaDamage(const absl::Status& error) {
-  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error);
-}
-
-// Keeps in `error` the failure that decides what happens after all replicas have failed.
-void MergeReplicaError(const absl::Status& failure, absl::Status& error) {
-  const auto get_rank = [](const absl::Status& status) {
-    if (IsReplicaDamage(status)) return 0;
-    return IsOverloaded(status) ? 2 : 1;
-  };
-  if (get_rank(failure) >= get_rank(error)) error = failure;
 }
 
 std::vector<DiskId> GetSortedDiskIds(const proto::LocatedExtent& extent) {
@@ -127,10 +123,12 @@ Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext&
   request.set_verify_data(verify_data);
   const Duration timeout =
       verify_data ? std::max(kMinCallTimeout, context.config.timeout) : kMinCallTimeout;
-  CO_ASSIGN_OR_RETURN(Message<proto::CheckRangeResponse> reply,
-                      co_await context.rpc.Call(
-                          kCheckRangeMethod, replica.address(), std::move(request),
-                          {.deadline = context.runtime.GetTime() + timeout, .lane = kControlLane}));
+  CO_ASSIGN_OR_RETURN(
+      Message<proto::CheckRangeResponse> reply,
+      co_await context.rpc.Call(kCheckRangeMethod, replica.address(), std::move(request),
+                                {.deadline = context.runtime.GetTime() + timeout,
+                                 .lane = kControlLane,
+                                 .silence_timeout = kMinCallTimeout}));
   co_return std::move(reply.header);
 }
 
@@ -146,6 +144,7 @@ Task<absl::StatusOr<uint32_t>> ExtentReader::FetchChecksum(uint64_t offset, uint
 
 Task<ExtentReader::Result> ExtentReader::FetchParts(PartFetcher fetch_part, uint64_t offset,
                                                     uint64_t length) {
+  const TimePoint start_time = context_.runtime.GetTime();
   Result result;
   std::vector<Buffer> buffers;
   for (const uint64_t end = offset + length; offset < end;) {
@@ -155,43 +154,52 @@ Task<ExtentReader::Result> ExtentReader::FetchParts(PartFetcher fetch_part, uint
       break;
     }
     has_made_progress_ = true;
+    progress_deadline_ = context_.GetDeadline();
     fetched_bytes_ += part->data.size();
     result.crc32c = CombineCrc32c(result.crc32c, part->crc32c, part->length);
     buffers.push_back(std::move(part->data));
     offset += part->length;
   }
   result.data = Buffer::Concatenate(buffers);
+  result.latency = context_.runtime.GetTime() - start_time;
   co_return result;
 }
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(PartFetcher fetch_part,
                                                                             uint64_t offset,
                                                                             uint64_t length) {
-  const TimePoint deadline = context_.GetDeadline();
+  TimePoint deadline = context_.GetDeadline();
   Backoff backoff;
   ExtentPointer damaged_extent;
-  for (int attempt_count = 1;; ++attempt_count) {
+  int failure_count = 0;
+  while (true) {
     CO_ASSIGN_OR_RETURN(const ExtentPointer extent,
                         co_await extents_->ResolveExtent(offset, end_offset_,
                                                          {.is_continuation = has_made_progress_}));
     const uint64_t chunk_offset = extent->extent().chunk_offset() + offset - extent->file_offset();
     const uint64_t part_length = std::min(length, GetExtentEnd(*extent) - offset);
-    absl::StatusOr<Part> part = co_await (this->*fetch_part)(extent, chunk_offset, part_length);
+    const Round round{deadline, kDefaultSilenceTimeout *
+                                    (1 << std::min(failure_count, kMaxSilenceTimeoutDoublings))};
+    absl::StatusOr<Part> part =
+        co_await (this->*fetch_part)(extent, chunk_offset, part_length, round);
     if (part.ok() || is_cancelled_) co_return part;
 
+    deadline = std::max(deadline, progress_deadline_);
     const absl::Status& error = part.status();
-    const bool is_damaged = IsReplicaDamage(error);
+    const bool is_damaged = IsReplicaDamage(error) || absl::IsAborted(error);
     // The first verdict may rest on locations from before a repair or a compaction.
     if (is_damaged && damaged_extent && HaveSameReplicas(*damaged_extent, *extent)) {
-      co_return absl::DataLossError(absl::StrFormat(
-          "no replica is intact: name=%s byte_range=[%d, %d) chunk_id=%016x: %s",
-          extents_->GetFileInfo().name, offset, offset + GetBlockLength(chunk_offset, part_length),
-          extent->extent().chunk_id(), error.message()));
+      const std::string details = absl::StrFormat(
+          "name=%s byte_range=[%d, %d) chunk_id=%016x: %s", extents_->GetFileInfo().name, offset,
+          offset + GetBlockLength(chunk_offset, part_length), extent->extent().chunk_id(),
+          error.message());
+      if (IsReplicaDamage(error)) co_return absl::DataLossError("no replica is intact: " + details);
+      co_return absl::UnavailableError("no replica on a live server is intact: " + details);
     }
     damaged_extent = is_damaged ? extent : nullptr;
     if (!IsOverloaded(error)) {
       extents_->InvalidateExtent(extent);
-      if (attempt_count == 1 && context_.runtime.GetTime() < deadline) continue;
+      if (++failure_count == 1 && context_.runtime.GetTime() < deadline) continue;
     } else if (!MayRetry(error)) {
       co_return error;
     }
@@ -206,7 +214,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer extent,
                                                                 uint64_t chunk_offset,
-                                                                uint64_t length) {
+                                                                uint64_t length, Round round) {
   const ChunkId chunk_id = extent->extent().chunk_id();
   if (chunk_id == 0) {
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
@@ -217,10 +225,11 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
         context_.read_health.ListProbeCandidates(extent->replicas(), length);
     if (indexes.size() > 1) co_await ProbeReplicas(extent, chunk_offset, std::move(indexes));
   }
-  const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
-  const TimePoint deadline = context_.GetDeadline();
+  std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
+  // These are tried again if another attempt stays pending.
+  std::vector<size_t> unreachable_indexes;
   AttemptSet<absl::StatusOr<VerifiedRange>> attempts(runtime);
-  absl::Status error = absl::DataLossError("the chunk has no replica");
+  ReplicaErrors errors;
   size_t started_count = 0;
   TimePoint start_time;
   bool is_attempt_due = true;
@@ -229,22 +238,26 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
     if (std::exchange(is_attempt_due, false) && started_count < order.size()) {
       const size_t index = order[started_count++];
       context_.read_health.RecordStart(extent->replicas(index).disk_id());
-      attempts.StartAttempt(index,
-                            ReadReplica(context_, extent, index, chunk_offset, length, IsFast()));
+      attempts.StartAttempt(
+          index, ReadReplica(context_, extent, index, chunk_offset, length, IsFast(), round));
       start_time = runtime.GetTime();
     }
     const auto get_due_time = [&] {
       const Duration delay = context_.read_health.GetHedgeDelay(length);
-      return start_time + (may_hedge ? delay : std::max(kMinFailoverDelay, 4 * delay));
+      return start_time + std::min(context_.config.timeout / kFailoverTimeoutDivisor,
+                                   may_hedge ? delay : std::max(kMinFailoverDelay, 4 * delay));
     };
-    auto completion = co_await attempts.WaitForCompletion(
-        started_count < order.size() ? std::min(deadline, get_due_time()) : deadline);
+    const bool has_alternative = (started_count < order.size() || !unreachable_indexes.empty()) &&
+                                 runtime.GetTime() < round.deadline;
+    auto completion =
+        co_await attempts.WaitForCompletion(has_alternative ? get_due_time() : kNoDeadline);
     if (!completion) {
-      if (runtime.GetTime() >= deadline || is_cancelled_) {
-        co_return absl::DeadlineExceededError("the chunkservers do not reply");
-      }
+      if (is_cancelled_) co_return absl::CancelledError("the read was cancelled");
       // The estimate can have grown during the wait.
       if (runtime.GetTime() < get_due_time()) continue;
+      if (started_count == order.size()) {
+        std::ranges::copy(std::exchange(unreachable_indexes, {}), std::back_inserter(order));
+      }
       is_attempt_due = !std::exchange(may_hedge, false) || context_.hedge_budget.TryConsumeToken();
     } else if (completion->result.ok()) {
       const DiskId disk_id = extent->replicas(completion->target_index).disk_id();
@@ -254,23 +267,27 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       const VerifiedRange& range = *completion->result;
       co_return Part{range.data, range.data.size(), range.crc32c};
     } else {
-      MergeReplicaError(completion->result.status(), error);
-      is_attempt_due = MayRetry(completion->result.status());
+      const absl::Status& error = completion->result.status();
+      errors.AddError(extent->replicas(completion->target_index), error);
+      if (absl::IsUnavailable(error) && !IsOverloaded(error)) {
+        unreachable_indexes.push_back(completion->target_index);
+      }
+      is_attempt_due = MayRetry(error);
       if (!is_attempt_due && attempts.GetPendingCount() == 0) break;
     }
   }
-  co_return error;
+  co_return errors.MergeErrors();
 }
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer extent,
                                                                  uint64_t chunk_offset,
-                                                                 uint64_t length) {
+                                                                 uint64_t length, Round round) {
   if (extent->extent().chunk_id() == 0) co_return Part{{}, length, ComputeZerosCrc32c(length)};
   if (extent->extent().has_crc32c() && length == extent->extent().length()) {
     co_return Part{{}, length, extent->extent().crc32c()};
   }
   AttemptSet<absl::StatusOr<proto::CheckRangeResponse>> attempts(context_.runtime);
-  absl::Status error = absl::DataLossError("no replica has intact checksums");
+  ReplicaErrors errors;
   const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
   for (size_t step = 0; step < order.size() || attempts.GetPendingCount() > 0; ++step) {
     if (step < order.size()) {
@@ -282,15 +299,15 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
         co_await attempts.WaitForCompletion(context_.runtime.GetTime() + kChecksumFailoverDelay);
     if (!completion) continue;
     if (!completion->result.ok()) {
-      MergeReplicaError(completion->result.status(), error);
+      errors.AddError(extent->replicas(completion->target_index), completion->result.status());
     } else if (completion->result->damaged_ranges().empty()) {
       co_return Part{{}, length, completion->result->crc32c()};
     }
   }
-  if (!IsReplicaDamage(error)) co_return error;
+  if (errors.HasTransientError()) co_return errors.MergeErrors();
   // The replicas may be damaged in different blocks, which only a read can get around.
-  CO_ASSIGN_OR_RETURN(const Part part,
-                      co_await ReadPart(extent, chunk_offset, std::min(length, kFrameBytes)));
+  CO_ASSIGN_OR_RETURN(const Part part, co_await ReadPart(extent, chunk_offset,
+                                                         std::min(length, kFrameBytes), round));
   co_return Part{{}, part.length, part.crc32c};
 }
 

@@ -22,6 +22,13 @@ class ExtentReader {
     uint32_t crc32c = 0;
     // Not OK if `data` is short.
     absl::Status status;
+    Duration latency{};
+  };
+
+  // The time limits of one round over the replicas of a chunk.
+  struct Round {
+    TimePoint deadline;
+    Duration silence_timeout;
   };
 
   // Reads stay below `end_offset`, which is within the file.
@@ -58,7 +65,7 @@ class ExtentReader {
   };
   using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
                                                                    uint64_t chunk_offset,
-                                                                   uint64_t length);
+                                                                   uint64_t length, Round round);
 
   // Fetches consecutive parts until they cover the range or one fails.
   Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length);
@@ -66,10 +73,11 @@ class ExtentReader {
   Task<absl::StatusOr<Part>> FetchPartWithRetries(PartFetcher fetch_part, uint64_t offset,
                                                   uint64_t length);
 
-  // These try each replica once, and return DataLoss only if all are damaged or absent.
-  Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length);
-  Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset,
-                                       uint64_t length);
+  // These try each replica, and fail as ReplicaErrors::MergeErrors() describes.
+  Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
+                                      Round round);
+  Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
+                                       Round round);
 
   // A fast reader spreads its requests over all replicas, and over the fetch workers.
   bool IsFast() const;
@@ -95,6 +103,8 @@ class ExtentReader {
   // The disks of the chunks that were read last.
   std::deque<Preference> preferences_;
   bool has_made_progress_ = false;
+  // No call times out before this, because another one has made progress.
+  TimePoint progress_deadline_ = TimePoint::min();
   bool is_cancelled_ = false;
 };
 

@@ -135,6 +135,61 @@ TEST_F(ExtentReaderTest, SlowClientLinkCausesFewHedges) {
   EXPECT_LT(GetClientInterface().ingress.transferred_bytes, 4 * data_.size());
 }
 
+TEST_F(ExtentReaderTest, ReadDoesNotTimeOutWhileASlowLinkDeliversData) {
+  const ClientNode client = cluster_.StartClient("other", 10s);
+  world_.GetHost("other").GetInterface().ingress.bytes_per_second = 100'000;
+
+  ASSERT_OK_AND_ASSIGN(const Buffer data, client.RunTask(client.core->ReadFile("/file")));
+
+  EXPECT_TRUE(data.GetView() == data_.GetView());
+}
+
+TEST_F(ExtentReaderTest, SlowReplicaThatFallsSilentIsLeftWithinSeconds) {
+  const auto get_egress = [&](const ReplicaInfo& replica) -> NetworkLink& {
+    return world_.GetHost(replica.server_name).GetInterface().egress;
+  };
+  for (const ReplicaInfo& replica : replicas_) get_egress(replica).bytes_per_second = 500'000;
+  ExpectContent("/file", data_.GetView());
+  world_.RunFor(20s);
+  for (const ReplicaInfo& replica : replicas_) get_egress(replica).transferred_bytes = 0;
+  const auto result = StartInBackground(core_.ReadFile("/file", {0, kMiB}));
+  world_.RunFor(1s);
+  const auto source = std::ranges::max_element(replicas_, {}, [&](const ReplicaInfo& replica) {
+    return get_egress(replica).transferred_bytes;
+  });
+  world_.GetHost(source->server_name).CutPower();
+  const TimePoint fault_time = world_.GetTime();
+
+  EXPECT_OK(WaitForResult(result));
+  // Another replica needs 2.1 s for the data.
+  EXPECT_LT(GetSecondsSince(fault_time), 4.5);
+}
+
+TEST_F(ExtentReaderTest, ReplicaThatReturnsIsUsedWhileAnotherOneIsStalled) {
+  GetDisk(replicas_[2]).GetConditions().is_stalled = true;
+  for (const size_t index : {0, 1}) world_.GetHost(replicas_[index].server_name).KillProcesses();
+  const auto result = StartInBackground(core_.ReadFile("/file", {0, 100}));
+  world_.RunFor(500ms);
+  cluster_.StartNode(cluster_.GetNode(replicas_[0].server_name));
+  const TimePoint restart_time = world_.GetTime();
+
+  EXPECT_OK(WaitForResult(result));
+  EXPECT_LT(GetSecondsSince(restart_time), 2);
+}
+
+TEST_F(ExtentReaderTest, BlockThatIsDamagedOnAllLiveServersFailsWithoutWaitingForADeadOne) {
+  world_.GetHost(replicas_[2].server_name).CutPower();
+  for (const size_t index : {0, 1}) DamageByte("/file", data_, 100, index);
+  world_.RunFor(6min);
+  const TimePoint start_time = world_.GetTime();
+
+  const absl::Status status = RunTask(core_.ReadFile("/file", {0, 1000})).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_THAT(status.ToString(), HasSubstr("no replica on a live server is intact"));
+  EXPECT_LT(GetSecondsSince(start_time), 10);
+}
+
 class UnencryptedTest : public ClientCoreTest {
  protected:
   UnencryptedTest() : ClientCoreTest({.use_encryption = false}) {}

@@ -10,7 +10,9 @@
 namespace rackfs {
 namespace {
 
-// The read-ahead window grows by each piece for which the application had to wait.
+// The read-ahead window grows by each piece for which the application had to wait. It shrinks
+// instead if the piece took longer than this, because more read-ahead would only lengthen a queue.
+constexpr Duration kMaxPieceLatency = 1s;
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 
@@ -48,11 +50,15 @@ class FileStreamReader : public StreamReader {
     if (status_.ok() && read_offset_ == end_offset_) co_return Buffer();
     if (status_.ok() && pieces_.empty()) status_ = co_await StartDemandedPiece();
     CO_RETURN_IF_ERROR(status_);
-    if (!pieces_.front().result.IsSet()) {
+    if (!pieces_.front().result.IsSet() && !is_queueing_) {
       window_bytes_ = std::min(kMaxReadWindowBytes, window_bytes_ + pieces_.front().length);
     }
     ReadAhead();
     ExtentReader::Result result = *co_await pieces_.front().result.TakeValue();
+    is_queueing_ = result.latency > kMaxPieceLatency;
+    if (is_queueing_) {
+      window_bytes_ -= std::min(window_bytes_ - kFrameBytes, pieces_.front().length / 2);
+    }
     status_ = result.status;
     if (absl::Status status = VerifyExtentChecksum(*pieces_.front().extent, result); !status.ok()) {
       status_ = std::move(status);
@@ -181,6 +187,7 @@ class FileStreamReader : public StreamReader {
   uint64_t fetch_offset_;
   std::deque<Piece> pieces_;
   uint64_t window_bytes_ = kInitialWindowBytes;
+  bool is_queueing_ = false;
   std::optional<CheckedExtent> checked_extent_;
 };
 

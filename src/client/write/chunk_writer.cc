@@ -232,6 +232,10 @@ void ChunkWriter::HandleError(const absl::Status& error) {
       if (replica.disk_id() != disk_id) continue;
       if (IsRetryable(error)) {
         context_.write_health.RecordServerFailure(replica);
+        // The server that could not reach this one may be at fault instead.
+        if (&replica != &chunk_.replicas(0)) {
+          context_.write_health.RecordChainFailure(chunk_.replicas());
+        }
       } else {
         context_.write_health.RecordDiskFailure(disk_id);
       }

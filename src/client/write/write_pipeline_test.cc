@@ -77,6 +77,20 @@ TEST_P(ReplicaFailureTest, PersistentlySlowDiskIsLeft) {
 INSTANTIATE_TEST_SUITE_P(ChainIndex, ReplicaFailureTest,
                          ::testing::Range<size_t>(0, kReplicaCount));
 
+TEST_F(WritePipelineTest, ServerThatOnlyOtherChunkserversCannotReachIsLeftQuickly) {
+  const std::string& server_name = chain_.back().server_name;
+  for (const ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) world_.GetNetwork().Partition({node.host->GetName()}, {server_name});
+  }
+  for (int index = 0; index < 20; ++index) {
+    const ClientNode client = cluster_.StartClient(absl::StrFormat("client%d", index));
+    const TimePoint start_time = world_.GetTime();
+    EXPECT_OK(client.RunTask(
+        client.core->WriteFile({.path = absl::StrFormat("/%d", index)}, GenerateData(kMiB))));
+    EXPECT_LT(GetSecondsSince(start_time), 2);
+  }
+}
+
 TEST_F(WritePipelineTest, OnlyALoneSmallFrameIsFannedOut) {
   const auto get_copy_count = [this](size_t size) {
     const uint64_t initial_bytes = GetClientInterface().egress.transferred_bytes;

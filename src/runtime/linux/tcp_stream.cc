@@ -74,7 +74,7 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     }
   }
 
-  SendState GetSendState() const override {
+  TransportState GetTransportState() const override {
     tcp_info info{};
     socklen_t length = sizeof(info);
     if (!socket_->CheckOpen().ok() ||
@@ -88,7 +88,10 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
             .unacknowledged_segment_count = info.tcpi_unacked,
             .retransmitted_bytes = info.tcpi_bytes_retrans,
             .lost_segment_count =
-                info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, excluded_count)};
+                info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, excluded_count),
+            .acknowledged_bytes = info.tcpi_bytes_acked,
+            .received_bytes = info.tcpi_bytes_received,
+            .round_trip_time = info.tcpi_rtt * 1us};
   }
 
   void LimitReceiveWindow(uint64_t byte_count) override {

@@ -28,6 +28,7 @@ class SimulatedStream final : public Stream {
     return StreamEndpoint::Write(endpoint_, std::move(parts));
   }
   void Close() override { endpoint_->Close(); }
+  TransportState GetTransportState() const override { return endpoint_->GetTransportState(); }
   const std::string& GetIdentity() const override { return identity_; }
 
  private:
@@ -125,6 +126,15 @@ Task<absl::Status> StreamEndpoint::Write(std::shared_ptr<StreamEndpoint> self,
   co_return self->is_closed_ ? MakeClosedError() : absl::OkStatus();
 }
 
+TransportState StreamEndpoint::GetTransportState() const {
+  if (is_closed_) return {};
+  const std::shared_ptr<StreamEndpoint> peer = peer_.lock();
+  return {.unsent_bytes = untransmitted_bytes_ + pending_write_.GetByteCount(),
+          .acknowledged_bytes = delivered_bytes_,
+          .received_bytes = received_bytes_,
+          .round_trip_time = transit_time_ + (peer ? peer->transit_time_ : Duration::zero())};
+}
+
 void StreamEndpoint::Close() {
   if (is_closed_) return;
   is_closed_ = true;
@@ -180,6 +190,7 @@ void StreamEndpoint::TransmitSegment() {
     has_sent_end_ = byte_count == 0;
     const auto transmission = fabric_.Transmit(interface_, *peer_interface_, byte_count);
     next_transmission_time_ = transmission.departure_time;
+    transit_time_ = transmission.arrival_time - events.GetTime();
     segments_in_flight_.push_back({transmission.arrival_time, byte_count});
     if (segments_in_flight_.size() == 1) ScheduleDelivery(transmission.arrival_time);
   }
@@ -212,6 +223,8 @@ void StreamEndpoint::DeliverSegment() {
   }
   segments_in_flight_.pop_front();
   if (!segments_in_flight_.empty()) ScheduleDelivery(segments_in_flight_.front().arrival_time);
+  delivered_bytes_ += segment.byte_count;
+  peer->received_bytes_ += segment.byte_count;
   peer->ReceiveSegment(send_queue_, segment.byte_count);
 }
 

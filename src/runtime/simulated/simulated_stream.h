@@ -60,6 +60,8 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
 
   bool IsOwnedBy(const Runtime& runtime) const { return &runtime_ == &runtime; }
 
+  TransportState GetTransportState() const;
+
  private:
   // A segment without bytes marks the end of the stream.
   struct Segment {
@@ -90,6 +92,10 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
   // Bytes that were accepted here and that the peer has not read.
   size_t unread_bytes_ = 0;
   TimePoint next_transmission_time_;
+  // Of the last transmitted segment.
+  Duration transit_time_{};
+  uint64_t delivered_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
   bool is_transmission_scheduled_ = false;
 
   ConditionVariable readable_;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "client/retry.h"
+#include "proto/common.pb.h"
+
+namespace rackfs {
+
+// Returns true if `error`, from a chunkserver, says that its replica cannot supply the bytes.
+inline bool IsReplicaDamage(const absl::Status& error) {
+  return absl::IsDataLoss(error) || absl::IsNotFound(error) || absl::IsOutOfRange(error);
+}
+
+// The failures of one round over the replicas of a chunk.
+class ReplicaErrors {
+ public:
+  void AddError(const proto::ReplicaLocation& replica, const absl::Status& error) {
+    if (IsReplicaDamage(error)) {
+      damage_ = error;
+    } else if (replica.is_dead()) {
+      dead_replica_error_ = error;
+    } else if (!IsOverloaded(transient_error_)) {
+      transient_error_ = error;
+    }
+  }
+
+  bool HasTransientError() const { return !transient_error_.ok(); }
+
+  // Returns DataLoss or NotFound only if every replica is damaged or absent, and Aborted if the
+  // others are dead.
+  absl::Status MergeErrors() const {
+    if (HasTransientError()) return transient_error_;
+    if (dead_replica_error_.ok()) {
+      return damage_.ok() ? absl::DataLossError("the chunk has no replica") : damage_;
+    }
+    return damage_.ok() ? dead_replica_error_ : absl::AbortedError(dead_replica_error_.message());
+  }
+
+ private:
+  absl::Status damage_;
+  absl::Status dead_replica_error_;
+  absl::Status transient_error_;
+};
+
+}  // namespace rackfs
