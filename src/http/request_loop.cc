@@ -33,8 +33,9 @@ void AppendHeader(std::string& output, std::string_view name, std::string value)
 class ConnectionExchange : public Exchange {
  public:
   // `input` holds the bytes that were received from `connection` and are not parsed yet.
-  ConnectionExchange(Connection& connection, beast::flat_buffer& input, bool allows_keep_alive)
-      : connection_(connection), input_(input), is_persistent_(allows_keep_alive) {
+  ConnectionExchange(Connection& connection, beast::flat_buffer& input,
+                     const std::atomic<bool>& allows_keep_alive)
+      : connection_(connection), input_(input), allows_keep_alive_(allows_keep_alive) {
     parser_.header_limit(kMaxHeaderBytes);
     parser_.body_limit(std::numeric_limits<uint64_t>::max());
   }
@@ -64,7 +65,7 @@ class ConnectionExchange : public Exchange {
     if (!parser_.chunked()) request_.body_size = parser_.content_length().value_or(0);
     unread_bytes_ = request_.body_size;
     expects_continue_ = request_.headers.contains("expect");
-    is_persistent_ = is_persistent_ && parser_.keep_alive();
+    is_persistent_ = parser_.keep_alive();
     co_return absl::OkStatus();
   }
 
@@ -102,8 +103,8 @@ class ConnectionExchange : public Exchange {
   absl::Status StartResponse(int status_code, const Fields& headers, uint64_t body_size,
                              std::string_view first_bytes) override {
     RACKFS_CHECK(!HasStartedResponse() && first_bytes.size() <= body_size);
-    is_persistent_ =
-        is_persistent_ && (unread_bytes_ == 0 || parser_.is_done()) && !expects_continue_;
+    is_persistent_ = is_persistent_ && allows_keep_alive_ &&
+                     (unread_bytes_ == 0 || parser_.is_done()) && !expects_continue_;
     const std::string_view reason =
         beast::http::obsolete_reason(beast::http::int_to_status(status_code));
     std::string head = absl::StrFormat("HTTP/1.1 %d %s\r\n", status_code, reason);
@@ -180,7 +181,8 @@ class ConnectionExchange : public Exchange {
   beast::flat_buffer& input_;
   beast::http::request_parser<beast::http::buffer_body> parser_;
   Request request_;
-  bool is_persistent_;
+  const std::atomic<bool>& allows_keep_alive_;
+  bool is_persistent_ = false;
   bool expects_continue_ = false;
   // Of the request body, unless that is chunked.
   std::optional<uint64_t> unread_bytes_;
@@ -190,7 +192,8 @@ class ConnectionExchange : public Exchange {
 
 }  // namespace
 
-Task<> ServeRequests(Connection& connection, AsyncHandler handler, bool allows_keep_alive) {
+Task<> ServeRequests(Connection& connection, AsyncHandler handler,
+                     const std::atomic<bool>& allows_keep_alive) {
   beast::flat_buffer input(kInputBufferBytes);
   for (;;) {
     ConnectionExchange exchange(connection, input, allows_keep_alive);

@@ -28,6 +28,7 @@ constexpr Duration kExcessConnectionTimeout = 2s;
 // A connection that has been idle for less time is probably about to send a request.
 constexpr Duration kMinIdleTimeForEviction = 1s;
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr Duration kDrainPollInterval = 20ms;
 constexpr TimePoint kNotIdle = TimePoint::max();
 
 // One connection and its thread.
@@ -45,6 +46,8 @@ struct Worker {
     } else {
       options.handler(exchange);
     }
+    // A connection with unsent output must not be evicted.
+    if (!(co_await connection.FlushOutput()).ok()) connection.Interrupt();
     idle_since = steady_clock::now();
   }
 
@@ -52,7 +55,7 @@ struct Worker {
     const auto handle_request = [&](Exchange& exchange) {
       return HandleRequest(options, is_excess, exchange);
     };
-    connection.GetExecutor().RunTask(ServeRequests(connection, handle_request, !is_excess));
+    connection.GetExecutor().RunTask(ServeRequests(connection, handle_request, allows_keep_alive));
     is_finished = true;
     connection.Interrupt();
   }
@@ -60,6 +63,7 @@ struct Worker {
   Connection connection;
   bool is_admitted = false;
   std::atomic<TimePoint> idle_since = steady_clock::now();
+  std::atomic<bool> allows_keep_alive = false;
   std::atomic<bool> is_finished = false;
   std::jthread thread;
 };
@@ -69,10 +73,7 @@ class ThreadedServer : public Server {
   explicit ThreadedServer(ServerOptions options) : options_(std::move(options)) {}
 
   ~ThreadedServer() override {
-    if (!accept_thread_.joinable()) return;
-    accept_thread_.request_stop();
-    shutdown(acceptor_.native_handle(), SHUT_RDWR);
-    accept_thread_.join();
+    StopAccepting();
     for (const Worker& worker : workers_) worker.connection.Interrupt();
   }
 
@@ -106,7 +107,29 @@ class ThreadedServer : public Server {
     return (tls_context_ ? "https://" : "http://") + FormatEndpoint(acceptor_.local_endpoint());
   }
 
+  bool DrainConnections(Duration timeout) override {
+    const TimePoint start_time = steady_clock::now();
+    StopAccepting();
+    for (Worker& worker : workers_) worker.allows_keep_alive = false;
+    for (RemoveFinishedWorkers(); !workers_.empty(); RemoveFinishedWorkers()) {
+      if (steady_clock::now() - start_time >= timeout) return false;
+      if (!EvictIdleWorker()) std::this_thread::sleep_for(kDrainPollInterval);
+    }
+    return true;
+  }
+
  private:
+  void StopAccepting() {
+    if (!accept_thread_.joinable()) return;
+    accept_thread_.request_stop();
+    shutdown(acceptor_.native_handle(), SHUT_RDWR);
+    accept_thread_.join();
+  }
+
+  void RemoveFinishedWorkers() {
+    workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
+  }
+
   void AcceptConnections(const std::stop_token& stop_token) {
     // OpenSSL writes without MSG_NOSIGNAL, and a termination signal must interrupt a thread of the
     // owner. The workers inherit this mask.
@@ -118,7 +141,7 @@ class ThreadedServer : public Server {
     while (!stop_token.stop_requested()) {
       FileDescriptor socket(
           accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
+      RemoveFinishedWorkers();
       if (!socket.IsValid()) {
         std::this_thread::sleep_for(kAcceptRetryDelay);
       } else if (workers_.size() < options_.max_connection_count + kMaxExcessConnectionCount) {
@@ -134,6 +157,7 @@ class ThreadedServer : public Server {
         std::move(socket), tls_context_ ? tls_context_->native_handle() : nullptr,
         is_admitted ? options_.timeout : kExcessConnectionTimeout, loops_);
     worker.is_admitted = is_admitted;
+    worker.allows_keep_alive = is_admitted;
     try {
       worker.thread =
           std::jthread(&Worker::ServeConnection, &worker, std::cref(options_), !is_admitted);

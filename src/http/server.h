@@ -36,6 +36,10 @@ class Server {
   // Closes all connections and waits for the running handlers.
   virtual ~Server() = default;
 
+  // Refuses new connections, and closes each existing one when it has no request left. Returns
+  // false if requests are still running after `timeout`.
+  virtual bool DrainConnections(Duration timeout) = 0;
+
   // Returns a URL such as "http://127.0.0.1:8080".
   virtual std::string GetUrl() const = 0;
 };

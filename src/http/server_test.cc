@@ -83,6 +83,24 @@ TEST_F(ServerTest, ClosesConnectionAfterIncompleteResponse) {
   EXPECT_THAT(response, EndsWith("Content-Length: 10\r\n\r\npart"));
 }
 
+TEST_F(ServerTest, DrainFinishesRunningRequestAndClosesIdleConnection) {
+  tcp::iostream idle_stream = SendRequest("");
+  tcp::iostream stream =
+      SendRequest("PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n");
+  ASSERT_EQ(stream.peek(), 'H');
+  EXPECT_FALSE(server_->DrainConnections(10ms));
+  EXPECT_TRUE(SendRequest(kLastRequest).fail());
+
+  auto is_drained = std::async(std::launch::async, [&] { return server_->DrainConnections(30s); });
+  EXPECT_EQ(ReadUntilClosed(std::move(idle_stream)), "");
+  stream << "abc" << std::flush;
+
+  const std::string response = ReadUntilClosed(std::move(stream));
+  EXPECT_THAT(response, HasSubstr("Connection: close"));
+  EXPECT_THAT(response, EndsWith("abc"));
+  EXPECT_TRUE(is_drained.get());
+}
+
 TEST_F(ServerTest, TimesOutIdleAndSlowClients) {
   options_.timeout = 200ms;
   EXPECT_EQ(GetResponse(""), "");

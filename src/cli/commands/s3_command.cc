@@ -14,6 +14,9 @@
 namespace rackfs {
 namespace {
 
+// Below the 90 seconds after which systemd kills a stopping service.
+constexpr Duration kDefaultShutdownTimeout = 60s;
+
 // Objects and presigned URLs must not leave the host unencrypted by default.
 absl::Status RequireTlsOrLoopback(const http::ServerOptions& server) {
   if (!server.certificate_path.empty()) return absl::OkStatus();
@@ -25,7 +28,8 @@ absl::Status RequireTlsOrLoopback(const http::ServerOptions& server) {
                       server.address));
 }
 
-absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_address) {
+absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_address,
+                        Duration shutdown_timeout) {
   if (options.server.max_connection_count == 0 || options.server.timeout <= 0s) {
     return absl::InvalidArgumentError("--max-connections and --idle-timeout must be positive");
   }
@@ -42,6 +46,10 @@ absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_a
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait(lock, stop_token, [] { return false; });
+  PrintError("stopping after the running requests");
+  if (!server->DrainConnections(shutdown_timeout)) {
+    PrintError("--shutdown-timeout has passed; closing the remaining connections");
+  }
   return absl::OkStatus();
 }
 
@@ -60,6 +68,8 @@ void AddS3Command(Command& root) {
   const auto& connection_count = command.AddCountOption("--max-connections", "Default 1024");
   const auto& idle_timeout =
       command.AddDurationOption("--idle-timeout", "For idle and slow connections (default 60s)");
+  const auto& shutdown_timeout = command.AddDurationOption(
+      "--shutdown-timeout", "For running requests after SIGTERM (default 60s)");
   const auto& memory_limit =
       command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 2GiB)");
   const auto& metrics_address =
@@ -75,7 +85,8 @@ void AddS3Command(Command& root) {
     server.timeout = idle_timeout.value_or(server.timeout);
     if (!domains.empty()) options.domains = domains;
     options.memory_limit_bytes = memory_limit.value_or(options.memory_limit_bytes);
-    return RunGateway(std::move(options), metrics_address.value_or(""));
+    return RunGateway(std::move(options), metrics_address.value_or(""),
+                      shutdown_timeout.value_or(kDefaultShutdownTimeout));
   });
 }
 
