@@ -122,3 +122,20 @@ Two rounds wrote 163 and 147 MB/s after other workloads on the same cluster.
 
 The slow rounds followed more than 10 GB of writes and put about 460 MB/s on the disk, which fits. The disk was not sampled in
 those rounds, so this is an inference. The host's cache is the likely reason, but is not visible from the guest.
+
+## Repeated parts, and part boundaries
+
+Every attempt at a part stayed charged until the upload ended, and a slow old attempt could replace an acknowledged one.
+
+| Option | Result |
+|---|---|
+| Discard earlier attempts when a new one begins | A failed retry destroys an acknowledged part |
+| Create, list, and discard the others at the end | Two concurrent attempts can discard each other |
+| Discard those with an earlier identifier | Depends on the gateways' clocks |
+| List, create, and discard the listed ones at the end (chosen) | The relation "has listed" is acyclic, so one attempt survives |
+
+These were compared by reasoning, not measured. The choice costs two more master queries for each part. Attempts that
+begin within one round trip of each other both stay charged until the next attempt or the end of the upload.
+
+`GET ?partNumber` needs the part sizes, and 10,000 of them do not fit into the 8 KiB of attributes. SDKs use one size for all
+parts but the last, so runs are stored. An object without a stored layout is one part, which is still a complete download.

@@ -1,3 +1,8 @@
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
@@ -8,11 +13,22 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr uint64_t kMaxBucketCount = 10'000;
+constexpr size_t kMinBucketNameBytes = 3;
+constexpr size_t kMaxBucketNameBytes = 63;
 constexpr uint64_t kMaxBucketConfigurationBytes = 4 * kKiB;
 
 absl::Status SendEmptyDocument(Context& context, const char* root_name) {
   RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   return XmlResponse(root_name).SendTo(context.exchange);
+}
+
+bool IsValidNewBucketName(const std::string& name) {
+  const bool is_ip_address = std::ranges::count(name, '.') == 3 &&
+                             name.find_first_not_of("0123456789.") == std::string::npos;
+  return name.size() >= kMinBucketNameBytes && name.size() <= kMaxBucketNameBytes &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string::npos &&
+         absl::ascii_isalnum(name.front()) && absl::ascii_isalnum(name.back()) &&
+         !absl::StrContains(name, "..") && !is_ip_address;
 }
 
 }  // namespace
@@ -23,7 +39,7 @@ absl::Status ListBuckets(Context& context) {
   remaining_count = std::clamp<uint64_t>(remaining_count, 1, kMaxBucketCount);
   RETURN_IF_ERROR(context.ReserveMemory({8 * kMiB}));
   XmlResponse response("ListAllMyBucketsResult");
-  response.AddElement("Owner").AddText("ID", "rackfs").AddText("DisplayName", "rackfs");
+  response.AddAccount("Owner", "rackfs");
   XmlElement buckets = response.AddElement("Buckets");
   ListOptions options{.prefix = context.request.GetParameter("prefix")};
   std::optional<std::string> start_after = context.request.GetParameter("continuation-token");
@@ -40,6 +56,7 @@ absl::Status ListBuckets(Context& context) {
     }
     start_after = page.next_start_after;
   }
+  if (!options.prefix.empty()) response.AddText("Prefix", options.prefix);
   if (start_after) response.AddText("ContinuationToken", *start_after);
   return response.SendTo(context.exchange);
 }
@@ -47,6 +64,15 @@ absl::Status ListBuckets(Context& context) {
 absl::Status CreateBucket(Context& context) {
   // The body names a region, and the gateway serves every region.
   RETURN_IF_ERROR(ReadSmallPayload(context, kMaxBucketConfigurationBytes).status());
+  // A directory that another interface has created is a bucket under any name.
+  if (const std::string& name = context.request.object.bucket; !IsValidNewBucketName(name)) {
+    const absl::Status lookup = CheckBucket(context.client, name);
+    if (GetErrorCode(lookup).name == "NoSuchBucket") {
+      return MakeError("InvalidBucketName",
+                       "a bucket name must be a lowercase DNS name of 3 to 63 characters");
+    }
+    RETURN_IF_ERROR(lookup);
+  }
   const std::string path = context.request.object.GetPath();
   const absl::Status status =
       context.client.CreateDirectory(path, {.create_parents = true}).Get().status();
@@ -57,7 +83,7 @@ absl::Status CreateBucket(Context& context) {
 
 absl::Status HeadBucket(Context& context) {
   RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
-  return context.exchange.SendResponse(200);
+  return context.exchange.SendResponse(200, {{"x-amz-bucket-region", "us-east-1"}});
 }
 
 absl::Status DeleteBucket(Context& context) {

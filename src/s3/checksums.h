@@ -29,9 +29,15 @@ std::string GetChecksumHeaderName(Algorithm algorithm);
 absl::StatusOr<Algorithm> ParseAlgorithm(const std::string& name);
 bool IsCrc(Algorithm algorithm);
 
+inline const char* GetChecksumTypeName(bool is_composite) {
+  return is_composite ? "COMPOSITE" : "FULL_OBJECT";
+}
+
 // A checksum as S3 reports it: in base64, followed by "-N" if it is composed from N parts.
 struct Checksum {
   bool operator==(const Checksum&) const = default;
+  bool IsComposite() const { return value.find('-') != std::string::npos; }
+  Checksum RemovePartCount() const { return {algorithm, value.substr(0, value.find('-'))}; }
 
   Algorithm algorithm;
   std::string value;

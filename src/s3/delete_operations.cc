@@ -1,3 +1,4 @@
+#include <map>
 #include <set>
 
 #include "s3/errors.h"
@@ -31,7 +32,12 @@ absl::Status FinishRemoval(Client& client, const ObjectName& name, absl::Status 
   return IsMissingEntry(status) ? CheckBucket(client, name.bucket) : status;
 }
 
-// Removes the directories `keys` and their ancestors if they are empty and have no marker, because
+// Returns false if `directory` was put as an object, or has attributes from another interface.
+bool IsImplicitDirectory(const FileInfo& directory) {
+  return directory.attributes == SelectHeaderAttributes(directory.attributes);
+}
+
+// Removes the directories `keys` and their ancestors if they are empty and implicit, because
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
 // After a failure the directory remains as an object, which can be deleted.
 void PruneDirectories(Client& client, const std::string& bucket, std::set<std::string> keys) {
@@ -41,8 +47,7 @@ void PruneDirectories(Client& client, const std::string& bucket, std::set<std::s
     if (name.key.empty()) return;
     const absl::StatusOr<FileInfo> directory = client.GetFileInfo(name.GetPath()).Get();
     if (IsRetryable(directory.status())) return;
-    if (directory.ok() && directory->file_count == 0 &&
-        !directory->attributes.contains(kDirectoryMarkerAttribute) &&
+    if (directory.ok() && directory->file_count == 0 && IsImplicitDirectory(*directory) &&
         StartRemoval(client, name).Get().ok()) {
       keys.insert(GetParentKey(name.key));
     }
@@ -63,8 +68,9 @@ std::vector<absl::Status> DeleteKeys(Client& client, const std::string& bucket,
   std::set<std::string> directory_keys;
   for (auto& [index, removal] : removals) {
     const ObjectName name{bucket, keys[index]};
-    results[index] = FinishRemoval(client, name, removal.Get());
-    if (!results[index].ok()) continue;
+    const absl::Status status = removal.Get();
+    results[index] = FinishRemoval(client, name, status);
+    if (!results[index].ok() || IsMissingEntry(status)) continue;
     directory_keys.insert(GetParentKey(name.key));
     if (name.IsDirectory()) directory_keys.insert(name.key);
   }
@@ -76,7 +82,9 @@ absl::StatusOr<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
   std::vector<std::string> keys;
   for (const pugi::xml_node object : root.children("Object")) {
     for (const pugi::xml_node field : object.children()) {
-      if (field.type() != pugi::node_element || std::string_view(field.name()) == "Key") continue;
+      const std::string_view name = field.name();
+      if (field.type() != pugi::node_element || name == "Key") continue;
+      if (name == "VersionId" && std::string_view(field.child_value()) == kNullVersionId) continue;
       return MakeNotImplementedError(absl::StrFormat("deleting by %s", field.name()));
     }
     ASSIGN_OR_RETURN(keys.emplace_back(), GetElementText(object.child("Key")));
@@ -106,12 +114,13 @@ absl::Status DeleteObjects(Context& context) {
 
   const std::vector<absl::Status> results = DeleteKeys(context.client, bucket, keys);
   XmlResponse response("DeleteResult");
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (!results[index].ok()) {
-      response.AddElement("Error").AddText("Key", keys[index]).AddError(results[index]);
-    } else if (!is_quiet) {
-      response.AddElement("Deleted").AddText("Key", keys[index]);
-    }
+  pugi::xml_node object = document.document_element().child("Object");
+  for (size_t index = 0; index < keys.size(); ++index, object = object.next_sibling("Object")) {
+    if (is_quiet && results[index].ok()) continue;
+    XmlElement result = response.AddElement(results[index].ok() ? "Deleted" : "Error");
+    result.AddText("Key", keys[index]);
+    if (!object.child("VersionId").empty()) result.AddText("VersionId", kNullVersionId);
+    if (!results[index].ok()) result.AddError(results[index]);
   }
   return response.SendTo(context.exchange);
 }

@@ -25,6 +25,7 @@ int GetHttpStatus(std::string_view name) {
       {"InvalidBucketName", 400},
       {"InvalidDigest", 400},
       {"InvalidPart", 400},
+      {"InvalidPartNumber", 416},
       {"InvalidPartOrder", 400},
       {"InvalidRange", 416},
       {"InvalidRequest", 400},
@@ -38,6 +39,7 @@ int GetHttpStatus(std::string_view name) {
       {"NoSuchKey", 404},
       {"NoSuchUpload", 404},
       {"NotImplemented", 501},
+      {"OperationAborted", 409},
       {"PreconditionFailed", 412},
       {"QuotaExceeded", 403},
       {"RequestTimeTooSkewed", 403},
@@ -81,6 +83,12 @@ absl::Status MakeError(std::string_view name, const std::string& message) {
 
 absl::Status MakeNotImplementedError(std::string_view feature) {
   return MakeError("NotImplemented", absl::StrFormat("%s is not supported", feature));
+}
+
+absl::Status MarkPartiallyApplied(absl::Status status) {
+  if (status.ok()) return status;
+  return MakeError("InternalError",
+                   absl::StrFormat("the request was partially applied: %s", status.message()));
 }
 
 ErrorCode GetErrorCode(const absl::Status& status) {

@@ -17,6 +17,10 @@ struct ErrorCode {
 absl::Status MakeError(std::string_view name, const std::string& message);
 absl::Status MakeNotImplementedError(std::string_view feature);
 
+// For the result of a step that follows a visible change. Any error becomes InternalError, because
+// the other codes promise that the request had no effect.
+absl::Status MarkPartiallyApplied(absl::Status status);
+
 // Returns the code that `status` carries, or the one for an error of the client library.
 ErrorCode GetErrorCode(const absl::Status& status);
 

@@ -77,7 +77,7 @@ class TreeWalker {
     AddKey({.key = key,
             .size = file.is_directory ? 0 : file.size,
             .modification_time_unix_ns = file.modification_time_unix_ns,
-            .quoted_etag = GetDigest(file).GetQuotedEtag()});
+            .digest = GetDigest(file)});
   }
 
   void AddKey(ListedKey listed_key) {

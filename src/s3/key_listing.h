@@ -8,6 +8,7 @@
 #include <absl/status/statusor.h>
 
 #include "rackfs/client.h"
+#include "s3/object_metadata.h"
 #include "s3/request.h"
 #include "s3/xml.h"
 
@@ -40,7 +41,7 @@ struct ListedKey {
   bool is_common_prefix = false;
   uint64_t size = 0;
   int64_t modification_time_unix_ns = 0;
-  std::string quoted_etag;
+  ContentDigest digest;
 };
 
 // Returns keys in byte order, one more than `query.max_count` if the listing continues.

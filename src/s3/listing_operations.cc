@@ -22,7 +22,6 @@ absl::StatusOr<std::string> GetStartKey(const Request& request) {
 
 void AddPagingElements(const Request& request, const ListingQuery& query,
                        const std::optional<std::string>& next_start_key, XmlElement& response) {
-  response.AddBoolean("IsTruncated", next_start_key.has_value());
   if (!IsVersion2(request)) {
     response.AddText("Marker", query.EncodeKey(query.start_after));
     if (next_start_key) response.AddText("NextMarker", query.EncodeKey(*next_start_key));
@@ -39,43 +38,89 @@ void AddPagingElements(const Request& request, const ListingQuery& query,
   }
 }
 
-}  // namespace
-
-absl::Status ListObjects(Context& context) {
-  const Request& request = context.request;
-  ASSIGN_OR_RETURN(std::string start_key, GetStartKey(request));
-  ASSIGN_OR_RETURN(const ListingQuery query,
-                   ParseListingQuery(request, std::move(start_key), "max-keys"));
-  RETURN_IF_ERROR(context.ReserveMemory(kListingDemand));
-  ASSIGN_OR_RETURN(std::vector<ListedKey> keys,
-                   ListKeys(context.client, request.object.bucket, query));
+struct KeyPage {
+  std::vector<ListedKey> keys;
   std::optional<std::string> next_start_key;
-  if (keys.size() > query.max_count) {
-    keys.pop_back();
-    next_start_key = keys.back().key;
-  }
+};
 
-  XmlResponse response("ListBucketResult");
-  response.AddText("Name", request.object.bucket).AddNumber("MaxKeys", query.max_count);
+// Also appends the elements that all listings of objects share to `response`.
+absl::StatusOr<KeyPage> ListKeyPage(Context& context, const ListingQuery& query,
+                                    XmlElement& response) {
+  const std::string& bucket = context.request.object.bucket;
+  RETURN_IF_ERROR(context.ReserveMemory(kListingDemand));
+  KeyPage page;
+  ASSIGN_OR_RETURN(page.keys, ListKeys(context.client, bucket, query));
+  if (page.keys.size() > query.max_count) {
+    page.keys.pop_back();
+    page.next_start_key = page.keys.back().key;
+  }
+  response.AddText("Name", bucket)
+      .AddNumber("MaxKeys", query.max_count)
+      .AddBoolean("IsTruncated", page.next_start_key.has_value());
   query.AddToResponse(response);
-  if (IsVersion2(request)) response.AddNumber("KeyCount", keys.size());
-  AddPagingElements(request, query, next_start_key, response);
+  return page;
+}
+
+void AddKeys(const Request& request, const ListingQuery& query, const std::vector<ListedKey>& keys,
+             XmlElement& response) {
+  const bool lists_versions = request.parameters.contains("versions");
   for (const ListedKey& key : keys) {
     if (key.is_common_prefix) continue;
-    XmlElement contents = response.AddElement("Contents");
-    contents.AddText("Key", query.EncodeKey(key.key))
-        .AddTime("LastModified", key.modification_time_unix_ns)
-        .AddText("ETag", key.quoted_etag)
+    XmlElement object = response.AddElement(lists_versions ? "Version" : "Contents");
+    object.AddText("Key", query.EncodeKey(key.key));
+    if (lists_versions) object.AddText("VersionId", kNullVersionId).AddBoolean("IsLatest", true);
+    object.AddTime("LastModified", key.modification_time_unix_ns)
+        .AddText("ETag", key.digest.GetQuotedEtag())
         .AddNumber("Size", key.size)
         .AddText("StorageClass", "STANDARD");
+    if (const std::optional<Checksum>& checksum = key.digest.checksum) {
+      object.AddChecksumMethod(checksum->algorithm, checksum->IsComposite());
+    }
     if (!IsVersion2(request) || request.GetParameter("fetch-owner") == "true") {
-      contents.AddElement("Owner").AddText("ID", request.object.bucket);
+      object.AddAccount("Owner", request.object.bucket);
     }
   }
   for (const ListedKey& key : keys) {
     if (!key.is_common_prefix) continue;
     response.AddElement("CommonPrefixes").AddText("Prefix", query.EncodeKey(key.key));
   }
+}
+
+}  // namespace
+
+absl::Status ListObjects(Context& context) {
+  const Request& request = context.request;
+  if (request.parameters.contains("list-type") && !IsVersion2(request)) {
+    return absl::InvalidArgumentError("list-type must be 2");
+  }
+  ASSIGN_OR_RETURN(std::string start_key, GetStartKey(request));
+  ASSIGN_OR_RETURN(const ListingQuery query,
+                   ParseListingQuery(request, std::move(start_key), "max-keys"));
+  XmlResponse response("ListBucketResult");
+  ASSIGN_OR_RETURN(const KeyPage page, ListKeyPage(context, query, response));
+  if (IsVersion2(request)) response.AddNumber("KeyCount", page.keys.size());
+  AddPagingElements(request, query, page.next_start_key, response);
+  AddKeys(request, query, page.keys, response);
+  return response.SendTo(context.exchange);
+}
+
+absl::Status ListObjectVersions(Context& context) {
+  const Request& request = context.request;
+  const std::string version_marker = request.GetParameter("version-id-marker");
+  if (!version_marker.empty() && version_marker != kNullVersionId) {
+    return absl::InvalidArgumentError("version-id-marker must be null");
+  }
+  ASSIGN_OR_RETURN(const ListingQuery query,
+                   ParseListingQuery(request, request.GetParameter("key-marker"), "max-keys"));
+  XmlResponse response("ListVersionsResult");
+  ASSIGN_OR_RETURN(const KeyPage page, ListKeyPage(context, query, response));
+  response.AddText("KeyMarker", query.EncodeKey(query.start_after))
+      .AddText("VersionIdMarker", version_marker);
+  if (page.next_start_key) {
+    response.AddText("NextKeyMarker", query.EncodeKey(*page.next_start_key))
+        .AddText("NextVersionIdMarker", kNullVersionId);
+  }
+  AddKeys(request, query, page.keys, response);
   return response.SendTo(context.exchange);
 }
 

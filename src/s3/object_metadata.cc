@@ -5,7 +5,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -79,11 +78,14 @@ std::optional<ContentDigest> FindStoredDigest(const FileInfo& file) {
   return digest;
 }
 
+std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file) {
+  // A writer can restore the size and the modification time, but not `rewrite_version`.
+  return file.rewrite_version == 0 ? FindStoredDigest(file) : std::nullopt;
+}
+
 ContentDigest GetDigest(const FileInfo& file) {
   if (file.is_directory) return {.etag = ComputeHexDigest(Algorithm::kMd5, "")};
-  std::optional<ContentDigest> digest = FindStoredDigest(file);
-  // A writer can restore the size and the modification time, but not `rewrite_version`.
-  if (digest && file.rewrite_version == 0) return *std::move(digest);
+  if (std::optional<ContentDigest> digest = FindPublishedDigest(file)) return *std::move(digest);
   return {.etag = MakeOpaqueEtag(absl::StrFormat("%d %d", file.file_id, file.version))};
 }
 
@@ -128,8 +130,7 @@ http::Fields FormatDigestHeaders(const ContentDigest& digest) {
   http::Fields headers = {{"ETag", digest.GetQuotedEtag()}};
   if (digest.checksum) {
     headers[GetChecksumHeaderName(digest.checksum->algorithm)] = digest.checksum->value;
-    headers["x-amz-checksum-type"] =
-        absl::StrContains(digest.checksum->value, '-') ? "COMPOSITE" : "FULL_OBJECT";
+    headers["x-amz-checksum-type"] = GetChecksumTypeName(digest.checksum->IsComposite());
   }
   return headers;
 }

@@ -40,8 +40,10 @@ Attributes EncodeDigest(const ContentDigest& digest, uint64_t size,
 // Returns the stored digest, unless the size or modification time of `file` has changed.
 std::optional<ContentDigest> FindStoredDigest(const FileInfo& file);
 
-// Returns the stored digest of a published file that has not been written since. Otherwise
-// returns an opaque ETag, which is stable until `file` changes.
+// Returns the stored digest of a published file that has not been written since.
+std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file);
+
+// Returns that digest, or else an opaque ETag, which is stable until `file` changes.
 ContentDigest GetDigest(const FileInfo& file);
 
 // Returns the attributes for the user metadata and the content headers of `request`.

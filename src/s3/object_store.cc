@@ -63,7 +63,11 @@ absl::StatusOr<FileInfo> FindCopySource(Context& context) {
   const std::string text = context.request.GetHeader("x-amz-copy-source");
   ASSIGN_OR_RETURN(const http::Target target,
                    http::ParseTarget(text.starts_with('/') ? text : "/" + text));
-  if (!target.parameters.empty()) return MakeNotImplementedError("copying a version");
+  for (const auto& [parameter, value] : target.parameters) {
+    if (parameter != "versionId" || value != kNullVersionId) {
+      return MakeNotImplementedError("copying a version other than null");
+    }
+  }
   const ObjectName name = SplitObjectName(target.path);
   RETURN_IF_ERROR(name.ValidateName());
   if (name.key.empty()) return absl::InvalidArgumentError("x-amz-copy-source must be BUCKET/KEY");

@@ -19,10 +19,14 @@ absl::Status GetBucketVersioning(Context& context);
 
 // listing_operations.cc
 absl::Status ListObjects(Context& context);
+absl::Status ListObjectVersions(Context& context);
 
 // read_operations.cc
 Task<absl::Status> GetObject(Context& context);
 Task<absl::Status> HeadObject(Context& context);
+
+// attribute_operations.cc
+absl::Status GetObjectAttributes(Context& context);
 absl::Status GetObjectTagging(Context& context);
 
 // write_operations.cc

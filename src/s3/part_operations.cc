@@ -11,13 +11,14 @@
 namespace rackfs::s3 {
 namespace {
 
-constexpr uint64_t kMaxListedParts = 1000;
-
-absl::StatusOr<uint64_t> GetPartNumber(const Request& request) {
-  ASSIGN_OR_RETURN(const uint64_t number, request.GetCountParameter("partNumber", 0));
-  if (number >= 1 && number <= kMaxPartNumber) return number;
-  return absl::InvalidArgumentError(
-      absl::StrFormat("partNumber: expected 1 to %d, got %d", kMaxPartNumber, number));
+void AddUploadFields(const Upload& upload, XmlElement element) {
+  element.AddText("UploadId", upload.upload_id)
+      .AddAccount("Initiator", upload.object.bucket)
+      .AddAccount("Owner", upload.object.bucket)
+      .AddText("StorageClass", "STANDARD");
+  if (upload.checksum_algorithm) {
+    element.AddChecksumMethod(*upload.checksum_algorithm, !upload.has_full_object_checksum);
+  }
 }
 
 absl::StatusOr<FileRange> GetCopyRange(const Request& request, const FileInfo& source) {
@@ -35,23 +36,28 @@ absl::StatusOr<FileRange> GetCopyRange(const Request& request, const FileInfo& s
 }  // namespace
 
 absl::Status UploadPart(Context& context) {
-  ASSIGN_OR_RETURN(const uint64_t number, GetPartNumber(context.request));
+  ASSIGN_OR_RETURN(const uint64_t number, context.request.GetPartNumber());
   ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
   const auto write_content = [&](Part& part) -> absl::Status {
     const FileWriter writer = context.client.OpenWriterAt(FileReference::FromId(part.file_id), 0);
     ASSIGN_OR_RETURN(const WrittenContent content,
                      WritePayload(context, writer, upload.checksum_algorithm));
+    if (upload.checksum_algorithm &&
+        content.digest.checksum->algorithm != upload.checksum_algorithm) {
+      return MakeError("InvalidRequest", "the upload has the checksum algorithm " +
+                                             GetAlgorithmName(*upload.checksum_algorithm));
+    }
     part.digest = content.digest;
     part.size = content.size;
     return writer.Close().Get().status();
   };
-  ASSIGN_OR_RETURN(const Part part, StorePart(context.client, upload, number, write_content));
+  ASSIGN_OR_RETURN(const Part part, StorePart(context, upload, number, write_content));
   return context.exchange.SendResponse(200, FormatDigestHeaders(part.digest));
 }
 
 absl::Status UploadPartCopy(Context& context) {
   RETURN_IF_ERROR(ReadSmallPayload(context, 0).status());
-  ASSIGN_OR_RETURN(const uint64_t number, GetPartNumber(context.request));
+  ASSIGN_OR_RETURN(const uint64_t number, context.request.GetPartNumber());
   ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
   ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
   ASSIGN_OR_RETURN(const FileRange range, GetCopyRange(context.request, source));
@@ -61,7 +67,7 @@ absl::Status UploadPartCopy(Context& context) {
     const ConcatenationSource content{FileReference::FromId(source.file_id), range, source.version};
     return context.client.ConcatenateIntoStagingFile({content}, part.file_id).Get().status();
   };
-  ASSIGN_OR_RETURN(const Part part, StorePart(context.client, upload, number, write_content));
+  ASSIGN_OR_RETURN(const Part part, StorePart(context, upload, number, write_content));
 
   XmlResponse response("CopyPartResult");
   response.AddText("ETag", part.digest.GetQuotedEtag())
@@ -81,10 +87,9 @@ absl::Status ListParts(Context& context) {
   if (is_truncated) listing.parts.erase(std::prev(listing.parts.end()));
 
   XmlResponse response("ListPartsResult");
+  AddUploadFields(upload, response);
   response.AddText("Bucket", upload.object.bucket)
       .AddText("Key", upload.object.key)
-      .AddText("UploadId", upload.upload_id)
-      .AddText("StorageClass", "STANDARD")
       .AddNumber("PartNumberMarker", start_number)
       .AddNumber("NextPartNumberMarker",
                  listing.parts.empty() ? start_number : listing.parts.rbegin()->first)
@@ -125,11 +130,9 @@ absl::Status ListMultipartUploads(Context& context) {
     if (common_prefix) {
       response.AddElement("CommonPrefixes").AddText("Prefix", query.EncodeKey(last_key));
     } else {
-      response.AddElement("Upload")
-          .AddText("Key", query.EncodeKey(last_key))
-          .AddText("UploadId", last_id)
-          .AddText("StorageClass", "STANDARD")
-          .AddTime("Initiated", upload.record.modification_time_unix_ns);
+      AddUploadFields(upload, response.AddElement("Upload")
+                                  .AddText("Key", query.EncodeKey(last_key))
+                                  .AddTime("Initiated", upload.record.modification_time_unix_ns));
     }
     return true;
   };

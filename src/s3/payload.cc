@@ -50,7 +50,10 @@ absl::StatusOr<PayloadFormat> ParsePayloadFormat(const Context& context) {
   format.has_signed_chunks = hash.starts_with("STREAMING-AWS4-HMAC-SHA256-PAYLOAD");
   if (!IsAwsChunked(context)) {
     if (hash != "UNSIGNED-PAYLOAD") format.sha256_hex = hash;
-    if (absl::StrContains(context.request.GetHeader("content-encoding"), "aws-chunked")) {
+    const std::string encoded_size = context.request.GetHeader("content-length");
+    if (absl::StrContains(context.request.GetHeader("content-encoding"), "aws-chunked") ||
+        context.request.FindHeader("x-amz-decoded-content-length").value_or(encoded_size) !=
+            encoded_size) {
       return MakeError("InvalidRequest", "aws-chunked needs a STREAMING x-amz-content-sha256");
     }
   } else if (!format.has_signed_chunks && hash != "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include <absl/strings/match.h>
 
 #include "http/encoding.h"
@@ -5,7 +7,7 @@
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
-#include "s3/xml.h"
+#include "s3/part_layout.h"
 
 namespace rackfs::s3 {
 namespace {
@@ -17,6 +19,15 @@ constexpr uint64_t kMaxSmallRangeBytes = 4 * kMiB;
 constexpr uint64_t kMaxBufferedRangeBytes = 64 * kKiB;
 
 struct ResponsePlan {
+  void SelectRange(FileRange selected_range, uint64_t file_size) {
+    range = selected_range;
+    // Content-Range cannot describe an empty part.
+    if (range.length == 0) return;
+    status_code = 206;
+    headers["Content-Range"] =
+        absl::StrFormat("bytes %d-%d/%d", range.offset, range.offset + range.length - 1, file_size);
+  }
+
   int status_code = 200;
   http::Fields headers;
   FileRange range;
@@ -27,6 +38,26 @@ absl::StatusOr<std::optional<ByteRange>> FindRequestedRange(const Request& reque
   const std::string text = request.GetHeader("range");
   if (absl::StrContains(text, ',')) return MakeNotImplementedError("a request for several ranges");
   return ParseByteRange(text);
+}
+
+absl::Status SelectPart(const Request& request, const FileInfo& file, ResponsePlan& plan) {
+  if (request.headers.contains("range")) {
+    return MakeError("InvalidRequest", "a request cannot have both Range and partNumber");
+  }
+  ASSIGN_OR_RETURN(const uint64_t number, request.GetPartNumber());
+  std::vector<uint64_t> sizes = GetPartSizes(file);
+  if (sizes.empty()) {
+    sizes.push_back(file.size);
+  } else {
+    plan.headers["x-amz-mp-parts-count"] = std::to_string(sizes.size());
+  }
+  if (number > sizes.size()) {
+    return MakeError("InvalidPartNumber",
+                     absl::StrFormat("partNumber: expected 1 to %d, got %d", sizes.size(), number));
+  }
+  const auto part = sizes.begin() + (number - 1);
+  plan.SelectRange({std::reduce(sizes.begin(), part), *part}, file.size);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo& file) {
@@ -41,14 +72,15 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   if (condition == ConditionResult::kNotModified) {
     plan.status_code = 304;
     plan.range.length = 0;
+  } else if (request.parameters.contains("partNumber")) {
+    RETURN_IF_ERROR(SelectPart(request, file, plan));
   } else if (range && (validator == date || validator == digest.GetQuotedEtag())) {
-    plan.status_code = 206;
-    ASSIGN_OR_RETURN(plan.range, range->ResolveRange(file.size));
-    plan.headers["Content-Range"] = absl::StrFormat(
-        "bytes %d-%d/%d", plan.range.offset, plan.range.offset + plan.range.length - 1, file.size);
+    ASSIGN_OR_RETURN(const FileRange resolved_range, range->ResolveRange(file.size));
+    plan.SelectRange(resolved_range, file.size);
   }
 
-  if (plan.status_code != 200 || request.GetHeader("x-amz-checksum-mode") != "ENABLED") {
+  if (plan.status_code != 200 || plan.range.length != file.size ||
+      request.GetHeader("x-amz-checksum-mode") != "ENABLED") {
     digest.checksum.reset();
   }
   plan.headers.merge(FormatDigestHeaders(digest));
@@ -104,7 +136,9 @@ Task<absl::Status> GetObject(Context& context) {
   // Opening the stream also looks up the file, and most ranges do not depend on the result.
   CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, FindRequestedRange(request));
   FileRange opened_range;
-  if (requested_range) {
+  if (request.parameters.contains("partNumber")) {
+    opened_range.length = 0;
+  } else if (requested_range) {
     opened_range = requested_range->ResolveRange(kMaxFileBytes).value_or(FileRange{0, 0});
   }
   std::shared_ptr<Client> borrowed_client = context.clients.BorrowClient();
@@ -145,14 +179,6 @@ Task<absl::Status> HeadObject(Context& context) {
   CO_ASSIGN_OR_RETURN(const FileInfo file, ResolveObject(*client, object, std::move(entry)));
   CO_ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(context.request, file));
   co_return context.exchange.StartResponse(plan.status_code, plan.headers, plan.range.length, {});
-}
-
-// No object has tags. The AWS CLI asks for them before a multipart copy.
-absl::Status GetObjectTagging(Context& context) {
-  RETURN_IF_ERROR(FindObject(context.client, context.request.object).status());
-  XmlResponse response("Tagging");
-  response.AddElement("TagSet");
-  return response.SendTo(context.exchange);
 }
 
 }  // namespace rackfs::s3

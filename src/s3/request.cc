@@ -47,7 +47,19 @@ absl::Status ObjectName::ValidateName() const {
 
 absl::StatusOr<uint64_t> Request::GetCountParameter(std::string_view name,
                                                     uint64_t default_value) const {
-  const std::string text = GetParameter(name);
+  return GetCountField(parameters, name, default_value);
+}
+
+absl::StatusOr<uint64_t> Request::GetPartNumber() const {
+  ASSIGN_OR_RETURN(const uint64_t number, GetCountParameter("partNumber", 0));
+  if (number >= 1 && number <= kMaxPartNumber) return number;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("partNumber: expected 1 to %d, got %d", kMaxPartNumber, number));
+}
+
+absl::StatusOr<uint64_t> GetCountField(const http::Fields& fields, std::string_view name,
+                                       uint64_t default_value) {
+  const std::string text = http::FindField(fields, name).value_or("");
   uint64_t value = default_value;
   if (text.empty() || absl::SimpleAtoi(text, &value)) return value;
   return absl::InvalidArgumentError(

@@ -11,6 +11,11 @@
 
 namespace rackfs::s3 {
 
+inline constexpr uint64_t kMaxPartNumber = 10'000;
+inline constexpr uint64_t kMaxListedParts = 1000;
+// The only version of an object in an unversioned bucket.
+inline constexpr const char* kNullVersionId = "null";
+
 // An empty `key` names the bucket, and an empty `bucket` names the service.
 struct ObjectName {
   // Returns an error unless the name is exactly one path below the bucket's directory.
@@ -36,6 +41,8 @@ struct Request {
 
   // Returns a non-negative integer parameter.
   absl::StatusOr<uint64_t> GetCountParameter(std::string_view name, uint64_t default_value) const;
+  // Returns the required parameter partNumber.
+  absl::StatusOr<uint64_t> GetPartNumber() const;
 
   std::string method;
   ObjectName object;
@@ -43,6 +50,10 @@ struct Request {
   http::Fields parameters;
   http::Fields headers;
 };
+
+// Returns the non-negative integer field `name`.
+absl::StatusOr<uint64_t> GetCountField(const http::Fields& fields, std::string_view name,
+                                       uint64_t default_value);
 
 // Splits "BUCKET/KEY", which may begin with a slash.
 ObjectName SplitObjectName(std::string_view path);

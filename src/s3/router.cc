@@ -27,13 +27,23 @@ struct Route {
 // The first matching route applies.
 const std::vector<Route>& GetRoutes() {
   using enum Resource;
-  static const std::set<std::string_view> kResponseOverrides = {
-      "response-cache-control",    "response-content-disposition", "response-content-encoding",
-      "response-content-language", "response-content-type",        "response-expires"};
+  static const std::set<std::string_view> kReadParameters = {"partNumber",
+                                                             "versionId",
+                                                             "response-cache-control",
+                                                             "response-content-disposition",
+                                                             "response-content-encoding",
+                                                             "response-content-language",
+                                                             "response-content-type",
+                                                             "response-expires"};
   static const std::vector<Route> kRoutes = {
       {"GET", kService, "", ListBuckets, {"prefix", "max-buckets", "continuation-token"}},
       {"GET", kBucket, "location", GetBucketLocation},
       {"GET", kBucket, "versioning", GetBucketVersioning},
+      {"GET",
+       kBucket,
+       "versions",
+       ListObjectVersions,
+       {"prefix", "delimiter", "encoding-type", "key-marker", "version-id-marker", "max-keys"}},
       {"GET",
        kBucket,
        "uploads",
@@ -50,15 +60,16 @@ const std::vector<Route>& GetRoutes() {
       {"POST", kBucket, "delete", DeleteObjects},
       {"DELETE", kBucket, "", DeleteBucket},
       {"GET", kObject, "uploadId", ListParts, {"max-parts", "part-number-marker"}},
-      {"GET", kObject, "tagging", GetObjectTagging},
-      {"GET", kObject, "", GetObject, kResponseOverrides},
-      {"HEAD", kObject, "", HeadObject, kResponseOverrides},
+      {"GET", kObject, "tagging", GetObjectTagging, {"versionId"}},
+      {"GET", kObject, "attributes", GetObjectAttributes, {"versionId"}},
+      {"GET", kObject, "", GetObject, kReadParameters},
+      {"HEAD", kObject, "", HeadObject, kReadParameters},
       {"PUT", kObject, "uploadId", UploadPart, {"partNumber"}, UploadPartCopy},
       {"PUT", kObject, "", PutObject, {}, CopyObject},
       {"POST", kObject, "uploads", CreateMultipartUpload},
       {"POST", kObject, "uploadId", CompleteMultipartUpload},
       {"DELETE", kObject, "uploadId", AbortMultipartUpload},
-      {"DELETE", kObject, "", DeleteObject}};
+      {"DELETE", kObject, "", DeleteObject, {"versionId"}}};
   return kRoutes;
 }
 
@@ -86,8 +97,11 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
                                                     "date",
                                                     "decoded-content-length",
                                                     "expires",
+                                                    "max-parts",
                                                     "metadata-directive",
                                                     "mp-object-size",
+                                                    "object-attributes",
+                                                    "part-number-marker",
                                                     "sdk-checksum-algorithm",
                                                     "signature",
                                                     "signedheaders",
@@ -101,6 +115,8 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
       {"acl", "bucket-owner-full-control"},
       {"bucket-object-lock-enabled", "false"},
       {"object-ownership", "BucketOwnerEnforced"},
+      {"optional-object-attributes", "RestoreStatus"},
+      {"request-payer", "requester"},
       {"security-token", ""},
       {"storage-class", "STANDARD"},
       {"tagging", ""}};
@@ -111,6 +127,27 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
 Resource GetResource(const ObjectName& name) {
   if (name.bucket.empty()) return Resource::kService;
   return name.key.empty() ? Resource::kBucket : Resource::kObject;
+}
+
+// Refuses a PUT of an object or part that would store other bytes than its sender intends.
+absl::Status ValidateContentSource(const Request& request) {
+  const http::Fields& headers = request.headers;
+  if (headers.contains("content-range")) {
+    return MakeError("InvalidRequest", "a PUT replaces all content and cannot have Content-Range");
+  }
+  if (headers.contains("x-amz-copy-source-range") && !request.parameters.contains("uploadId")) {
+    return absl::InvalidArgumentError("x-amz-copy-source-range applies only to a part");
+  }
+  if (headers.contains("x-amz-copy-source")) return absl::OkStatus();
+  for (const auto& [name, value] : headers) {
+    if (name.starts_with("x-amz-copy-source-")) {
+      return absl::InvalidArgumentError(name + " needs x-amz-copy-source");
+    }
+  }
+  if (headers.contains("content-length") || headers.contains("transfer-encoding")) {
+    return absl::OkStatus();
+  }
+  return MakeError("MissingContentLength", "a PUT needs Content-Length or Transfer-Encoding");
 }
 
 }  // namespace
@@ -125,6 +162,9 @@ absl::StatusOr<Operation> FindOperation(const Request& request) {
     return MakeNotImplementedError("this use of the method " + request.method);
   }
   for (const auto& [name, value] : request.parameters) {
+    if (name == "versionId" && value != kNullVersionId) {
+      return MakeNotImplementedError("a versionId other than null");
+    }
     // SDKs name the operation in x-id.
     if (name == route->selector || name == "x-id" || route->optional_parameters.contains(name)) {
       continue;
@@ -135,8 +175,9 @@ absl::StatusOr<Operation> FindOperation(const Request& request) {
   for (const auto& [name, value] : request.headers) {
     if (!IsSupportedHeader(name, value)) return MakeNotImplementedError("this value of " + name);
   }
-  const bool is_copy = route->copy_operation && request.headers.contains("x-amz-copy-source");
-  return is_copy ? route->copy_operation : route->operation;
+  if (route->copy_operation == nullptr) return route->operation;
+  RETURN_IF_ERROR(ValidateContentSource(request));
+  return request.headers.contains("x-amz-copy-source") ? route->copy_operation : route->operation;
 }
 
 }  // namespace rackfs::s3

@@ -6,6 +6,7 @@
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
+#include "s3/part_layout.h"
 #include "s3/payload.h"
 #include "s3/upload_store.h"
 #include "s3/xml.h"
@@ -89,11 +90,8 @@ absl::StatusOr<ContentDigest> CombineDigests(const Upload& upload, const std::ve
     ASSIGN_OR_RETURN(digest.checksum, CombineChecksums(parts, algorithm, IsCrc(algorithm)));
   }
   // The declared form of a composite checksum may lack the part count.
-  const auto remove_part_count = [](const Checksum& checksum) {
-    return Checksum{checksum.algorithm, checksum.value.substr(0, checksum.value.find('-'))};
-  };
   if (expected_checksum &&
-      remove_part_count(*expected_checksum) != remove_part_count(*digest.checksum)) {
+      expected_checksum->RemovePartCount() != digest.checksum->RemovePartCount()) {
     return MakeError("BadDigest", "the parts do not match the checksum of the object");
   }
   return digest;
@@ -105,11 +103,16 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
   ASSIGN_OR_RETURN(const std::vector<Part> parts, SelectParts(root, listing));
   ASSIGN_OR_RETURN(const ContentDigest digest, CombineDigests(upload, parts, expected_checksum));
   std::vector<ConcatenationSource> sources;
+  std::vector<uint64_t> part_sizes;
   uint64_t size = 0;
   for (const Part& part : parts) {
     sources.push_back({FileReference::FromId(part.file_id), {}, part.version});
+    part_sizes.push_back(part.size);
     size += part.size;
   }
+  // With the empty record as a source, the command fails if the upload has ended.
+  if (sources.size() < kMaxPartNumber)
+    sources.push_back({FileReference::FromId(upload.record.file_id)});
   if (const auto expected_size = context.request.FindHeader("x-amz-mp-object-size");
       expected_size && expected_size != std::to_string(size)) {
     return MakeError("InvalidRequest",
@@ -120,17 +123,19 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
   ASSIGN_OR_RETURN(PublishOptions target,
                    PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
+  target.attributes.merge(EncodePartSizes(part_sizes));
   target.attributes[kUploadIdAttribute] = upload.upload_id;
   // One command discards at most kMaxPartNumber files, and the rest follow it.
   std::vector<uint64_t>& file_ids = listing.file_ids;
   file_ids.insert(file_ids.begin(), upload.record.file_id);
-  const auto rest = file_ids.begin() + std::min(file_ids.size(), kMaxPartNumber);
+  file_ids.resize(std::min(file_ids.size(), kMaxPartNumber));
   absl::StatusOr<FileInfo> file =
-      context.client.Concatenate(std::move(sources), target, {file_ids.begin(), rest}).Get();
-  if (absl::IsNotFound(file.status())) return MakeError("NoSuchUpload", "the upload has ended");
+      context.client.Concatenate(std::move(sources), target, file_ids).Get();
+  if (absl::IsDataLoss(file.status()))
+    return MakeError("InvalidPart", std::string(file.status().message()));
   RETURN_IF_ERROR(TranslatePublicationError(target, file.status()));
   // Files that remain after an error expire.
-  DiscardFiles(context.client, {rest, file_ids.end()}).IgnoreError();
+  DiscardParts(context.client, upload).IgnoreError();
   return file;
 }
 
@@ -142,7 +147,24 @@ absl::StatusOr<FileInfo> FindCompletedObject(Context& context, const absl::Statu
       file->attributes[kUploadIdAttribute] == context.request.GetParameter("uploadId")) {
     return file;
   }
+  if (IsRetryable(file.status())) return file;
   return error;
+}
+
+absl::StatusOr<FileInfo> CompleteUpload(Context& context, pugi::xml_node root,
+                                        const std::optional<Checksum>& expected_checksum) {
+  absl::StatusOr<Upload> upload = FindUpload(context);
+  if (upload.ok()) {
+    absl::StatusOr<FileInfo> file = PublishUpload(context, *upload, root, expected_checksum);
+    const bool is_source_missing = absl::IsNotFound(file.status());
+    if (!is_source_missing && GetErrorCode(file.status()).name != "InvalidPart") return file;
+    // A concurrent request may have ended the upload.
+    upload = FindUpload(context);
+    if (upload.ok() && is_source_missing)
+      return MakeError("SlowDown", "a part was replaced meanwhile");
+    if (upload.ok()) return file;
+  }
+  return FindCompletedObject(context, upload.status());
 }
 
 }  // namespace
@@ -163,7 +185,11 @@ absl::Status CreateMultipartUpload(Context& context) {
       return MakeError("InvalidRequest", "a FULL_OBJECT checksum must be a CRC");
     }
     headers["x-amz-checksum-algorithm"] = GetAlgorithmName(*upload.checksum_algorithm);
-    headers["x-amz-checksum-type"] = upload.has_full_object_checksum ? "FULL_OBJECT" : "COMPOSITE";
+    const std::string type = GetChecksumTypeName(!upload.has_full_object_checksum);
+    if (request.FindHeader("x-amz-checksum-type").value_or(type) != type) {
+      return MakeError("InvalidRequest", "the algorithm does not support this x-amz-checksum-type");
+    }
+    headers["x-amz-checksum-type"] = type;
   }
   ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(request));
   ASSIGN_OR_RETURN(const std::string upload_id,
@@ -184,11 +210,8 @@ absl::Status CompleteMultipartUpload(Context& context) {
   }
   ASSIGN_OR_RETURN(const pugi::xml_document document,
                    ReadXmlPayload(context, "CompleteMultipartUpload"));
-  const absl::StatusOr<Upload> upload = FindUpload(context);
-  ASSIGN_OR_RETURN(
-      const FileInfo file,
-      upload.ok() ? PublishUpload(context, *upload, document.document_element(), expected_checksum)
-                  : FindCompletedObject(context, upload.status()));
+  ASSIGN_OR_RETURN(const FileInfo file,
+                   CompleteUpload(context, document.document_element(), expected_checksum));
 
   const ObjectName& name = context.request.object;
   const ContentDigest digest = GetDigest(file);
@@ -197,16 +220,13 @@ absl::Status CompleteMultipartUpload(Context& context) {
       .AddText("Bucket", name.bucket)
       .AddText("Key", name.key)
       .AddText("ETag", digest.GetQuotedEtag())
-      .AddChecksum(digest.checksum);
+      .AddObjectChecksum(digest.checksum);
   return response.SendTo(context.exchange);
 }
 
 absl::Status AbortMultipartUpload(Context& context) {
   ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
-  ASSIGN_OR_RETURN(PartListing listing, ListStoredParts(context, upload));
-  // The record goes last, so that an interrupted request can be repeated.
-  listing.file_ids.push_back(upload.record.file_id);
-  RETURN_IF_ERROR(DiscardFiles(context.client, listing.file_ids));
+  RETURN_IF_ERROR(DiscardUpload(context.client, upload));
   return context.exchange.SendResponse(204);
 }
 

@@ -72,6 +72,24 @@ absl::Status VisitStagingFiles(Client& client, ListOptions options,
   }
 }
 
+absl::StatusOr<std::vector<uint64_t>> ListFileIds(Client& client, const std::string& key_prefix) {
+  std::vector<uint64_t> file_ids;
+  RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& file) {
+    file_ids.push_back(file.file_id);
+    return true;
+  }));
+  return file_ids;
+}
+
+absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids) {
+  for (size_t start = 0; start < file_ids.size(); start += kMaxDiscardedFiles) {
+    const size_t end = std::min(start + kMaxDiscardedFiles, file_ids.size());
+    RETURN_IF_ERROR(
+        client.DiscardStagingFiles({file_ids.begin() + start, file_ids.begin() + end}).Get());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status FinishPart(Client& client, Part& part) {
   part.modification_time_unix_ns = absl::GetCurrentTimeNanos();
   const FileUpdate update{
@@ -122,21 +140,29 @@ absl::Status VisitUploads(Client& client, const ObjectName& start,
   });
 }
 
-absl::StatusOr<Part> StorePart(Client& client, const Upload& upload, uint64_t part_number,
+absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t part_number,
                                const std::function<absl::Status(Part& part)>& write_content) {
-  ASSIGN_OR_RETURN(
-      const FileInfo file,
-      CreateKeyedFile(client, upload, GetAttemptPrefix(upload, part_number) + GenerateIdentifier(),
-                      {}));
+  Client& client = context.client;
+  const std::string key_prefix = GetAttemptPrefix(upload, part_number);
+  // The listing precedes the creation, so that two attempts cannot supersede each other.
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> superseded_ids, ListFileIds(client, key_prefix));
+  ASSIGN_OR_RETURN(const FileInfo file,
+                   CreateKeyedFile(client, upload, key_prefix + GenerateIdentifier(), {}));
   Part part{.file_id = file.file_id};
   absl::Status status = write_content(part);
+  if (status.ok()) status = FindUpload(context).status();
   if (status.ok()) status = FinishPart(client, part);
-  if (status.ok()) return part;
-  // Not awaited, so that a refusal stays fast. If it fails, the end of the upload discards the
-  // file.
+  if (status.ok()) {
+    RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, superseded_ids)));
+    return part;
+  }
+  // Not awaited, so that a refusal stays fast. If it fails, the next attempt or the end of the
+  // upload discards the file.
   static_cast<void>(client.DiscardStagingFiles({file.file_id}));
   if (!absl::IsNotFound(status)) return status;
-  return MakeError("NoSuchUpload", "the upload ended while the part was being written");
+  RETURN_IF_ERROR(FindUpload(context).status());
+  return MakeError("OperationAborted",
+                   "a concurrent request has replaced the part or removed its source");
 }
 
 absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& upload,
@@ -161,13 +187,17 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
   return listing;
 }
 
-absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids) {
-  for (size_t start = 0; start < file_ids.size(); start += kMaxDiscardedFiles) {
-    const size_t end = std::min(start + kMaxDiscardedFiles, file_ids.size());
-    RETURN_IF_ERROR(
-        client.DiscardStagingFiles({file_ids.begin() + start, file_ids.begin() + end}).Get());
-  }
-  return absl::OkStatus();
+absl::Status DiscardParts(Client& client, const Upload& upload) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids,
+                   ListFileIds(client, GetPartPrefix(upload)));
+  return DiscardFiles(client, file_ids);
+}
+
+absl::Status DiscardUpload(Client& client, const Upload& upload) {
+  ASSIGN_OR_RETURN(std::vector<uint64_t> file_ids, ListFileIds(client, GetPartPrefix(upload)));
+  file_ids.push_back(upload.record.file_id);
+  RETURN_IF_ERROR(DiscardFiles(client, file_ids));
+  return MarkPartiallyApplied(DiscardParts(client, upload));
 }
 
 }  // namespace rackfs::s3

@@ -21,8 +21,6 @@
 
 namespace rackfs::s3 {
 
-inline constexpr uint64_t kMaxPartNumber = 10'000;
-
 struct Upload {
   ObjectName object;
   std::string upload_id;
@@ -61,8 +59,9 @@ absl::Status VisitUploads(Client& client, const ObjectName& start,
                           const std::function<bool(const Upload&)>& visit_upload);
 
 // Stores a new attempt at the part `part_number`. `write_content` fills the staging file
-// `part.file_id`, and sets the size and digest. After an error, earlier attempts are unchanged.
-absl::StatusOr<Part> StorePart(Client& client, const Upload& upload, uint64_t part_number,
+// `part.file_id`, and sets the size and digest. Only then are the earlier attempts discarded,
+// including unfinished ones, whose writers get OperationAborted.
+absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t part_number,
                                const std::function<absl::Status(Part& part)>& write_content);
 
 // Lists the parts above `start_number`, and stops after `max_count` + 1 of them.
@@ -70,7 +69,11 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
                                             uint64_t start_number = 0,
                                             uint64_t max_count = kMaxPartNumber);
 
-// Accepts any number of ids.
-absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids);
+// Discards every attempt at every part. Call it after the record of `upload` has been discarded:
+// an attempt that begins later discards itself.
+absl::Status DiscardParts(Client& client, const Upload& upload);
+
+// Discards the record and the parts. After an error, it can be repeated.
+absl::Status DiscardUpload(Client& client, const Upload& upload);
 
 }  // namespace rackfs::s3

@@ -1,6 +1,7 @@
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
+#include "s3/part_layout.h"
 #include "s3/payload.h"
 #include "s3/xml.h"
 
@@ -8,31 +9,40 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr uint64_t kMaxSmallFileBytes = 256 * kKiB;
+constexpr int kMaxDirectoryAttempts = 8;
 
 absl::Status MakeDirectoryContentError() {
   return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and must be empty)");
+}
+
+absl::Status MarkDirectory(Client& client, const FileInfo& directory,
+                           const Attributes& attributes) {
+  FileUpdate update{.set_attributes = attributes};
+  update.set_attributes[kDirectoryMarkerAttribute] = "1";
+  for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
+    if (!attributes.contains(key)) update.removed_attribute_keys.push_back(key);
+  }
+  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
 absl::Status PublishDirectory(Client& client, const PublishOptions& target) {
   if (!target.overwrite || target.expected_file_id) {
     return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
   }
-  const absl::StatusOr<FileInfo> directory =
-      client.CreateDirectory(target.path, {.create_parents = true}).Get();
-  if (absl::IsAlreadyExists(directory.status())) {
-    return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
+  absl::Status status;
+  for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
+    const absl::StatusOr<FileInfo> directory =
+        client.CreateDirectory(target.path, {.create_parents = true}).Get();
+    if (attempt > 0) RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
+    if (absl::IsAlreadyExists(directory.status())) {
+      return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
+    }
+    RETURN_IF_ERROR(directory.status());
+    status = MarkDirectory(client, *directory, target.attributes);
+    // A concurrent deletion of its key, or of the last object below it, can remove the directory.
+    if (!absl::IsNotFound(status)) break;
   }
-  RETURN_IF_ERROR(directory.status());
-  FileUpdate update{.set_attributes = target.attributes};
-  update.set_attributes[kDirectoryMarkerAttribute] = "1";
-  for (const auto& [key, value] : SelectHeaderAttributes(directory->attributes)) {
-    if (!target.attributes.contains(key)) update.removed_attribute_keys.push_back(key);
-  }
-  const absl::Status status =
-      client.UpdateFile(FileReference::FromId(directory->file_id), update).Get().status();
-  // A concurrent deletion of the last object below it removes a directory that has no marker yet.
-  return absl::IsNotFound(status) ? MakeError("SlowDown", "the directory was removed meanwhile")
-                                  : status;
+  return MarkPartiallyApplied(status);
 }
 
 absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
@@ -103,6 +113,7 @@ absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& sour
   ASSIGN_OR_RETURN(ContentDigest digest,
                    GetCopyDigest(context, source, {0, source.size}, algorithm));
   target.attributes.merge(EncodeDigest(digest, source.size, *target.modification_time_unix_ns));
+  if (!digest.HasMd5()) target.attributes.merge(EncodePartSizes(GetPartSizes(source)));
   std::vector<ConcatenationSource> sources;
   if (!source.is_directory) {
     sources.push_back({FileReference::FromId(source.file_id), {}, source.version});
@@ -140,7 +151,7 @@ absl::Status CopyObject(Context& context) {
   XmlResponse response("CopyObjectResult");
   response.AddText("ETag", digest->GetQuotedEtag())
       .AddTime("LastModified", *target.modification_time_unix_ns)
-      .AddChecksum(digest->checksum);
+      .AddObjectChecksum(digest->checksum);
   return response.SendTo(context.exchange);
 }
 

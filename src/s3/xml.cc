@@ -57,6 +57,22 @@ XmlElement& XmlElement::AddChecksum(const std::optional<Checksum>& checksum) {
   return AddText("Checksum" + GetAlgorithmName(checksum->algorithm), checksum->value);
 }
 
+XmlElement& XmlElement::AddObjectChecksum(const std::optional<Checksum>& checksum) {
+  if (!checksum) return *this;
+  return AddChecksum(checksum).AddText("ChecksumType",
+                                       GetChecksumTypeName(checksum->IsComposite()));
+}
+
+XmlElement& XmlElement::AddChecksumMethod(Algorithm algorithm, bool is_composite) {
+  return AddText("ChecksumAlgorithm", GetAlgorithmName(algorithm))
+      .AddText("ChecksumType", GetChecksumTypeName(is_composite));
+}
+
+XmlElement& XmlElement::AddAccount(const char* name, const std::string& account) {
+  AddElement(name).AddText("ID", account).AddText("DisplayName", account);
+  return *this;
+}
+
 XmlElement& XmlElement::AddError(const absl::Status& status) {
   // A message may quote any bytes of the request.
   std::string message(status.message());

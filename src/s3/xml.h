@@ -27,6 +27,12 @@ class XmlElement {
   XmlElement& AddTime(const char* name, int64_t unix_ns);
   // Does nothing without a `checksum`.
   XmlElement& AddChecksum(const std::optional<Checksum>& checksum);
+  // Also appends ChecksumType.
+  XmlElement& AddObjectChecksum(const std::optional<Checksum>& checksum);
+  // Appends ChecksumAlgorithm and ChecksumType.
+  XmlElement& AddChecksumMethod(Algorithm algorithm, bool is_composite);
+  // Appends an Owner or Initiator.
+  XmlElement& AddAccount(const char* name, const std::string& account);
   // Appends the Code and Message of `status`.
   XmlElement& AddError(const absl::Status& status);
 

@@ -2,12 +2,14 @@
 
 import base64
 import hashlib
+import socket
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import MIB, generate_bytes
-from s3_gateway import Gateway
+from s3_gateway import Gateway, read_response
 
 CONTENTS = [generate_bytes(5 * MIB, 1), generate_bytes(5 * MIB + 1, 2), b"last"]
 
@@ -124,3 +126,77 @@ def test_uploads_are_listed_in_order(s3, bucket):
     assert search_pages("Uploads[].Key", Prefix="b/") == ["b/1", "b/2"]
     assert (search_pages("Uploads[].Key || CommonPrefixes[].Prefix", Delimiter="/")
             == ["a", "a", "a b", "b/", "c"])
+
+
+def start_part(gateway, upload, size):
+    """Returns a connection on which the gateway waits for the body of part 1."""
+    connection = gateway.start_request(
+        "PUT", "/{Bucket}/{Key}?partNumber=1&uploadId={UploadId}".format(**upload), None,
+        {"Content-Length": str(size), "Expect": "100-continue"})
+    assert connection.sock.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 100"
+    return connection
+
+
+def test_repeated_part_is_charged_once(gateway, add_team):
+    name, team = add_team()
+    s3 = gateway.create_client(team)
+    upload = create_upload(s3, name)
+
+    for _ in range(3):
+        upload_parts(s3, upload, [generate_bytes(MIB)])
+
+    assert team.get_report("team", "list")[0]["used_bytes"] == MIB
+
+
+def test_slow_attempt_does_not_replace_an_acknowledged_part(gateway, s3, bucket):
+    upload = create_upload(s3, bucket)
+    connection = start_part(gateway, upload, 3)
+    parts = upload_parts(s3, upload, [b"new"])
+
+    connection.send(b"old")
+
+    assert read_response(connection) == (409, b"OperationAborted")
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    assert gateway.send_request("GET", f"/{bucket}/dir/key") == (200, b"new")
+
+
+def test_concurrent_attempts_and_completions_agree(gateway, s3, bucket):
+    upload = create_upload(s3, bucket)
+    target = "/{Bucket}/{Key}?partNumber=1&uploadId={UploadId}".format(**upload)
+    parts = {"Parts": [{"PartNumber": 1, "ETag": hashlib.md5(b"part").hexdigest()}]}
+
+    with ThreadPoolExecutor(8) as executor:
+        results = set(executor.map(lambda _: gateway.send_request("PUT", target, b"part"),
+                                   range(8)))
+        etags = set(executor.map(
+            lambda _: s3.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"],
+            range(8)))
+
+    assert results - {(409, b"OperationAborted")} == {(200, b"")}
+    assert etags == {s3.head_object(Bucket=bucket, Key="dir/key")["ETag"]}
+
+
+def test_parts_of_an_object_are_read_by_number(shared_cluster, s3, bucket, expect_error):
+    upload = create_upload(s3, bucket)
+    parts = upload_parts(s3, upload, CONTENTS)
+    etag = s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["ETag"]
+    name = {"Bucket": bucket, "Key": "copy"}
+    s3.copy_object(**name, CopySource=f"{bucket}/dir/key")
+
+    for number, content in enumerate(CONTENTS, 1):
+        response = s3.get_object(**name, PartNumber=number)
+        assert (response["PartsCount"], response["Body"].read()) == (3, content)
+    with expect_error("InvalidPartNumber"):
+        s3.get_object(**name, PartNumber=4)
+    with expect_error("InvalidRequest"):
+        s3.get_object(**name, PartNumber=1, Range="bytes=0-1")
+    attributes = s3.get_object_attributes(**name, MaxParts=1, PartNumberMarker=1,
+                                          ObjectAttributes=["ETag", "ObjectParts", "ObjectSize"])
+    assert (attributes["ETag"], attributes["ObjectSize"]) == (etag[1:-1], sum(map(len, CONTENTS)))
+    assert attributes["ObjectParts"] == {
+        "TotalPartsCount": 3, "PartNumberMarker": 1, "NextPartNumberMarker": 2, "MaxParts": 1,
+        "IsTruncated": True, "Parts": [{"PartNumber": 2, "Size": len(CONTENTS[1])}]}
+
+    shared_cluster.run_command("append", "-", f"/{bucket}/copy", stdin=b"!")
+    response = s3.get_object(**name, PartNumber=1)
+    assert "PartsCount" not in response and response["Body"].read() == b"".join(CONTENTS) + b"!"

@@ -14,7 +14,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from local_cluster import MIB, generate_bytes
+from local_cluster import MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
 
 
@@ -268,3 +268,48 @@ def test_concurrent_requests_get_their_own_objects(cluster, tmp_path):
             lambda name, content: s3.head_object(**name)["ETag"] == compute_etag(content)))
         assert all(run_concurrently(
             lambda name, content: s3.get_object(**name)["Body"].read() == content))
+
+
+def test_deletion_keeps_unrelated_directories(shared_cluster, s3, bucket):
+    shared_cluster.run_command("mkdir", "-p", f"/{bucket}/project/inbox")
+    shared_cluster.run_command("attributes", f"/{bucket}/project", "--set", "owner=video")
+
+    for key in "project/inbox/missing", "project/inbox/missing/", "project/inbox":
+        s3.delete_object(Bucket=bucket, Key=key)
+    assert shared_cluster.list_names(f"/{bucket}/project") == ["inbox"]
+
+    s3.delete_object(Bucket=bucket, Key="project/inbox/")
+    assert b"video" in shared_cluster.run_command("attributes", f"/{bucket}/project")
+
+
+def test_every_object_has_the_null_version(s3, bucket):
+    for key in "a", "b/1":
+        s3.put_object(Bucket=bucket, Key=key, Body=b"content")
+    source = {"Bucket": bucket, "Key": "a", "VersionId": "null"}
+    s3.copy_object(Bucket=bucket, Key="c d", CopySource=source)
+    assert s3.get_object(**source)["Body"].read() == b"content"
+
+    pages = s3.get_paginator("list_object_versions").paginate(
+        Bucket=bucket, PaginationConfig={"PageSize": 1})
+    versions = list(pages.search("Versions[].{Key: Key, VersionId: VersionId}"))
+
+    assert versions == [{"Key": key, "VersionId": "null"} for key in ["a", "b/1", "c d"]]
+    s3.delete_object(**source)
+    response = s3.delete_objects(Bucket=bucket, Delete={"Objects": versions[1:]})
+    assert response["Deleted"] == versions[1:]
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+def test_sigterm_lets_a_download_finish(shared_cluster, bucket):
+    content = generate_bytes(24 * MIB)
+    shared_cluster.write_file(f"/{bucket}/key", content)
+
+    def read_after_signal():
+        wait_until(lambda: "stopping" in gateway.read_log())
+        return response.read()
+
+    with ThreadPoolExecutor() as executor, Gateway(shared_cluster) as gateway:
+        response = gateway.start_request("GET", f"/{bucket}/key").getresponse()
+        body = executor.submit(read_after_signal)
+
+    assert body.result() == content

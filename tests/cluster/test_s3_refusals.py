@@ -109,6 +109,33 @@ def test_body_is_verified_before_the_object_appears(gateway, bucket):
     assert gateway.send_request("GET", target) == (200, CONTENT)
 
 
+def test_put_with_ambiguous_content_changes_nothing(gateway, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="key", Body=b"0123456789")
+    upload_id = s3.create_multipart_upload(Bucket=bucket, Key="key")["UploadId"]
+    for target in f"/{bucket}/key", f"/{bucket}/key?partNumber=1&uploadId={upload_id}":
+        for headers in [{"Content-Range": "bytes 5-9/10"}, {"x-amz-copy-source-if-match": "*"},
+                        {"x-amz-decoded-content-length": "3"}]:
+            assert gateway.send_request("PUT", target, b"56789", headers)[0] == 400, headers
+        connection = http.client.HTTPConnection("127.0.0.1", gateway.port)
+        connection.putrequest("PUT", target, skip_host=True)
+        for header in gateway.sign_headers("PUT", target).items():
+            connection.putheader(*header)
+        connection.endheaders()
+        assert read_response(connection) == (411, b"MissingContentLength")
+    headers = {"x-amz-copy-source": f"/{bucket}/key", "x-amz-copy-source-range": "bytes=0-1"}
+    assert gateway.send_request("PUT", f"/{bucket}/copy", b"", headers) == (400, b"InvalidArgument")
+
+    assert gateway.send_request("GET", f"/{bucket}/key") == (200, b"0123456789")
+    assert "Parts" not in s3.list_parts(Bucket=bucket, Key="key", UploadId=upload_id)
+
+
+def test_only_a_new_bucket_needs_a_dns_name(shared_cluster, gateway, bucket):
+    for name in "ab", "a" * 64, "Upper", "a_b", "-ab", "ab.", "a..b", "192.168.5.4":
+        assert gateway.send_request("PUT", f"/{name}") == (400, b"InvalidBucketName"), name
+    shared_cluster.run_command("mkdir", f"/{bucket}_A")
+    assert gateway.send_request("PUT", f"/{bucket}_A")[0] == 200
+
+
 def test_key_that_is_not_a_path(shared_cluster, gateway, bucket):
     for key, expected_code in [
             *((key, b"InvalidArgument") for key in
@@ -123,7 +150,7 @@ def test_key_that_is_not_a_path(shared_cluster, gateway, bucket):
 
 def test_unsupported_features(shared_cluster, gateway, bucket):
     for method, suffix, headers in [
-            ("PUT", "?versioning", {}), ("GET", "?versions", {}), ("DELETE", "?policy", {}),
+            ("PUT", "?versioning", {}), ("GET", "?lifecycle", {}), ("DELETE", "?policy", {}),
             ("PUT", "/key?acl", {}), ("PUT", "/key?tagging", {}), ("PUT", "/key?partNumber=1", {}),
             ("DELETE", "/key?versionId=1", {}), ("DELETE", "/key", {"If-Match": '"etag"'}),
             ("POST", "/key?restore", {}), ("PUT", "/key", {"x-amz-acl": "public-read"}),
