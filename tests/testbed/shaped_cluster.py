@@ -36,10 +36,11 @@ def format_table(table_name: str, **fields: object) -> list[str]:
 class ShapedCluster(LocalCluster):
     """Commands run in the clients' namespace, which is attached to the core switch unshaped."""
 
-    def __init__(self, network: ShapedNetwork) -> None:
+    def __init__(self, network: ShapedNetwork, binary: str = BINARY) -> None:
         super().__init__(network.directory)
         self.network = network
-        self.program = [*network.get_command_prefix(CLIENTS), BINARY]
+        self.binary = binary
+        self.program = [*network.get_command_prefix(CLIENTS), binary]
         self.nodes: list[Node] = []
         # By node name.
         self.hosts: dict[str, Host] = {}
@@ -87,8 +88,8 @@ class ShapedCluster(LocalCluster):
         for node in self.get_nodes(pid=None):
             with open(node.log_file, "ab") as log:
                 self.processes[node.name] = subprocess.Popen(
-                    [*self.network.get_command_prefix(self.hosts[node.name].get_name()), BINARY,
-                     node.role, "--config", node.config_file, "--format"],
+                    [*self.network.get_command_prefix(self.hosts[node.name].get_name()),
+                     self.binary, node.role, "--config", node.config_file, "--format"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
             raise_priority(self.processes[node.name].pid)
         server_count = len(self.get_nodes(role="chunkserver"))

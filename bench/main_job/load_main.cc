@@ -1,0 +1,244 @@
+// The load of one client machine. It prints one line for each operation:
+//   KIND TEAM START_UNIX_SECONDS LATENCY_SECONDS BYTES
+// BYTES is zero for a failed operation. Wrong data aborts the process.
+
+#include <atomic>
+#include <chrono>
+#include <cstdio>
+#include <cstdlib>
+#include <iostream>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include <CLI/CLI.hpp>
+
+#include "page_pool.h"
+#include "store.h"
+
+namespace rackfs::main_job {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// Further arrivals wait for a worker, and the wait counts as latency.
+constexpr size_t kRequestWorkerCount = 192;
+// An arrival that has waited this long fails, so that an overloaded run ends.
+constexpr double kMaxBacklogSeconds = 5;
+constexpr double kStopPollSeconds = 0.1;
+
+struct Options {
+  // One for each team.
+  std::vector<std::string> config_paths;
+  uint64_t files_per_team = 4;
+  uint64_t file_bytes = 0;
+  uint64_t seed = 1;
+  double read_fraction = 0.7;
+};
+
+double GetUnixSeconds() {
+  return Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+void RunThreads(size_t thread_count, const std::function<void(size_t)>& function) {
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) threads.emplace_back(function, index);
+}
+
+// Thread ownership: thread-safe.
+class Load {
+ public:
+  explicit Load(const Options& options) : options_(options), random_(options.seed) {
+    std::vector<double> weights;
+    for (size_t team = 0; team < options.config_paths.size(); ++team) {
+      stores_.push_back(OpenStore(options.config_paths[team]).value());
+      for (size_t index = 0; index < options.files_per_team; ++index) {
+        files_.push_back({team,
+                          "/team" + std::to_string(team) + "/" + std::to_string(index),
+                          files_.size(),
+                          {}});
+        // Teams, and the files of each team, have a Zipf distribution.
+        weights.push_back(1.0 / static_cast<double>((team + 1) * (index + 1)));
+      }
+    }
+    file_index_ = {weights.begin(), weights.end()};
+  }
+
+  void CreateFile(size_t file_index) {
+    const File& file = files_.at(file_index);
+    WriteFile(file, file.path);
+  }
+
+  // Executes Poisson arrivals of reads and appends until Stop().
+  void RunRequests(double bytes_per_second) {
+    while (true) {
+      const Arrival arrival = DrawArrival(bytes_per_second);
+      while (arrival.time < stop_time_ && GetUnixSeconds() < arrival.time) {
+        std::this_thread::sleep_for(
+            Seconds(std::min(kStopPollSeconds, arrival.time - GetUnixSeconds())));
+      }
+      if (arrival.time >= stop_time_) return;
+      if (GetUnixSeconds() - arrival.time > kMaxBacklogSeconds) {
+        PrintResult("dropped", arrival.file, arrival.time, 0, absl::OkStatus());
+      } else if (arrival.is_read) {
+        ReadRange("read", arrival.file, ChooseRecord(arrival), arrival.time);
+      } else {
+        AppendRecord(arrival);
+      }
+    }
+  }
+
+  // Reads or writes one whole file after another until Stop(), and at least one.
+  void RunTransfers() {
+    do {
+      const Arrival arrival = DrawArrival(1);
+      const File& file = arrival.file;
+      if (arrival.is_read) {
+        ReadRange("cat", file, {0, options_.file_bytes, file.key, 0}, GetUnixSeconds());
+      } else {
+        WriteFile(file, file.path + "-" + std::to_string(arrival.random_bits));
+      }
+    } while (GetUnixSeconds() < stop_time_);
+  }
+
+  void Stop() { stop_time_ = GetUnixSeconds(); }
+
+ private:
+  // A range of a file, which holds the stream `key` from `stream_offset` on.
+  struct Range {
+    uint64_t offset;
+    uint64_t length;
+    uint64_t key;
+    uint64_t stream_offset;
+  };
+  struct File {
+    size_t team;
+    std::string path;
+    uint64_t key;
+    // Those of this process. Guarded by `mutex_`.
+    std::vector<Range> appended_records;
+  };
+  struct Arrival {
+    double time;
+    File& file;
+    bool is_read;
+    uint64_t random_bits;
+  };
+
+  Arrival DrawArrival(double bytes_per_second) {
+    const std::scoped_lock lock(mutex_);
+    if (arrival_time_ == 0) arrival_time_ = GetUnixSeconds();
+    arrival_time_ += std::exponential_distribution(bytes_per_second / kRecordBytes)(random_);
+    return {arrival_time_, files_[file_index_(random_)],
+            std::bernoulli_distribution(options_.read_fraction)(random_), random_()};
+  }
+
+  Range ChooseRecord(const Arrival& arrival) {
+    const std::scoped_lock lock(mutex_);
+    const File& file = arrival.file;
+    const uint64_t initial_count = options_.file_bytes / kRecordBytes;
+    const uint64_t index = arrival.random_bits % (initial_count + file.appended_records.size());
+    if (index >= initial_count) return file.appended_records[index - initial_count];
+    return {index * kRecordBytes, kRecordBytes, file.key, index * kRecordBytes};
+  }
+
+  DataSource MakeSource(uint64_t key) const {
+    return std::bind_front(&PagePool::GenerateBytes, &pool_, key);
+  }
+
+  void WriteFile(const File& file, const std::string& path) {
+    const double start_time = GetUnixSeconds();
+    PrintResult("put", file, start_time, options_.file_bytes,
+                stores_[file.team]->WriteFile(path, options_.file_bytes, MakeSource(file.key)));
+  }
+
+  void AppendRecord(const Arrival& arrival) {
+    File& file = arrival.file;
+    const absl::StatusOr<uint64_t> offset =
+        stores_[file.team]->AppendRecord(file.path, MakeSource(arrival.random_bits));
+    PrintResult("append", file, arrival.time, kRecordBytes, offset.status());
+    const std::scoped_lock lock(mutex_);
+    if (offset.ok())
+      file.appended_records.push_back({*offset, kRecordBytes, arrival.random_bits, 0});
+  }
+
+  void ReadRange(const char* kind, const File& file, const Range& range, double start_time) {
+    std::atomic<uint64_t> verified_bytes = 0;
+    const auto verify_bytes = [&](uint64_t offset, std::string_view bytes) {
+      if (!pool_.VerifyBytes(range.key, range.stream_offset + offset, bytes)) {
+        AbortOnWrongData(file, range.offset + offset);
+      }
+      verified_bytes += bytes.size();
+    };
+    const absl::Status status =
+        stores_[file.team]->ReadRange(file.path, range.offset, range.length, verify_bytes);
+    if (status.ok() && verified_bytes != range.length) {
+      AbortOnWrongData(file, range.offset + verified_bytes);
+    }
+    PrintResult(kind, file, start_time, range.length, status);
+  }
+
+  static void AbortOnWrongData(const File& file, uint64_t offset) {
+    std::cerr << "read returned wrong or too few bytes: path=" << file.path << " offset=" << offset
+              << "\n";
+    std::abort();
+  }
+
+  static void PrintResult(const char* kind, const File& file, double start_time,
+                          uint64_t byte_count, const absl::Status& status) {
+    if (!status.ok()) std::cerr << file.path + ": " + status.ToString() + "\n";
+    std::printf("%s %zu %.4f %.4f %lu\n", kind, file.team, start_time,
+                GetUnixSeconds() - start_time, status.ok() ? byte_count : 0);
+  }
+
+  const Options options_;
+  const PagePool pool_;
+  std::vector<std::unique_ptr<Store>> stores_;
+  std::vector<File> files_;
+  std::atomic<double> stop_time_ = std::numeric_limits<double>::infinity();
+  // Guards the members below.
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+  std::discrete_distribution<size_t> file_index_;
+  double arrival_time_ = 0;
+};
+
+int RunLoad(int argument_count, char** arguments) {
+  Options options;
+  std::vector<size_t> created_indexes;
+  double bytes_per_second = 0;
+  size_t transfer_count = 0;
+  CLI::App app("Loads a storage system until standard input ends");
+  app.add_option("CONFIG", options.config_paths, "Client configuration of each team")->required();
+  app.add_option("--file-bytes", options.file_bytes, "Size of each file")->required();
+  app.add_option("--files-per-team", options.files_per_team);
+  app.add_option("--seed", options.seed);
+  app.add_option("--read-fraction", options.read_fraction);
+  app.add_option("--create", created_indexes, "Create the files with these indexes")
+      ->delimiter(',');
+  app.add_option("--rate", bytes_per_second, "Offer reads and appends at this many bytes/s");
+  app.add_option("--transfers", transfer_count, "Run this many whole-file transfers at a time");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  Load load(options);
+  const std::jthread stopper([&] {
+    std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+    load.Stop();
+  });
+  RunThreads(created_indexes.size(),
+             [&](size_t index) { load.CreateFile(created_indexes[index]); });
+  RunThreads(transfer_count, [&](size_t /*index*/) { load.RunTransfers(); });
+  RunThreads(bytes_per_second > 0 ? kRequestWorkerCount : 0,
+             [&](size_t /*index*/) { load.RunRequests(bytes_per_second); });
+  return 0;
+}
+
+}  // namespace
+}  // namespace rackfs::main_job
+
+// NOLINTNEXTLINE(bugprone-exception-escape): a store that cannot be opened ends the process.
+int main(int argument_count, char** arguments) {
+  return rackfs::main_job::RunLoad(argument_count, arguments);
+}

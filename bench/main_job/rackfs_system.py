@@ -1,0 +1,83 @@
+"""Any build of rackfs as the system under test, with TLS and default chunks."""
+
+import collections
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from hardware import EmulatedDisks
+from shaped_cluster import ShapedCluster
+from shaped_network import ShapedNetwork
+from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
+from topology import Host
+
+
+class RackfsSystem(StorageSystem):
+    def __init__(self, network: ShapedNetwork, disks: EmulatedDisks, checkout: Path) -> None:
+        """`checkout` has the binary and the shared library in build/release."""
+        super().__init__(network, disks)
+        self.checkout = checkout
+        self.build_directory = checkout / "build/release"
+        self.cluster = ShapedCluster(network, str(self.build_directory / "rackfs"))
+        self.team_configs: list[str] = []
+
+    def start_cluster(self, settings: dict[str, str], scrub_period_seconds: float) -> None:
+        library = next(self.build_directory.glob("**/librackfs.so"))
+        with ThreadPoolExecutor() as executor:
+            compilation = executor.submit(
+                compile_load_program, self.build_directory / "rackfs_load", "rackfs_store.cc",
+                f"-I{self.checkout}/include", str(library), f"-Wl,-rpath,{library.parent}")
+            self.disks.run_script("create", self.hardware.file_system)
+        self.load_program = compilation.result()
+        self.cluster.create_nodes({
+            "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
+            "disk.bandwidth": f"{self.hardware.disk_bandwidth:.0f}B/s",
+            "scrub.period": f"{scrub_period_seconds:.0f}s", **settings})
+        for node in self.cluster.get_nodes(role="chunkserver"):
+            disk_directory = self.disks.directories[self.cluster.hosts[node.name]]
+            subprocess.run(["mount", "--bind", disk_directory / "data", node.data_directory],
+                           check=True)
+        self.cluster.start_processes()
+        self.team_configs = [
+            self.cluster.run_command("team", "create", f"team{index}", "--client-config=-").decode()
+            for index in range(TEAM_COUNT)]
+
+    def list_client_configs(self, host: Host) -> list[Path]:
+        paths = []
+        for index, config in enumerate(self.team_configs):
+            paths.append(self.network.directory / f"{host.get_name()}-team{index}.toml")
+            paths[-1].write_text(f'{config}rack = "{host.get_rack()}"\n')
+        return paths
+
+    def get_leader_rack(self) -> str:
+        return self.cluster.get_leader().rack
+
+    def cut_rack_power(self, rack: str) -> None:
+        self.cluster.cut_rack_power(rack)
+
+    def is_repaired(self, lost_rack: str) -> bool:
+        status = self.cluster.get_report("status")
+        lost_count = len(self.cluster.get_nodes(role="chunkserver", rack=lost_rack))
+        assert status["chunkservers"]["dead"] <= lost_count, "a live server was declared dead"
+        return bool(status["chunkservers"]["dead"] == lost_count
+                    and status["chunks"]["under_replicated"] == 0)
+
+    def audit_repair(self, lost_rack: str) -> int:
+        """Uses the names of the replica files, which a repair sets after its CRC check and sync."""
+        lost_chunk_ids = set()
+        sealed_lengths = {}
+        racks = collections.defaultdict(set)
+        for node in self.cluster.get_nodes(role="chunkserver"):
+            for path in Path(node.data_directory, "replicas").iterdir():
+                chunk_id, *fields = path.name.split(".")
+                if node.rack == lost_rack:
+                    lost_chunk_ids.add(chunk_id)
+                elif path.suffix == ".sealed":
+                    racks[chunk_id].add(node.rack)
+                    sealed_lengths[chunk_id] = int(fields[0])
+        lost_chunk_ids &= {extent["chunk_id"] for entry in self.cluster.get_report("ls", "-r", "/")
+                           if entry["type"] == "file"
+                           for extent in self.cluster.get_report("locate", entry["path"])}
+        unrepaired_ids = [chunk_id for chunk_id in lost_chunk_ids if len(racks[chunk_id]) < 3]
+        assert not unrepaired_ids, f"chunks are not in three racks: {unrepaired_ids}"
+        return sum(sealed_lengths[chunk_id] for chunk_id in lost_chunk_ids)

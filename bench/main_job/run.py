@@ -1,0 +1,193 @@
+#!/usr/bin/env python3
+"""Runs the main job on emulated spinning disks and shaped links, for builds of rackfs and for Ceph
+alternately. Each run stores the files on a new cluster and then executes the selected phases.
+It prints one line of JSON for each phase. Needs root; see docs/performance.md."""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
+sys.path[:0] = [str(TESTS_DIRECTORY / "cluster"), str(TESTS_DIRECTORY / "testbed")]
+from ceph_system import CephSystem  # noqa: E402
+from client_load import ClientLoad, summarize_latencies  # noqa: E402
+from hardware import SCRUB_FRACTION, EmulatedDisks, Hardware  # noqa: E402
+from local_cluster import MIB  # noqa: E402
+from rackfs_system import RackfsSystem  # noqa: E402
+from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
+from shaped_network import ShapedNetwork  # noqa: E402
+from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, TEAM_COUNT,  # noqa: E402
+                            StorageSystem)
+from topology import MEGABIT, Topology  # noqa: E402
+from traffic_meter import TrafficMeter  # noqa: E402
+
+FILE_COUNT = TEAM_COUNT * FILES_PER_TEAM
+# Relative to the link of a server.
+UPLINK_FACTORS = {"A": 10, "B": 1}
+CLIENT_LINK_FACTOR = 10
+WARM_UP_SECONDS = 5
+MAX_REPAIR_SECONDS = 900
+
+Report = dict[str, Any]
+
+
+@contextlib.contextmanager
+def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSystem]:
+    link_bandwidth = arguments.link_mbit * MEGABIT
+    topology = Topology(link_bandwidth, link_bandwidth * UPLINK_FACTORS[arguments.topology],
+                        rack_count=5, chunkserver_counts=(1,) * arguments.servers_per_rack)
+    hardware = Hardware(topology, arguments.disk_mb_per_second * 1e6, arguments.seek_ms / 1e3,
+                        arguments.file_system)
+    disk_bytes = 3 * FILE_COUNT * arguments.file_mib * MIB / len(hardware.list_server_hosts())
+    with contextlib.ExitStack() as stack:
+        disks = EmulatedDisks(hardware, Path(stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="rackfs-disks-"))))
+        stack.callback(disks.run_script, "remove")
+        network = ShapedNetwork(topology, MEMORY_DIRECTORY)
+        stack.callback(network.remove_resources)
+        network.create_links()
+        for host in hardware.list_client_hosts():
+            network.set_host_bandwidth(host.get_name(), CLIENT_LINK_FACTOR * link_bandwidth)
+        system = (CephSystem(network, disks) if name == "ceph"
+                  else RackfsSystem(network, disks, Path(name).resolve()))
+        assignments = arguments.ceph_set if name == "ceph" else arguments.set
+        system.start_cluster(dict(assignment.split("=", 1) for assignment in assignments),
+                             disk_bytes / (SCRUB_FRACTION * hardware.disk_bandwidth))
+        yield system
+
+
+class Trial:
+    def __init__(self, system: StorageSystem, arguments: argparse.Namespace) -> None:
+        self.system = system
+        self.arguments = arguments
+        self.file_bytes = arguments.file_mib * MIB
+        self.hosts = system.hardware.list_client_hosts()
+
+    def run_phases(self) -> Iterator[Report]:
+        yield {"phase": "store", **self.create_files()}
+        for specification in self.arguments.transfers:
+            yield {"phase": f"transfers {specification}", **self.run_transfers(specification)}
+        for rate in self.arguments.fault_free:
+            yield {"phase": "fault-free", **self.run_step(rate, is_degraded=False)}
+        if self.arguments.degraded:
+            yield from self.lose_rack(self.arguments.degraded)
+
+    def create_files(self) -> Report:
+        report = ClientLoad(self.system, self.file_bytes, {
+            host: ["--create=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))]
+            for index, host in enumerate(self.hosts)}).stop_load()
+        assert report["failed_count"] == 0, f"storing the files failed: {report}"
+        return report
+
+    def run_transfers(self, specification: str) -> Report:
+        count, read_percent = map(int, specification.split(":"))
+        load = ClientLoad(self.system, self.file_bytes, {
+            host: [f"--transfers={len(range(index, count, len(self.hosts)))}",
+                   f"--read-fraction={read_percent / 100}"]
+            for index, host in enumerate(self.hosts)})
+        time.sleep(self.arguments.step_seconds)
+        return load.stop_load()
+
+    def start_requests(self, rate: int) -> ClientLoad:
+        return ClientLoad(self.system, self.file_bytes,
+                          {host: [f"--rate={rate * 1e6 / len(self.hosts)}"] for host in self.hosts})
+
+    def describe_rate(self, rate: int, is_degraded: bool) -> Report:
+        roofline = self.system.hardware.compute_roofline(is_degraded)
+        return {"offered_mb_per_second": rate, "roofline_mb_per_second": round(roofline / 1e6)}
+
+    def run_step(self, rate: int, is_degraded: bool) -> Report:
+        load = self.start_requests(rate)
+        time.sleep(self.arguments.step_seconds)
+        return self.describe_rate(rate, is_degraded) | load.stop_load()
+
+    def lose_rack(self, rates: list[int]) -> Iterator[Report]:
+        leader_rack = self.system.get_leader_rack()
+        lost_host = [host for host in self.hosts if host.get_rack() != leader_rack][-1]
+        self.hosts.remove(lost_host)
+        rack = lost_host.get_rack()
+        if len(rates) == 1:
+            yield {"phase": "degraded", **self.sustain_load_until_repaired(rack, rates[0])}
+            return
+        self.system.cut_rack_power(rack)
+        time.sleep(DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS)
+        for rate in rates:
+            yield {"phase": "degraded step", **self.run_step(rate, is_degraded=True),
+                   "has_repair_ended": self.system.is_repaired(rack)}
+
+    def sustain_load_until_repaired(self, rack: str, rate: int) -> Report:
+        # The meter recognizes only the repair traffic of rackfs.
+        meter = TrafficMeter(self.system.network) if isinstance(self.system, RackfsSystem) else None
+        load = self.start_requests(rate)
+        time.sleep(WARM_UP_SECONDS)
+        fault_time = time.time()
+        self.system.cut_rack_power(rack)
+        time.sleep(DEAD_TIMEOUT_SECONDS)
+        while not self.system.is_repaired(rack):
+            assert time.time() < fault_time + MAX_REPAIR_SECONDS, "the repair does not end"
+            time.sleep(1)
+        repair_seconds = time.time() - fault_time
+        report = self.describe_rate(rate, is_degraded=True) | load.stop_load()
+        if meter:
+            report["peak_repair_link_share"] = round(
+                meter.stop_sampling().find_peak_repair_share()[0], 3)
+        lost_bytes = self.system.audit_repair(rack)
+        return report | {
+            "p50_p99_max_ms_while_copying": summarize_latencies([
+                operation for operation in load.operations if operation.start_time
+                > fault_time + DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS]).get("all"),
+            "lost_gb": round(lost_bytes / 1e9, 1), "repair_seconds": round(repair_seconds),
+            "bound_seconds": round(DEAD_TIMEOUT_SECONDS
+                                   + self.system.hardware.compute_copy_bound_seconds(lost_bytes))}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("systems", nargs="+", metavar="SYSTEM", help="'ceph', or a built checkout of rackfs")
+    add("--transfers", nargs="+", default=[], metavar="COUNT:READ_PERCENT",
+        help="phases of concurrent whole-file reads and writes")
+    add("--fault-free", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
+        help="phases of reads and appends at these offered loads")
+    add("--degraded", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
+        help="lose a rack; one load lasts until it is repaired, and several run as steps")
+    add("--step-seconds", type=float, default=30, help="length of a phase or step")
+    add("--runs", type=int, default=1, help="runs of each system")
+    add("--seed", type=int, default=1, help="seed of the first run")
+    add("--file-mib", type=int, default=1152, help="size of each file, a multiple of 4")
+    add("--topology", choices=UPLINK_FACTORS, default="A", help="B has oversubscribed uplinks")
+    add("--servers-per-rack", type=int, default=3, help="in each of five racks")
+    add("--link-mbit", type=int, default=1000, help="rate of a server's link")
+    add("--disk-mb-per-second", type=float, default=150, help="sequential rate of a disk")
+    add("--seek-ms", type=float, default=8, help="seek time of a disk")
+    add("--file-system", choices=["ext4", "xfs"], default="ext4", help="of the disks of rackfs")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="setting of rackfs")
+    add("--ceph-set", action="append", default=[], metavar="KEY=VALUE", help="setting of Ceph")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    # All nodes share the cores of this machine.
+    os.environ["RACKFS_DISABLE_POLLING"] = "1"
+    for seed in range(arguments.seed, arguments.seed + arguments.runs):
+        for name in arguments.systems:
+            random.seed(seed)
+            with run_system(name, arguments) as system:
+                for report in Trial(system, arguments).run_phases():
+                    print(json.dumps({"system": name, **report}), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,56 @@
+"""What the benchmark needs from a system under test."""
+
+import abc
+import subprocess
+from pathlib import Path
+
+from hardware import EmulatedDisks
+from shaped_network import ShapedNetwork
+from topology import Host
+
+TEAM_COUNT = 8
+FILES_PER_TEAM = 4
+DEAD_TIMEOUT_SECONDS = 20
+
+
+def compile_load_program(output_path: Path, store_source: str, *flags: str) -> Path:
+    sources = [Path(__file__).with_name(name) for name in ("load_main.cc", store_source)]
+    abseil_flags = subprocess.check_output(["pkg-config", "--libs", "absl_statusor"], text=True)
+    subprocess.run(["clang++-19", "-std=c++20", "-O2", "-fclang-abi-compat=17", "-o", output_path,
+                    *sources, *flags, *abseil_flags.split()], check=True)
+    return output_path
+
+
+class StorageSystem(abc.ABC):
+    """A cluster on the hosts of `network`, whose removal ends the processes."""
+
+    load_program: Path
+
+    def __init__(self, network: ShapedNetwork, disks: EmulatedDisks) -> None:
+        self.network = network
+        self.disks = disks
+        self.hardware = disks.hardware
+
+    @abc.abstractmethod
+    def start_cluster(self, settings: dict[str, str], scrub_period_seconds: float) -> None:
+        """Also creates the disks and sets `load_program`."""
+
+    @abc.abstractmethod
+    def list_client_configs(self, host: Host) -> list[Path]:
+        """Returns the configuration file of each team for a client on `host`."""
+
+    @abc.abstractmethod
+    def cut_rack_power(self, rack: str) -> None:
+        ...
+
+    @abc.abstractmethod
+    def is_repaired(self, lost_rack: str) -> bool:
+        ...
+
+    @abc.abstractmethod
+    def audit_repair(self, lost_rack: str) -> int:
+        """Checks that three racks hold all data again, and returns the bytes that were lost."""
+
+    @abc.abstractmethod
+    def get_leader_rack(self) -> str:
+        ...

@@ -1,0 +1,3 @@
+pkg_check_modules(spinning_disk_fuse REQUIRED IMPORTED_TARGET fuse3)
+add_executable(spinning_disk_server spinning_disk_server.cc)
+target_link_libraries(spinning_disk_server PRIVATE PkgConfig::spinning_disk_fuse)
