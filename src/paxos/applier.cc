@@ -20,7 +20,8 @@ Applier::Applier(CoreDriver& driver, StateMachine& state_machine, LogIndex appli
       state_machine_(state_machine),
       handle_control_(std::move(handle_control)),
       applied_index_(applied_index),
-      progress_(driver.GetRuntime()) {
+      progress_(driver.GetRuntime()),
+      pacer_(driver.GetRuntime(), driver.GetOptions().settings.group_commit_interval) {
   driver.GetRuntime().Spawn(RunApplyLoop());
 }
 
@@ -29,6 +30,7 @@ Task<absl::StatusOr<std::string>> Applier::Propose(std::string command, TimePoin
     co_return absl::InvalidArgumentError(absl::StrFormat(
         "command is too large: size_bytes=%d max_bytes=%d", command.size(), kMaxCommandBytes));
   }
+  co_await pacer_.WaitForGroup(/*is_concurrent=*/!proposals_.empty());
   ConsensusCore& core = driver_.GetCore();
   if (core.GetLeader() == nullptr) co_return driver_.MakeNotLeaderError();
   FailProposalsOfEndedLeadership();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "paxos/core_driver.h"
+#include "paxos/proposal_pacer.h"
 #include "paxos/state_machine.h"
 
 namespace rackfs::paxos {
@@ -49,6 +50,7 @@ class Applier {
   ControlHandler handle_control_;
   LogIndex applied_index_;
   ConditionVariable progress_;
+  ProposalPacer pacer_;
 
   // In log order, all made during `leadership_`.
   std::deque<Proposal> proposals_;

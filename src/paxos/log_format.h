@@ -13,6 +13,12 @@
 
 namespace rackfs::paxos {
 
+struct LogSize {
+  // On disk, where each record is padded to whole blocks.
+  uint64_t stored_bytes = 0;
+  uint64_t payload_bytes = 0;
+};
+
 // Returns the bytes to write at `offset`, which is a multiple of Buffer::kAlignment.
 Buffer EncodeLogRecord(uint64_t file_id, uint64_t offset, std::string_view payload);
 

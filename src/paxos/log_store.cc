@@ -110,7 +110,8 @@ Task<absl::Status> LogStore::AppendToOpenSegment(std::string payload) {
     co_return status;
   }
   length_ += record_bytes;
-  appended_bytes_ += record_bytes;
+  appended_size_.stored_bytes += record_bytes;
+  appended_size_.payload_bytes += payload.size();
   co_return absl::OkStatus();
 }
 

@@ -4,7 +4,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
+#include "paxos/log_format.h"
 #include "paxos/storage_layout.h"
 #include "runtime/synchronization.h"
 
@@ -33,8 +35,8 @@ class LogStore {
   // True if the reserve is in use or could not be allocated.
   bool IsSpaceLow() const { return is_space_low_; }
 
-  // Grows by the size of each appended record.
-  uint64_t GetAppendedBytes() const { return appended_bytes_; }
+  // Returns the size of the records that have been appended since the previous call.
+  LogSize TakeAppendedSize() { return std::exchange(appended_size_, {}); }
 
  private:
   Task<absl::Status> TryAppend(const wire::LogRecord& record, LogIndex last_index);
@@ -62,7 +64,7 @@ class LogStore {
 
   // That of the last record that this boot has made durable.
   std::optional<wire::Integrity> durable_integrity_;
-  uint64_t appended_bytes_ = 0;
+  LogSize appended_size_;
 };
 
 }  // namespace rackfs::paxos

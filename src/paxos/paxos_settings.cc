@@ -5,6 +5,9 @@ namespace rackfs {
 void PaxosSettings::Register(SettingsRegistry& registry) {
   registry.AddDuration("paxos.election_timeout", &election_timeout,
                        "Time without a message from the leader after which masters elect another");
+  registry.AddDuration(
+      "paxos.group_commit_interval", &group_commit_interval,
+      "Least time between two log writes under sustained concurrent load, which bounds disk wear");
   registry.AddSize("paxos.snapshot_log_size", &snapshot_log_bytes, kKiB, 64 * kGiB,
                    "Minimum log size between two snapshots of the master state");
   registry.AddRate("paxos.snapshot_transfer_rate", &snapshot_transfer_rate,

@@ -11,7 +11,10 @@ namespace rackfs {
 struct PaxosSettings {
   // Heartbeat interval, RPC timeouts and the disk stall timeout derive from this value.
   Duration election_timeout = 800ms;
-  // A snapshot starts when the log since the last one exceeds this and an eighth of its size.
+  // Each log write wears the disk by at least 8 KiB, however few commands it holds.
+  Duration group_commit_interval = 1ms;
+
+  // The least size of the log files between two snapshots.
   uint64_t snapshot_log_bytes = 64 * kMiB;
   // Bounds the bytes per second of one snapshot transfer.
   uint64_t snapshot_transfer_rate = 60'000'000;

@@ -41,7 +41,7 @@ SnapshotManager::SnapshotManager(CoreDriver& driver, Applier& applier, LogStore&
       state_machine_(state_machine),
       snapshot_(stored_state.snapshot.value_or(SnapshotInfo())),
       file_id_(stored_state.manifest.snapshot_file_id.value_or(0)),
-      log_bytes_offset_(static_cast<int64_t>(stored_state.log_bytes)),
+      log_size_(stored_state.log_size),
       checkpoint_time_(runtime_.GetTime()) {
   RecordDigest();
   runtime_.Spawn(RunMaintenanceLoop());
@@ -99,13 +99,15 @@ void SnapshotManager::StartDueOperation() {
     if (leader && core_.GetLeader() == nullptr) StartOperation(Fetch(*leader));
     return;
   }
-  const uint64_t log_bytes = store_.GetAppendedBytes() + static_cast<uint64_t>(log_bytes_offset_);
+  const LogSize appended_size = store_.TakeAppendedSize();
+  log_size_.stored_bytes += appended_size.stored_bytes;
+  log_size_.payload_bytes += appended_size.payload_bytes;
   const bool is_log_too_long =
-      log_bytes > 2 * GetLogBytesThreshold() && applier_.GetAppliedIndex() > snapshot_.last.index;
+      IsLogAboveThreshold(2) && applier_.GetAppliedIndex() > snapshot_.last.index;
   if (is_file_damaged_ || snapshot_.last.index < requested_index_ || is_log_too_long) {
     if (CanWrite()) StartWrite();
   } else if (core_.GetLeader() != nullptr &&
-             (log_bytes > GetLogBytesThreshold() ||
+             (IsLogAboveThreshold(1) ||
               runtime_.GetTime() - checkpoint_time_ > kMaxCheckpointInterval)) {
     wire::ControlEntry control;
     control.set_is_checkpoint(true);
@@ -130,6 +132,14 @@ uint64_t SnapshotManager::GetLogBytesThreshold() const {
                   snapshot_.file_bytes / kSnapshotBytesPerLogByte);
 }
 
+bool SnapshotManager::IsLogAboveThreshold(uint64_t factor) const {
+  if (log_size_.stored_bytes <= factor * GetLogBytesThreshold()) return false;
+  // Padding takes no memory and little replay time, so it may grow to the size of the snapshot.
+  return store_.IsSpaceLow() ||
+         std::max(log_size_.stored_bytes, log_size_.payload_bytes * kSnapshotBytesPerLogByte) >
+             factor * snapshot_.file_bytes;
+}
+
 bool SnapshotManager::CanWrite() const {
   return !is_operation_running_ && applier_.GetAppliedIndex() >= requested_index_;
 }
@@ -139,7 +149,8 @@ void SnapshotManager::StartWrite() {
   const LogIndex index = applier_.GetAppliedIndex();
   requested_index_ = index;
   store_.CloseSegment();
-  log_bytes_offset_ = -static_cast<int64_t>(store_.GetAppendedBytes());
+  store_.TakeAppendedSize();
+  log_size_ = {};
   StartOperation(Write({.cluster_id = driver_.GetOptions().cluster_id,
                         .last = log.GetPosition(index),
                         .membership = log.GetMembership(index)},

@@ -39,6 +39,7 @@ class SnapshotManager {
   void CompactLog();
   uint64_t GetLogBytesThreshold() const;
 
+  bool IsLogAboveThreshold(uint64_t factor) const;
   bool CanWrite() const;
   void StartWrite();
   void StartOperation(Task<absl::Status> operation);
@@ -68,8 +69,8 @@ class SnapshotManager {
   TimePoint retry_time_;
   // A snapshot is due if the committed one precedes this index. No new snapshot may precede it.
   LogIndex requested_index_ = 0;
-  // The log bytes since the last snapshot began are LogStore::GetAppendedBytes() plus this.
-  int64_t log_bytes_offset_;
+  // Since the last snapshot began.
+  LogSize log_size_;
   TimePoint checkpoint_time_;
 
   wire::StateDigest agreed_digest_;

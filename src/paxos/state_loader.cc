@@ -137,8 +137,9 @@ Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment) {
   const bool is_complete = !parsed.is_damaged && !parsed.records.empty() &&
                            parsed.valid_length == segment.length.value_or(parsed.valid_length);
   segment.length = parsed.valid_length;
-  state_.log_bytes += parsed.valid_length;
+  state_.log_size.stored_bytes += parsed.valid_length;
   for (const std::string& record : parsed.records) {
+    state_.log_size.payload_bytes += record.size();
     if (!ReplayRecord(record)) {
       co_return absl::DataLossError(absl::StrFormat("log record is inconsistent: path=%s", path));
     }

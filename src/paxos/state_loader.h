@@ -6,6 +6,7 @@
 #include <string>
 
 #include "paxos/acceptor.h"
+#include "paxos/log_format.h"
 #include "paxos/snapshot_format.h"
 #include "paxos/storage_layout.h"
 #include "runtime/runtime.h"
@@ -19,7 +20,7 @@ struct StoredState {
   std::optional<SnapshotInfo> snapshot;
   // Holds the state of `snapshot`, ready for Install(), if a state machine was given.
   std::shared_ptr<SnapshotLoader> snapshot_loader;
-  uint64_t log_bytes = 0;
+  LogSize log_size;
 };
 
 // Reads the directory of master `name`, creating it if necessary. If a file is damaged, the result
