@@ -1,4 +1,4 @@
-rackfs_add_module(rpc DEPENDS rackfs_runtime TEST_DEPENDS rackfs_simulated_runtime)
+rackfs_add_module(rpc DEPENDS rackfs_runtime TEST_DEPENDS rackfs_linux_runtime rackfs_simulated_runtime)
 
 add_executable(rpc_benchmark rpc_benchmark_main.cc)
 target_link_libraries(rpc_benchmark PRIVATE rackfs_rpc rackfs_linux_runtime rackfs_allocator)
