@@ -17,14 +17,26 @@
 namespace rackfs {
 namespace {
 
-// Together these stay below a limit of 20,000 descriptors. Each running repair or scrub task holds
-// a connection to a chunkserver; a separate pool keeps those from displacing the ones of Paxos.
+// Each running repair or scrub task holds a connection to a chunkserver; a separate pool keeps
+// those from displacing the ones of Paxos.
 constexpr size_t kMaxMasterConnectionCount = 64;
-constexpr size_t kMaxChunkserverConnectionCount = 12500;
-constexpr size_t kMaxIncomingConnectionCount = 7000;
+// Files, Paxos, monitoring and connections that are opening or closing get this part of the
+// descriptors.
+constexpr uint64_t kDescriptorReserveDivisor = 16;
+// Four times the memory of an idle connection, so that connections get a quarter of the memory.
+constexpr uint64_t kMemoryBytesPerConnection = 96 * kKiB;
+// Holds the backlog of a failover, which a refusal would only send again.
+constexpr size_t kRequestsPerConnection = 2;
 
-// Holds the backlog of a failover from 3,000 clients, which a refusal would only send again.
-constexpr size_t kMaxRequestCount = 32768;
+// Returns the limit for incoming connections and those to chunkservers together.
+size_t GetMaxConnectionCount(const MasterOptions& options) {
+  return std::min(options.descriptor_limit - options.descriptor_limit / kDescriptorReserveDivisor,
+                  options.memory_bytes / kMemoryBytesPerConnection);
+}
+
+size_t GetMaxChunkserverConnectionCount(const MasterOptions& options) {
+  return GetMaxConnectionCount(options) * 2 / 3;
+}
 
 RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions& options,
                                    size_t max_connection_count) {
@@ -37,13 +49,19 @@ struct Master::Components {
   Components(Runtime& runtime, Runtime& heartbeat_runtime, const ClusterKeys& keys,
              const MasterOptions& options, std::shared_ptr<Disk> disk)
       : master_client(runtime, MakeClientOptions(keys, options, kMaxMasterConnectionCount)),
-        chunkserver_client(runtime,
-                           MakeClientOptions(keys, options, kMaxChunkserverConnectionCount)),
-        rpc_server(runtime, keys,
-                   {.address = options.listen_address,
-                    .use_encryption = options.use_encryption,
-                    .max_requests_in_flight = kMaxRequestCount,
-                    .max_connection_count = kMaxIncomingConnectionCount}),
+        chunkserver_client(
+            runtime, MakeClientOptions(keys, options, GetMaxChunkserverConnectionCount(options))),
+        rpc_server(
+            runtime, keys,
+            {.address = options.listen_address,
+             .use_encryption = options.use_encryption,
+             .max_requests_in_flight = kRequestsPerConnection * GetMaxConnectionCount(options),
+             .max_connection_count = GetMaxConnectionCount(options),
+             .count_reserved_connections =
+                 [this, max_count = GetMaxChunkserverConnectionCount(options)] {
+                   return std::min<size_t>(state.GetClusterState().GetServers().GetServerCount(),
+                                           max_count);
+                 }}),
         paxos(runtime, std::move(disk), rpc_server, master_client, state,
               {.name = options.name,
                .cluster_id = options.cluster_id,

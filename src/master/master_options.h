@@ -40,6 +40,9 @@ struct MasterOptions {
   // Must exist.
   std::string data_directory;
   bool use_encryption = true;
+  // The resources of the process, from which its connection limits and metadata budget follow.
+  uint64_t descriptor_limit = 65536;
+  uint64_t memory_bytes = 64 * kGiB;
   BandwidthSettings bandwidth;
   MasterSettings settings;
 };

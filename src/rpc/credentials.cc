@@ -6,6 +6,8 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
+
+#include "common/server_identity.h"
 // The EVP interface allocates several times for each signature. See journal/master-batching.md.
 #define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/crypto.h>
@@ -18,7 +20,6 @@ constexpr size_t kMinSecretBytes = 32;
 constexpr size_t kSignatureBytes = 32;
 
 // An identity is a versioned prefix, fixed-width hexadecimal fields and a key fingerprint.
-constexpr std::string_view kServerPrefix = "RFS1";
 constexpr std::string_view kAccessKeyPrefix = "RFA1";
 constexpr size_t kTeamIdDigits = 8;
 constexpr size_t kKeyIdDigits = 16;
@@ -84,7 +85,7 @@ class KeyedMac {
 };
 
 std::string FormatIdentity(const Principal& principal, std::string_view fingerprint) {
-  if (principal.is_server) return absl::StrFormat("%s%s", kServerPrefix, fingerprint);
+  if (principal.is_server) return absl::StrFormat("%s%s", kServerIdentityPrefix, fingerprint);
   return absl::StrFormat("%s%08x%016x%s", kAccessKeyPrefix, principal.team_id, principal.key_id,
                          fingerprint);
 }
@@ -162,9 +163,9 @@ std::optional<std::string_view> ClusterKeys::Verify(SignaturePurpose purpose,
 }
 
 std::optional<Principal> ParseIdentity(const std::string& identity) {
-  if (identity.size() < kServerPrefix.size()) return std::nullopt;
-  Principal principal{.is_server = identity.starts_with(kServerPrefix)};
-  std::string_view fields = std::string_view(identity).substr(kServerPrefix.size());
+  if (identity.size() < kServerIdentityPrefix.size()) return std::nullopt;
+  Principal principal{.is_server = identity.starts_with(kServerIdentityPrefix)};
+  std::string_view fields = std::string_view(identity).substr(kServerIdentityPrefix.size());
   if (!principal.is_server) {
     principal.team_id = static_cast<TeamId>(ConsumeHexField(fields, kTeamIdDigits));
     principal.key_id = ConsumeHexField(fields, kKeyIdDigits);

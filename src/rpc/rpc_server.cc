@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kTimeoutCheckInterval = 2s;
 // Connections above the limit that are still being told to close.
 constexpr size_t kMaxClosingConnectionCount = 256;
+// Bounds the work of one eviction.
+constexpr size_t kEvictionSampleCount = 64;
 
 }  // namespace
 
@@ -45,24 +47,37 @@ class RpcServer::ConnectionSet {
 
   void AddConnection(std::shared_ptr<Stream> stream) {
     const std::optional<Principal> principal = ParseIdentity(stream->GetIdentity());
+    const size_t max_count = options_.max_connection_count - options_.count_reserved_connections();
     if (!principal ||
-        connections_.size() >= options_.max_connection_count + kMaxClosingConnectionCount) {
+        (!principal->is_server && connections_.size() >= max_count + kMaxClosingConnectionCount)) {
       return;
     }
     const auto position = connections_.insert(
         connections_.end(), std::make_shared<ServerConnection>(runtime_, methods_, admission_,
                                                                std::move(stream), *principal));
-    if (connections_.size() > options_.max_connection_count) CloseLongestIdleConnection();
+    if (connections_.size() > max_count && !CloseIdleConnection() && !principal->is_server) {
+      (*position)->StartClosing();
+    }
     runtime_.Spawn(ServeConnection(position));
     if (!std::exchange(is_checking_timeouts_, true)) runtime_.Spawn(CheckTimeouts());
   }
 
-  // If all other connections are busy, this closes the newest one.
-  void CloseLongestIdleConnection() {
+  // Closes the connection that has been idle longest in a rotating sample, which excludes the
+  // newest
+  // one. Returns false if all of the sample are busy.
+  bool CloseIdleConnection() {
     const auto get_idle_start = [](const std::shared_ptr<ServerConnection>& connection) {
       return connection->GetIdleStart().value_or(kNoDeadline);
     };
-    (*std::ranges::min_element(connections_, {}, get_idle_start))->StartClosing();
+    const auto sample_end =
+        std::next(connections_.begin(),
+                  std::min<ptrdiff_t>(kEvictionSampleCount, std::ssize(connections_) - 1));
+    const auto oldest =
+        std::ranges::min_element(connections_.begin(), sample_end, {}, get_idle_start);
+    const bool is_idle = oldest != sample_end && (*oldest)->GetIdleStart().has_value();
+    if (is_idle) (*oldest)->StartClosing();
+    connections_.splice(connections_.end(), connections_, connections_.begin(), sample_end);
+    return is_idle;
   }
 
   Task<> ServeConnection(ConnectionList::iterator position) {

@@ -27,6 +27,8 @@ struct RpcServerOptions {
   // A request that cannot be admitted within this time is refused with ErrorReason::kOverloaded.
   Duration max_queue_delay = 20ms;
   size_t max_connection_count = 8192;
+  // Returns how many of those connections the process currently needs for other purposes.
+  std::function<size_t()> count_reserved_connections = [] { return 0; };
   StreamWrapper wrap_stream = std::identity();
 };
 

@@ -195,6 +195,14 @@ TEST_F(RpcServerTest, AnnouncesTheCloseOfAnIdleConnectionAndExecutesNothingAfter
   EXPECT_TRUE(started_labels_.empty());
 }
 
+TEST_F(RpcServerTest, ReservedConnectionsExcludeClientsButNotServers) {
+  StartServer({.max_connection_count = 3, .count_reserved_connections = [] { return 2; }});
+  StartCall(client_, {.handler_delay = 5s, .lane = 0});
+  world_.RunFor(100ms);
+  ExpectError(Call(client_, {.lane = 1}), StatusCode::kUnavailable, ErrorReason::kNotSent);
+  EXPECT_OK(Call(CreateClient(keys_.GetServerKey()), {}));
+}
+
 TEST_F(RpcServerTest, ConnectionLimitEvictsIdleConnectionsAndThenRefusesUnambiguously) {
   StartServer({.max_connection_count = 2});
   const CallRecord& slow_call = StartCall(client_, {.handler_delay = 5s, .lane = 0});

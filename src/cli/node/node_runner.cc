@@ -24,6 +24,7 @@
 #include "common/units.h"
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/process_limits.h"
 
 namespace rackfs {
 namespace {
@@ -108,6 +109,8 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .initial_members = config.masters,
           .data_directory = config.directories.front(),
           .use_encryption = config.encryption,
+          .descriptor_limit = GetDescriptorLimit(),
+          .memory_bytes = GetMemoryLimitBytes(),
           .bandwidth = settings.bandwidth,
           .settings = settings.master};
 }

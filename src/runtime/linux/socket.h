@@ -56,6 +56,9 @@ class Socket final : private Reactor::Observer {
   // Returns Unavailable if the socket is closed.
   absl::Status CheckOpen() const;
 
+  // True once the peer has closed its side, even if bytes remain to be read.
+  bool HasInputEnded() const { return has_input_ended_; }
+
   // Completes the pending waits. Idempotent.
   void Close();
 

@@ -11,7 +11,9 @@ namespace {
 constexpr int kHandshakeBudgetDivisor = 4;
 constexpr Duration kHandshakeBudgetWindow = 4ms;
 
-constexpr size_t kMaxHandshakeThreadCount = 2;
+constexpr size_t kMaxHandshakeThreadCount = 8;
+// Keeps the threads busy during one turn of a loaded loop.
+constexpr size_t kMaxKeyExchangeCount = 64;
 constexpr size_t kMaxTransferThreadCount = 8;
 
 constexpr Duration kMeasurementWindow = 10ms;
@@ -25,7 +27,9 @@ StreamWorkers::StreamWorkers(const EventLoop& loop)
       reactor_(loop.reactor),
       transfer_thread_count_(
           std::min<size_t>(GetAvailableCoreCount() / 2, kMaxTransferThreadCount)),
-      handshake_pool_(loop, "rackfs-tls", kMaxHandshakeThreadCount),
+      handshake_queue_(loop.runtime, kMaxKeyExchangeCount),
+      handshake_pool_(loop, "rackfs-tls",
+                      std::clamp<size_t>(GetAvailableCoreCount() / 2, 1, kMaxHandshakeThreadCount)),
       transfer_pool_(loop, "rackfs-transfer", transfer_thread_count_),
       connection_threads_(loop) {}
 
@@ -38,6 +42,10 @@ StreamWorkers::~StreamWorkers() {
 Task<absl::Status> StreamWorkers::RunHandshake(std::shared_ptr<Socket> socket,
                                                std::shared_ptr<TlsTransport> tls,
                                                TimePoint deadline) {
+  HandshakeQueue::Permit permit;
+  if (tls->IsAccepting()) {
+    CO_ASSIGN_OR_RETURN(permit, co_await handshake_queue_.AcquirePermit(socket, deadline));
+  }
   const auto run_step = [tls] { return tls->ContinueHandshake(); };
   while (true) {
     absl::StatusOr<std::optional<IoDirection>> direction;
@@ -48,6 +56,9 @@ Task<absl::Status> StreamWorkers::RunHandshake(std::shared_ptr<Socket> socket,
     } else {
       direction = co_await handshake_pool_.Run(run_step);
     }
+    // The first step is the key exchange. A slow peer must not keep the permit.
+    permit.reset();
+    CO_RETURN_IF_ERROR(socket->CheckOpen());
     if (!direction.ok() || !*direction) co_return direction.status();
     CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(**direction, deadline));
   }

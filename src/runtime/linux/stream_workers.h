@@ -5,6 +5,7 @@
 
 #include "common/constants.h"
 #include "runtime/linux/connection_threads.h"
+#include "runtime/linux/handshake_queue.h"
 #include "runtime/linux/thread_pool.h"
 #include "runtime/linux/tls_transport.h"
 
@@ -72,6 +73,7 @@ class StreamWorkers {
   bool window_has_several_streams_ = false;
 
   size_t transfer_thread_count_;
+  HandshakeQueue handshake_queue_;
   ThreadPool handshake_pool_;
   ThreadPool transfer_pool_;
   ConnectionThreads connection_threads_;

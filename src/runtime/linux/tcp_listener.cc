@@ -4,16 +4,19 @@
 
 #include <cerrno>
 #include <deque>
+#include <map>
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/linux/process_limits.h"
 #include "runtime/linux/resolver.h"
 
 namespace rackfs {
 namespace {
 
-// Bounds the connections that are in their handshake or waiting for Accept().
-constexpr size_t kMaxPendingConnectionCount = 1024;
+// Connections in their handshake leave this part of the descriptors to files and outgoing streams.
+constexpr uint64_t kDescriptorReserveDivisor = 64;
+constexpr size_t kMaxAcceptsPerTurn = 128;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 1s;
@@ -32,8 +35,12 @@ class Acceptor {
 
   // `self` keeps the acceptor alive.
   Task<> AcceptConnections(std::shared_ptr<Acceptor> self) {
-    while (socket_->CheckOpen().ok()) {
-      if (handshake_count_ + streams_.size() >= kMaxPendingConnectionCount) {
+    for (size_t count = 1; socket_->CheckOpen().ok(); ++count) {
+      if (count % kMaxAcceptsPerTurn == 0) {
+        co_await loop_.runtime.Yield();
+        continue;
+      }
+      if (streams_.size() >= kMaxAcceptsPerTurn) {
         co_await state_change_.Wait();
         continue;
       }
@@ -42,8 +49,7 @@ class Acceptor {
       FileDescriptor descriptor(
           accept4(socket_->GetHandle(), peer.data(), &peer_bytes, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (descriptor.IsValid()) {
-        ++handshake_count_;
-        loop_.runtime.Spawn(AuthenticateConnection(self, std::move(descriptor), peer));
+        StartHandshake(self, std::move(descriptor), peer);
       } else if (errno == EAGAIN) {
         (co_await socket_->WaitUntilReady(IoDirection::kRead)).IgnoreError();
       } else if (errno != ECONNABORTED) {
@@ -69,22 +75,37 @@ class Acceptor {
   }
 
  private:
+  // The backlog of the kernel has no priorities, so the listener keeps it empty. When descriptors
+  // run short, it abandons the oldest handshake.
+  void StartHandshake(std::shared_ptr<Acceptor> self, FileDescriptor descriptor,
+                      const Endpoint& peer) {
+    // A new descriptor has the lowest free number, so all lower ones are in use.
+    const auto used_count = static_cast<uint64_t>(descriptor.GetValue());
+    const bool is_short =
+        used_count >= descriptor_limit_ - descriptor_limit_ / kDescriptorReserveDivisor ||
+        handshakes_.size() >= descriptor_limit_ / 2;
+    if (is_short && !handshakes_.empty())
+      handshakes_.extract(handshakes_.begin()).mapped()->Close();
+    const absl::StatusOr<std::shared_ptr<Socket>> socket =
+        Socket::Adopt(loop_, std::move(descriptor));
+    if (!socket.ok()) return;
+    handshakes_[++last_handshake_id_] = *socket;
+    loop_.runtime.Spawn(AuthenticateConnection(std::move(self), last_handshake_id_, peer));
+  }
+
   Task<> AuthenticateConnection([[maybe_unused]] std::shared_ptr<Acceptor> self,
-                                FileDescriptor descriptor, Endpoint peer) {
-    if (absl::StatusOr<std::shared_ptr<Socket>> socket =
-            Socket::Adopt(loop_, std::move(descriptor));
-        socket.ok()) {
-      absl::StatusOr<std::shared_ptr<Stream>> stream =
-          co_await EstablishStream(workers_, *std::move(socket), {.resolve_key = resolve_key_},
-                                   use_encryption_, loop_.runtime.GetTime() + kHandshakeTimeout);
-      if (stream.ok() && socket_->CheckOpen().ok()) streams_.push_back(*stream);
-      // Other failures are mostly port probes and clients that gave up.
-      if (absl::IsUnauthenticated(stream.status())) {
-        LogWarning(fmt::format("refused connection: peer={} cause={}", FormatEndpoint(peer),
-                               stream.status().ToString()));
-      }
+                                uint64_t handshake_id, Endpoint peer) {
+    if (!handshakes_.contains(handshake_id)) co_return;
+    const absl::StatusOr<std::shared_ptr<Stream>> stream =
+        co_await EstablishStream(workers_, handshakes_[handshake_id], {.resolve_key = resolve_key_},
+                                 use_encryption_, loop_.runtime.GetTime() + kHandshakeTimeout);
+    if (stream.ok() && socket_->CheckOpen().ok()) streams_.push_back(*stream);
+    // Other failures are mostly port probes and clients that gave up.
+    if (absl::IsUnauthenticated(stream.status())) {
+      LogWarning(fmt::format("refused connection: peer={} cause={}", FormatEndpoint(peer),
+                             stream.status().ToString()));
     }
-    --handshake_count_;
+    handshakes_.erase(handshake_id);
     state_change_.NotifyAll();
   }
 
@@ -101,7 +122,9 @@ class Acceptor {
   std::shared_ptr<Socket> socket_;
   KeyResolver resolve_key_;
   bool use_encryption_;
-  size_t handshake_count_ = 0;
+  const uint64_t descriptor_limit_ = GetDescriptorLimit();
+  uint64_t last_handshake_id_ = 0;
+  std::map<uint64_t, std::shared_ptr<Socket>> handshakes_;
   std::deque<std::shared_ptr<Stream>> streams_;
   ConditionVariable state_change_;
   TimePoint next_warning_time_;

@@ -21,6 +21,8 @@ class TlsTransport : public Transport {
   // Reads no byte beyond the handshake. Returns Unauthenticated if the key is refused.
   absl::StatusOr<std::optional<IoDirection>> ContinueHandshake();
 
+  bool IsAccepting() const { return credentials_.resolve_key != nullptr; }
+
   // Valid after the handshake. If false, both sides continue without TLS.
   bool IsEncryptionEnabled() const { return use_encryption_; }
   const std::string& GetIdentity() const { return credentials_.key.identity; }
