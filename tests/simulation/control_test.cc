@@ -345,8 +345,10 @@ TEST_F(ControlTest, ClonedDiskIsRefusedAndTheReplicasOfItsServerAreReplaced) {
   node.disks.front()->RestoreImage(cluster_->GetNode("chunkserver1-0").disks.front()->SaveImage());
   cluster_->StartNode(node);
   const std::set<std::string> cloned_replicas = ListReplicas({&node});
-  EXPECT_TRUE(WaitForRepair(1));
-  EXPECT_EQ(FetchStatus().chunkservers().live(), 9);
+  GetWorld().RunFor(5s);
+  EXPECT_TRUE(WaitForRepair(0));
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(FetchStatus().chunkservers().live(), 10);
   EXPECT_EQ(ListReplicas({&node}), cloned_replicas);
   ExpectFullRedundancy();
 }

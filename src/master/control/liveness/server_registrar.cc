@@ -1,5 +1,8 @@
 #include "master/control/liveness/server_registrar.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include <spdlog/spdlog.h>
 
 #include "protocol/chunkserver_methods.h"
@@ -12,6 +15,9 @@ constexpr Duration kRegistrationTimeout = 3s;
 
 // A refused boot is examined again after this time.
 constexpr Duration kRefusalInterval = 2s;
+
+// A boot that has asked for no examination for this long is forgotten.
+constexpr Duration kSilentBootLifetime = 1min;
 
 proto::ClusterCommand BuildRegisterCommand(const proto::GetRegistrationResponse& registration) {
   proto::ClusterCommand command;
@@ -38,89 +44,129 @@ ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollb
              [this](std::string name) { return RegisterServer(std::move(name)); }) {}
 
 void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
-  const auto refusal = refusals_.find(heartbeat.name());
-  if (refusal != refusals_.end() && refusal->second.boot_id == heartbeat.boot_id()) {
-    if (context_.GetTime() < refusal->second.time + kRefusalInterval) return;
-    if (!refusal->second.recheck_time) refusal->second.recheck_time = context_.GetTime();
+  const TimePoint now = context_.GetTime();
+  for (auto entry = examinations_.lower_bound({heartbeat.name(), 0});
+       entry != examinations_.end() && entry->first.first == heartbeat.name();) {
+    const bool has_ended = entry->second.heartbeat_time + kSilentBootLifetime < now;
+    entry = has_ended ? examinations_.erase(entry) : std::next(entry);
   }
-  addresses_[heartbeat.name()] = heartbeat.address();
+  const auto [entry, is_new] = examinations_.try_emplace({heartbeat.name(), heartbeat.boot_id()});
+  Examination& examination = entry->second;
+  if (is_new) examination.is_clone = IsOtherBootReachable(heartbeat);
+  examination.heartbeat_time = now;
+  if (examination.refusal_time && now < *examination.refusal_time + kRefusalInterval) return;
+  if (!examination.request_time) examination.request_time = now;
+  senders_[heartbeat.name()] = {heartbeat.address(), heartbeat.boot_id()};
   queue_.Schedule(heartbeat.name());
 }
 
 bool ServerRegistrar::IsClone(const proto::Heartbeat& heartbeat) const {
-  const auto refusal = refusals_.find(heartbeat.name());
-  return refusal != refusals_.end() && refusal->second.is_clone &&
-         refusal->second.boot_id == heartbeat.boot_id() &&
-         context_.GetTime() <
-             refusal->second.recheck_time.value_or(context_.GetTime()) + kRefusalInterval;
+  const auto entry = examinations_.find({heartbeat.name(), heartbeat.boot_id()});
+  const TimePoint now = context_.GetTime();
+  return entry != examinations_.end() && entry->second.is_clone &&
+         now < entry->second.request_time.value_or(now) + kRefusalInterval;
 }
 
 Task<absl::Status> ServerRegistrar::RegisterServer(std::string name) {
   // A failed attempt is repeated only if another heartbeat asks for it.
-  auto address = addresses_.extract(name);
-  if (address.empty()) co_return absl::OkStatus();
+  const auto entry = senders_.extract(name);
+  if (entry.empty()) co_return absl::OkStatus();
+  const Sender& sender = entry.mapped();
+  const Boot boot(name, sender.boot_id);
   const std::optional<ServerIndex> server_index = context_.GetServers().FindServer(name);
-  const auto is_registered_at = [&](const Address& server_address) {
-    return server_index && !context_.GetServers().GetServer(*server_index).is_dead &&
-           context_.GetServers().GetServer(*server_index).address == server_address;
-  };
-  const bool is_known_address = is_registered_at(address.mapped());
-  proto::GetRegistrationRequest request;
-  if (context_.liveness.HasClusterTime())
-    request.set_time_unix_ms(context_.liveness.GetClusterTimeMs());
-  CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
-                      co_await context_.CallAddress(
-                          kGetRegistrationMethod, address.mapped(), request, kRegistrationTimeout,
-                          is_known_address ? server_index : std::nullopt));
-  if (registration.name() != name) {
+  const ServerRecord record =
+      server_index ? context_.GetServers().GetServer(*server_index) : ServerRecord{.is_dead = true};
+  const bool is_known_address = !record.is_dead && record.address == sender.address;
+
+  absl::StatusOr<proto::GetRegistrationResponse> registration;
+  if (!record.is_dead) {
+    registration =
+        co_await FetchRegistration(record.address, is_known_address ? server_index : std::nullopt);
+  }
+  if (registration.ok() && registration->boot_id() == record.boot_id &&
+      sender.boot_id != record.boot_id) {
+    RecordRefusal(boot, /*is_clone=*/true,
+                  "another running chunkserver has the name of the one at " + sender.address);
+  } else {
+    examinations_[boot].is_clone = false;
+    if (!is_known_address) registration = co_await FetchRegistration(sender.address, std::nullopt);
+  }
+  CO_RETURN_IF_ERROR(registration.status());
+  if (registration->name() != name) {
     co_return absl::UnavailableError("another chunkserver answers at the address of " + name);
   }
+  co_return co_await LogRegistration(*std::move(registration));
+}
+
+Task<absl::StatusOr<proto::GetRegistrationResponse>> ServerRegistrar::FetchRegistration(
+    Address address, std::optional<ServerIndex> server_index) {
+  proto::GetRegistrationRequest request;
+  if (context_.liveness.HasClusterTime()) {
+    request.set_time_unix_ms(context_.liveness.GetClusterTimeMs());
+  }
+  return context_.CallAddress(kGetRegistrationMethod, std::move(address), request,
+                              kRegistrationTimeout, server_index);
+}
+
+Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationResponse registration) {
+  const std::string& name = registration.name();
+  const Boot boot(name, registration.boot_id());
   // A server of this history is registered even while frozen, so that reads find its address.
   if (!rollback_detector_.CheckStamp(name, registration.highest_stamp()) &&
       registration.highest_stamp().history_id() != context_.GetState().GetHistoryId()) {
-    RecordRefusal(registration, /*is_clone=*/false, "it holds the data of another master group");
+    RecordRefusal(boot, /*is_clone=*/false, "it holds the data of another master group");
     co_return absl::OkStatus();
   }
-  if (server_index && MatchesRegistration(context_.GetServers(), *server_index, registration)) {
+  proto::ClusterCommand command = BuildRegisterCommand(registration);
+  proto::RegisterServer& server = *command.mutable_register_server();
+  const absl::Status refusal = RemoveRefusedDisks(server);
+  if (refusal.ok()) {
+    examinations_.erase(boot);
+  } else {
+    RecordRefusal(boot, /*is_clone=*/false, std::string(refusal.message()));
+  }
+  const std::optional<ServerIndex> server_index = context_.GetServers().FindServer(name);
+  // A known server is registered even without disks, which releases its previous ones.
+  const bool is_change = server_index
+                             ? !MatchesRegistration(context_.GetServers(), *server_index, server)
+                             : refusal.ok() || !server.disks().empty();
+  if (!is_change || !context_.GetState().ValidateRegistration(server).ok()) {
     co_return absl::OkStatus();
   }
-  if (server_index && !is_known_address && co_await IsRegisteredBootRunning(*server_index)) {
-    RecordRefusal(registration, /*is_clone=*/true, "another running chunkserver has this name");
-    co_return absl::OkStatus();
-  }
-
-  const absl::Status status =
-      (co_await context_.Propose(BuildRegisterCommand(registration))).status();
-  if (absl::IsAlreadyExists(status) || absl::IsFailedPrecondition(status) ||
-      absl::IsInvalidArgument(status)) {
-    RecordRefusal(registration, /*is_clone=*/false, std::string(status.message()));
-    co_return absl::OkStatus();
-  }
-  CO_RETURN_IF_ERROR(status);
-  refusals_.erase(name);
+  CO_RETURN_IF_ERROR((co_await context_.Propose(command)).status());
   if (server_index) context_.GetRequestFailures(*server_index) = {};
   spdlog::info("chunkserver registered: server={} rack={} address={} disk_count={}", name,
-               registration.rack(), registration.address(), registration.disks_size());
+               server.rack(), server.address(), server.disks_size());
   co_return absl::OkStatus();
 }
 
-Task<bool> ServerRegistrar::IsRegisteredBootRunning(ServerIndex server_index) {
-  const ServerRecord server = context_.GetServers().GetServer(server_index);
-  if (server.is_dead) co_return false;
-  const auto registration =
-      co_await context_.CallAddress(kGetRegistrationMethod, server.address,
-                                    proto::GetRegistrationRequest(), kRegistrationTimeout);
-  co_return registration.ok() && registration->boot_id() == server.boot_id;
+absl::Status ServerRegistrar::RemoveRefusedDisks(proto::RegisterServer& command) const {
+  const auto disks = std::exchange(*command.mutable_disks(), {});
+  absl::Status refusal = context_.GetState().ValidateRegistration(command);
+  for (const proto::RegisterServer::Disk& disk : disks) {
+    *command.add_disks() = disk;
+    const absl::Status status = context_.GetState().ValidateRegistration(command);
+    if (!status.ok()) command.mutable_disks()->RemoveLast();
+    refusal.Update(status);
+  }
+  return refusal;
 }
 
-void ServerRegistrar::RecordRefusal(const proto::GetRegistrationResponse& registration,
-                                    bool is_clone, const std::string& cause) {
-  Refusal& refusal = refusals_[registration.name()];
-  if (refusal.boot_id != registration.boot_id()) {
-    spdlog::error("chunkserver refused: server={} address={} cause={}", registration.name(),
-                  registration.address(), cause);
+bool ServerRegistrar::IsOtherBootReachable(const proto::Heartbeat& heartbeat) const {
+  const std::optional<ServerIndex> index = context_.GetServers().FindServer(heartbeat.name());
+  return index &&
+         std::ranges::any_of(context_.GetServers().GetServer(*index).disks,
+                             [&](DiskIndex disk) { return context_.CheckCallable(disk).ok(); });
+}
+
+void ServerRegistrar::RecordRefusal(const Boot& boot, bool is_clone, const std::string& cause) {
+  Examination& examination = examinations_[boot];
+  if (!examination.refusal_time) {
+    spdlog::error("chunkserver or disk refused: server={} cause={}", boot.first, cause);
   }
-  refusal = {registration.boot_id(), is_clone, context_.GetTime()};
+  examination = {.is_clone = is_clone,
+                 .refusal_time = context_.GetTime(),
+                 .heartbeat_time = context_.GetTime()};
 }
 
 }  // namespace rackfs

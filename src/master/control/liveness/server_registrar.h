@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <utility>
 
 #include <absl/container/btree_map.h>
 
@@ -28,7 +30,8 @@ bool MatchesRegistration(const ServerTable& servers, ServerIndex server_index,
          working_disk_count == report.disks_size();
 }
 
-// Pulls the registration of chunkservers and records it in the log.
+// Pulls the registration of chunkservers and records it in the log. A disk that the log would
+// refuse is omitted, and added once it is acceptable, as when its previous server has given it up.
 class ServerRegistrar {
  public:
   ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector);
@@ -36,28 +39,45 @@ class ServerRegistrar {
   // Fetches the registration of the sender, and records it if it differs from the server table.
   void RequestRegistration(const proto::Heartbeat& heartbeat);
 
-  // True if the sender uses the name of another process, which has just proved to be running.
+  // True if the sender uses the name of another process, which has just proved to be running, or
+  // was reachable and is being asked.
   bool IsClone(const proto::Heartbeat& heartbeat) const;
 
  private:
-  struct Refusal {
+  // A server name and a boot id.
+  using Boot = std::pair<std::string, uint64_t>;
+
+  struct Sender {
+    Address address;
     uint64_t boot_id = 0;
+  };
+
+  // What is known about a boot that is not registered, or not with all its disks.
+  struct Examination {
     bool is_clone = false;
-    TimePoint time;
-    // When a heartbeat first caused the boot to be examined again.
-    std::optional<TimePoint> recheck_time;
+    std::optional<TimePoint> refusal_time;
+    // When a heartbeat first asked for the next examination.
+    std::optional<TimePoint> request_time;
+    TimePoint heartbeat_time;
   };
 
   Task<absl::Status> RegisterServer(std::string name);
-  Task<bool> IsRegisteredBootRunning(ServerIndex server_index);
-  void RecordRefusal(const proto::GetRegistrationResponse& registration, bool is_clone,
-                     const std::string& cause);
+
+  // The result counts toward the RequestFailures of `server_index`, if that is set.
+  Task<absl::StatusOr<proto::GetRegistrationResponse>> FetchRegistration(
+      Address address, std::optional<ServerIndex> server_index);
+  Task<absl::Status> LogRegistration(proto::GetRegistrationResponse registration);
+
+  // Returns the error of a removed disk, if there is one.
+  absl::Status RemoveRefusedDisks(proto::RegisterServer& command) const;
+  bool IsOtherBootReachable(const proto::Heartbeat& heartbeat) const;
+  void RecordRefusal(const Boot& boot, bool is_clone, const std::string& cause);
 
   LeaderContext& context_;
   RollbackDetector& rollback_detector_;
-  // The address from the latest heartbeat of each queued name.
-  absl::btree_map<std::string, Address> addresses_;
-  absl::btree_map<std::string, Refusal> refusals_;
+  // From the latest heartbeat of each queued name.
+  absl::btree_map<std::string, Sender> senders_;
+  absl::btree_map<Boot, Examination> examinations_;
   WorkQueue<std::string> queue_;
 };
 
