@@ -38,21 +38,30 @@ TEST_F(StartTest, EmptiedDiskGetsANewId) {
   EXPECT_NE(first_.disk_id, disk_id);
 }
 
-TEST_F(StartTest, RefusesLockedForeignAndClonedDisks) {
+TEST_F(StartTest, RefusesLockedAndForeignDisks) {
   first_.options.address = "server0:7001";
   EXPECT_TRUE(absl::IsFailedPrecondition(StartNode(first_)));
 
   second_.process->Kill();
   second_.options.cluster_id = "other";
   EXPECT_THAT(StartNode(second_).ToString(), HasSubstr("another cluster"));
+}
 
+TEST_F(StartTest, CopyOfAnotherDiskOfTheServerGetsANewIdAndKeepsItsReplicas) {
+  WriteSealedChunk({&third_}, 1000);
+  const DiskId disk_id = third_.disk_id;
   third_.process->Kill();
   third_.host->AddDisk("/clone").RestoreImage(third_.disk->SaveImage());
   third_.options.disk_directories.emplace_back("/clone");
-  EXPECT_THAT(StartNode(third_).ToString(), HasSubstr("copy of /data"));
+  RestartNode(third_);
+  const auto disks = GetRegistration(third_).disks();
+  ASSERT_EQ(disks.size(), 2);
+  EXPECT_EQ(disks[0].disk_id(), disk_id);
+  EXPECT_NE(disks[1].disk_id(), disk_id);
+  EXPECT_EQ(disks[1].digest(), disks[0].digest());
 }
 
-TEST_F(StartTest, RefusesUnknownFormatVersionAndDamagedIdentity) {
+TEST_F(StartTest, RefusesUnknownFormatVersion) {
   first_.process->Kill();
   SimulatedProcess& tool = first_.host->StartProcess();
   proto::DiskIdentity identity;
@@ -60,10 +69,29 @@ TEST_F(StartTest, RefusesUnknownFormatVersionAndDamagedIdentity) {
   ASSERT_OK(world_.RunTask(tool, WriteChecksummedFile(**tool.GetRuntime().OpenDisk("/data"),
                                                       "identity", identity.SerializeAsString())));
   EXPECT_THAT(StartNode(first_).ToString(), HasSubstr("actual_version=2"));
+}
 
-  second_.process->Kill();
-  ASSERT_OK(second_.disk->FlipBit("identity", 12));
-  EXPECT_TRUE(absl::IsDataLoss(StartNode(second_)));
+TEST_F(StartTest, CorrectsAFlippedBitInAnyByteOfTheIdentity) {
+  const std::string identity = first_.disk->ReadFile("identity").value();
+  for (size_t offset = 0; offset < identity.size(); ++offset) {
+    first_.process->Kill();
+    ASSERT_OK(first_.disk->FlipBit("identity", offset));
+    RestartNode(first_);
+    ASSERT_EQ(first_.disk->ReadFile("identity").value(), identity);
+  }
+}
+
+TEST_F(StartTest, ReplacesADestroyedIdentityOnlyIfTheFenceNamesTheHistory) {
+  const TestChunk chunk = WriteSealedChunk({&first_}, 1000);
+  first_.process->Kill();
+  ASSERT_OK(first_.disk->TruncateFile("identity", 0));
+  RestartNode(first_);
+  EXPECT_TRUE(HasContent(first_, chunk));
+
+  first_.process->Kill();
+  ASSERT_OK(first_.disk->TruncateFile("identity", 0));
+  ASSERT_OK(first_.disk->RemoveFile("fence"));
+  EXPECT_TRUE(absl::IsDataLoss(StartNode(first_)));
 }
 
 TEST_F(HeartbeatTest, CarriesDiskHealthAndTraffic) {

@@ -15,8 +15,29 @@ constexpr int kLoadTimeoutFactor = 3;
 constexpr int kLoadAttemptCount = 3;
 constexpr Duration kRetryDelay = 200ms;
 
-Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& server, Disk& disk) {
+// A disk whose id is lost gets a new one, under which the leader finds its replicas. That requires
+// a history id in its fence, without which another cluster's replicas would be deleted as orphans.
+Task<absl::StatusOr<proto::DiskIdentity>> RepairIdentity(ServerContext& server, Disk& disk) {
+  auto identity = co_await RecoverDiskIdentity(disk);
+  if (!absl::IsDataLoss(identity.status())) co_return identity;
+  Device device(server.runtime, disk);
+  FenceFile fence_file(device, server.fence);
+  CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
+  if (!fence_file.GetStoredState().has_highest_stamp()) {
+    co_return absl::DataLossError(
+        "the identity file is damaged; if the disk belongs to this cluster, remove that file and "
+        "start with --format, which keeps the replicas");
+  }
+  co_return co_await FormatDisk(server.runtime, disk, server.options.cluster_id);
+}
+
+Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& server, Disk& disk,
+                                                               std::string path) {
   auto identity = co_await ReadDiskIdentity(disk);
+  if (absl::IsDataLoss(identity.status())) {
+    spdlog::warn("repairing the damaged identity file of disk {}", path);
+    co_return co_await RepairIdentity(server, disk);
+  }
   if (!absl::IsNotFound(identity.status())) co_return identity;
   if (!server.options.format_empty_disks) {
     co_return absl::NotFoundError(
@@ -33,7 +54,7 @@ Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& se
 Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, server.runtime.OpenDisk(path));
   CO_ASSIGN_OR_RETURN(const proto::DiskIdentity identity,
-                      co_await ReadOrCreateIdentity(server, *disk));
+                      co_await ReadOrCreateIdentity(server, *disk, path));
   if (identity.cluster_id() != server.options.cluster_id) {
     co_return absl::FailedPreconditionError(
         absl::StrFormat("the disk belongs to another cluster: expected_cluster_id=%s "
@@ -59,14 +80,19 @@ Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
   }
 }
 
-absl::Status AddDisk(ServerContext& server, std::unique_ptr<ServedDisk> disk) {
-  if (const auto twin = server.FindDisk(disk->id); twin.ok()) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("the disk is a copy of %s: disk_id=%016x", (*twin)->path, disk->id));
+Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<ServedDisk> disk, std::move(load_result));
+  if (const auto original = server.FindDisk(disk->id); original.ok()) {
+    const std::string path = disk->path;
+    spdlog::warn("disk {} is a copy of {} and gets a new disk id", path, (*original)->path);
+    CO_RETURN_IF_ERROR(
+        (co_await FormatDisk(server.runtime, *disk->disk, server.options.cluster_id)).status());
+    disk.reset();
+    CO_ASSIGN_OR_RETURN(disk, co_await LoadDisk(server, path));
   }
-  RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
+  CO_RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
   server.disks.push_back(std::move(disk));
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
 // Adds a disk that was stalled or failing at start-up once it has loaded. `pending_load` is the
@@ -79,7 +105,7 @@ Task<> AddDiskAfterRecovery(ServerContext& server, std::string path,
     co_await server.runtime.Sleep(server.options.settings.stall_timeout);
     disk = co_await LoadDisk(server, path);
   }
-  const absl::Status status = disk.ok() ? AddDisk(server, *std::move(disk)) : disk.status();
+  const absl::Status status = co_await AddDisk(server, std::move(disk));
   if (!status.ok()) {
     spdlog::error("cannot use disk {}: {}", path, status.ToString());
     co_return;
@@ -106,7 +132,7 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
   for (size_t index = 0; index < paths.size(); ++index) {
     LoadResult disk = (co_await loads[index].TakeValue(deadline))
                           .value_or(absl::DeadlineExceededError("the disk is stalled"));
-    const absl::Status status = disk.ok() ? AddDisk(server, *std::move(disk)) : disk.status();
+    const absl::Status status = co_await AddDisk(server, std::move(disk));
     if (status.ok()) continue;
     last_error = AddContext(status, absl::StrFormat("cannot use disk %s", paths[index]));
     if (absl::IsFailedPrecondition(status)) co_return last_error;

@@ -14,4 +14,8 @@ Task<absl::Status> WriteChecksummedFile(Disk& disk, std::string path, std::strin
 // Returns the content stored by WriteChecksummedFile(), or DataLoss if it is damaged.
 Task<absl::StatusOr<std::string>> ReadChecksummedFile(Disk& disk, std::string path);
 
+// Like ReadChecksummedFile(), but also returns the original content of a file of at most 512 bytes
+// in which one bit has flipped.
+Task<absl::StatusOr<std::string>> RecoverChecksummedFile(Disk& disk, std::string path);
+
 }  // namespace rackfs

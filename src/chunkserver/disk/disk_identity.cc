@@ -13,17 +13,33 @@ namespace {
 
 constexpr uint32_t kDiskFormatVersion = 1;
 
+absl::StatusOr<proto::DiskIdentity> ParseIdentity(const std::string& bytes) {
+  proto::DiskIdentity identity;
+  if (!identity.ParseFromString(bytes) || identity.format_version() != kDiskFormatVersion) {
+    return absl::UnimplementedError(
+        absl::StrFormat("unknown disk format: expected_version=%d actual_version=%d",
+                        kDiskFormatVersion, identity.format_version()));
+  }
+  return identity;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::DiskIdentity>> ReadDiskIdentity(Disk& disk) {
   CO_ASSIGN_OR_RETURN(const std::string bytes, co_await ReadChecksummedFile(disk, kIdentityPath));
-  proto::DiskIdentity identity;
-  if (!identity.ParseFromString(bytes) || identity.format_version() != kDiskFormatVersion) {
-    co_return absl::UnimplementedError(
-        absl::StrFormat("unknown disk format: expected_version=%d actual_version=%d",
-                        kDiskFormatVersion, identity.format_version()));
-  }
+  co_return ParseIdentity(bytes);
+}
+
+Task<absl::StatusOr<proto::DiskIdentity>> RecoverDiskIdentity(Disk& disk) {
+  CO_ASSIGN_OR_RETURN(const std::string bytes,
+                      co_await RecoverChecksummedFile(disk, kIdentityPath));
+  CO_ASSIGN_OR_RETURN(proto::DiskIdentity identity, ParseIdentity(bytes));
+  (co_await WriteDiskIdentity(disk, identity)).IgnoreError();
   co_return identity;
+}
+
+Task<absl::Status> WriteDiskIdentity(Disk& disk, const proto::DiskIdentity& identity) {
+  return WriteChecksummedFile(disk, kIdentityPath, identity.SerializeAsString());
 }
 
 Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
@@ -38,8 +54,7 @@ Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& dis
   CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(kReplicaDirectory));
   CO_RETURN_IF_ERROR(co_await FenceFile::AllocateFile(disk));
   CO_RETURN_IF_ERROR(co_await disk.SyncDirectory("."));
-  CO_RETURN_IF_ERROR(
-      co_await WriteChecksummedFile(disk, kIdentityPath, identity.SerializeAsString()));
+  CO_RETURN_IF_ERROR(co_await WriteDiskIdentity(disk, identity));
   co_return identity;
 }
 

@@ -15,6 +15,12 @@ namespace rackfs {
 // Returns NotFound if the disk is not formatted, and Unimplemented for an unknown format version.
 Task<absl::StatusOr<proto::DiskIdentity>> ReadDiskIdentity(Disk& disk);
 
+// Restores an identity file for which ReadDiskIdentity() has returned DataLoss. Returns DataLoss if
+// more than one bit is wrong. Succeeds on a read-only disk, whose file stays damaged.
+Task<absl::StatusOr<proto::DiskIdentity>> RecoverDiskIdentity(Disk& disk);
+
+Task<absl::Status> WriteDiskIdentity(Disk& disk, const proto::DiskIdentity& identity);
+
 // Creates the layout of a chunkserver disk with a new disk id. Keeps any replicas that it holds.
 Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
                                                      std::string cluster_id);
