@@ -1,6 +1,7 @@
 #include "master/compaction_job.h"
 
 #include <algorithm>
+#include <array>
 
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 #include "common/error_proto.h"
 #include "common/metrics.h"
 #include "master/chunk_assembler.h"
+#include "master/control/placement/reserve_placement.h"
 
 namespace rackfs {
 namespace {
@@ -32,6 +34,20 @@ std::optional<uint32_t> VerifyRange(const CompactionRange& range,
     crc32c = CombineCrc32c(crc32c, copied_crc32cs[index], extent.length());
   }
   return crc32c;
+}
+
+// Uses the reserve of the disks only if they are full.
+absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
+    LeaderTerm& term, const std::vector<CompactionRange>& ranges) {
+  auto disk_ids = term.ChoosePlacement({});
+  if (disk_ids.ok()) return disk_ids;
+  const ReservePlacement placement = FindReservePlacement(term.GetContext().GetCatalog());
+  uint64_t byte_count = 0;
+  for (const CompactionRange& range : ranges) byte_count += range.length;
+  if (byte_count > placement.max_chunk_bytes) return disk_ids;
+  std::ranges::transform(placement.disks, disk_ids.emplace().begin(),
+                         [&](DiskIndex disk) { return term.GetContext().GetDiskId(disk); });
+  return disk_ids;
 }
 
 }  // namespace
@@ -76,7 +92,7 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
 }
 
 Task<absl::StatusOr<proto::AllocatedChunk>> CompactionJob::AllocateChunk() {
-  CO_ASSIGN_OR_RETURN(const auto disk_ids, term_.ChoosePlacement({}));
+  CO_ASSIGN_OR_RETURN(const auto disk_ids, ChoosePlacement(term_, ranges_));
   proto::MutationRequest request;
   proto::AllocateChunks& allocation = *request.mutable_allocate_chunks();
   allocation.set_count(1);

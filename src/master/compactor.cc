@@ -6,6 +6,7 @@
 
 #include "master/chunk_assembler.h"
 #include "master/compaction_job.h"
+#include "master/control/placement/reserve_placement.h"
 
 namespace rackfs {
 namespace {
@@ -39,11 +40,13 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
                                               .max_version = idle_version_,
                                               .time_unix_ms = log_.GetCommandTimeMs(),
                                               .is_chunk_readable = is_chunk_readable});
+  const uint64_t max_job_bytes =
+      std::min(settings_.chunk_bytes, FindReservePlacement(context.GetCatalog()).max_chunk_bytes);
   Batch batch;
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
-      if (batch.byte_count + range.length > settings_.chunk_bytes ||
+      if (batch.byte_count + range.length > max_job_bytes ||
           batch.extent_count + range.extents.size() > kMaxJobExtentCount) {
         co_await StartJob(term, std::exchange(batch, {}));
       }
@@ -61,7 +64,7 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
 Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   if (batch.ranges.empty()) co_return;
   LeaderContext& context = term.GetContext();
-  const size_t disk_count = context.GetCatalog().GetWritableDisks().size();
+  const size_t disk_count = context.GetCatalog().GetDiskCount();
   co_await jobs_.WaitForCapacity(std::clamp<size_t>(disk_count / kDisksPerJob, 1, kMaxJobCount));
   while (GetCompactionRateFraction(term) == 0) {
     if (!co_await context.Sleep(LeaderContext::kMaxWaitTime)) co_return;

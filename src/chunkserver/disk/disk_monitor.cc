@@ -65,8 +65,9 @@ absl::Status DiskMonitor::CheckResponsive() const {
       absl::StrFormat("disk is stalled: path=%s delay_ms=%d", path_, ToMilliseconds(delay)));
 }
 
-absl::Status DiskMonitor::ReserveSpace(uint64_t bytes) {
-  if (space_.available_bytes < bytes + GetReserveBytes()) {
+absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, bool may_use_reserve) {
+  // The last quarter of the reserve remains for seals.
+  if (space_.available_bytes < bytes + GetReserveBytes() / (may_use_reserve ? 4 : 1)) {
     return WithReason(absl::ResourceExhaustedError(absl::StrFormat(
                           "disk is full: path=%s bytes=%d available_bytes=%d reserve_bytes=%d",
                           path_, bytes, space_.available_bytes, GetReserveBytes())),

@@ -29,7 +29,8 @@ class DiskMonitor {
   absl::Status CheckResponsive() const;
 
   // Accounts for `bytes` of new data, or returns ResourceExhausted if they would use the reserve.
-  absl::Status ReserveSpace(uint64_t bytes);
+  // Compaction, which frees space, sets `may_use_reserve`.
+  absl::Status ReserveSpace(uint64_t bytes, bool may_use_reserve = false);
 
   // True once probes have failed for a long time, until one succeeds.
   bool HasFailed() const;
