@@ -4,6 +4,7 @@
 #include <bit>
 #include <functional>
 
+#include "chunkserver/replica/replica_sealer.h"
 #include "chunkserver/service/client_handlers.h"
 #include "common/crc32c.h"
 #include "protocol/chunkserver_methods.h"
@@ -55,6 +56,34 @@ BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
   return slice;
 }
 
+Task<absl::Status> CheckRequiredChunk(ServedDisk& disk, proto::ChunkSummary committed) {
+  const auto replica = co_await disk.store.GetReplica(committed.chunk_id());
+  absl::Status status = replica.status();
+  if (status.ok()) status = co_await CheckStoredChecksums(**replica, committed);
+  if (absl::IsDataLoss(status) || (!status.ok() && disk.monitor.HasFailed())) {
+    co_return absl::NotFoundError(status.message());
+  }
+  co_return status;
+}
+
+Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReportReadError(
+    ServedDisk& disk, proto::FetchReplicaRequest request, absl::Status error) {
+  // A repair must not wait for a failed disk to recover.
+  if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
+    co_return absl::DataLossError(error.message());
+  }
+  if (!absl::IsDataLoss(error) || !request.reports_unreadable_end()) co_return error;
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
+                      co_await disk.store.GetReplica(request.chunk_id()));
+  uint64_t end = kMaxChunkBytes;
+  if (const std::optional<Block> block = replica->index.FindBlock(request.offset())) {
+    end = block->chunk_offset > request.offset() ? block->chunk_offset : block->GetChunkEnd();
+  }
+  Message<proto::ReadChunkResponse> reply;
+  reply.header.set_unreadable_end(end);
+  co_return reply;
+}
+
 }  // namespace
 
 FetchService::FetchService(ServerContext& server, RpcServer& rpc_server) : server_(server) {
@@ -76,11 +105,16 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   const Semaphore::Permit buffer_permit =
       co_await disk->background_read_buffers.Acquire(header.length(), context.deadline);
   if (!buffer_permit) co_return absl::DeadlineExceededError("deadline passed before the disk read");
+  if (header.has_required_chunk()) {
+    CO_RETURN_IF_ERROR(co_await CheckRequiredChunk(*disk, header.required_chunk()));
+  }
   BlockRange range = co_await ReadThroughWindow(*disk, header, context.deadline);
   if (range.data.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        range, co_await ReadWithinCap(*disk, header.chunk_id(), header.offset(), header.length(),
-                                      context.deadline, ReadPurpose::kRequest));
+    absl::StatusOr<BlockRange> blocks =
+        co_await ReadWithinCap(*disk, header.chunk_id(), header.offset(), header.length(),
+                               context.deadline, ReadPurpose::kRequest);
+    if (!blocks.ok()) co_return co_await ReportReadError(*disk, header, blocks.status());
+    range = *std::move(blocks);
   }
   // A retransmitted segment has crossed the host link twice.
   const uint64_t sent_bytes =

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <deque>
+#include <functional>
 
+#include "chunkserver/repair/partial_copy.h"
 #include "chunkserver/replica/replica_sealer.h"
 #include "protocol/block_checksums.h"
 
@@ -79,14 +81,53 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_await sources.AddLocalReplica();
 
   absl::Status status = co_await BuildReplica(committed, sources, path);
-  if (status.ok()) status = co_await WaitUntilActive();
-  if (status.ok()) {
-    status = co_await disk_.store.InstallReplica(path, name, [this] { return CheckActive(); });
-  }
+  if (status.ok()) status = co_await InstallReplica(path, name);
   if (status.ok()) co_return status;
+  if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
+    const absl::Status partial_status =
+        co_await StorePartialReplica(committed, sources, path, name);
+    if (partial_status.ok()) {
+      partial_chunk_ids_.insert(name.chunk_id);
+    } else {
+      status = partial_status;
+    }
+  }
   co_await disk_.store.RemoveObsoleteFile(path);
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());
+}
+
+Task<absl::Status> RepairJob::InstallReplica(std::string path, ReplicaName name) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilActive());
+  co_return co_await disk_.store.InstallReplica(std::move(path), name,
+                                                [this] { return CheckActive(); });
+}
+
+Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
+                                                  RepairSources& sources, std::string path,
+                                                  ReplicaName name) {
+  // An existing file is never replaced by one with gaps, because its damage may be transient.
+  if (const ReplicaFile* replica = sources.GetLocalReplica()) {
+    co_return co_await CheckStoredChecksums(*replica, committed);
+  }
+  if (sources.HasLocalFile()) {
+    co_return absl::DataLossError(
+        absl::StrFormat("the local replica cannot be opened: chunk_id=%016x", name.chunk_id));
+  }
+  PartialCopy copy(server_, disk_, sources, std::move(committed),
+                   {.record_bytes = record_bytes_,
+                    .piece_bytes = piece_bytes_,
+                    .deadline = deadline_,
+                    .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this)});
+  CO_RETURN_IF_ERROR(co_await copy.WriteFile(path));
+  co_return co_await InstallReplica(std::move(path), name);
+}
+
+Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(uint64_t length) {
+  CO_ASSIGN_OR_RETURN(RateLimiter::Permit permit,
+                      co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_));
+  CO_RETURN_IF_ERROR(co_await WaitUntilActive());
+  co_return permit;
 }
 
 void RepairJob::Resume(const proto::LeaderStamp& stamp) {
@@ -97,6 +138,9 @@ void RepairJob::Resume(const proto::LeaderStamp& stamp) {
 
 void RepairJob::SetOutcomes(proto::ReplicaOutcomes outcomes) {
   for (const proto::ChunkSummary& chunk : request_.chunks()) {
+    if (partial_chunk_ids_.contains(chunk.chunk_id())) {
+      outcomes.set_outcomes(outcomes.chunk_ids_size(), proto::REPLICA_OUTCOME_PARTIAL);
+    }
     outcomes.add_chunk_ids(chunk.chunk_id());
   }
   outcomes_ = std::move(outcomes);
@@ -187,9 +231,8 @@ Task<> RepairJob::StartRecord(Copy& copy, RecordHeader& header) {
   const uint64_t end = header.record.GetChunkEnd();
   for (uint64_t offset = header.record.chunk_offset; offset < end; offset += piece_bytes_) {
     const uint64_t length = std::min(piece_bytes_, end - offset);
-    auto permit = co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_);
+    auto permit = co_await AdmitPiece(length);
     copy.status.Update(permit.status());
-    copy.status.Update(co_await WaitUntilActive());
     if (!copy.status.ok()) break;
     pieces.push_back(
         StartTask(server_.runtime, ReadPiece(copy.sources, offset, length, *std::move(permit))));

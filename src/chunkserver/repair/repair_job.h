@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
 #include "chunkserver/repair/repair_sources.h"
@@ -49,6 +50,11 @@ class RepairJob {
   Task<absl::Status> WaitUntilActive();
   Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
                                   std::string path);
+  Task<absl::Status> InstallReplica(std::string path, ReplicaName name);
+  // Returns OK once the disk durably holds a damaged replica of the committed chunk.
+  Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
+                                         std::string path, ReplicaName name);
+  Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(uint64_t length);
   Task<absl::StatusOr<ReplicaIndex>> CopyRecords(Copy& copy, uint64_t length);
   Task<> StartRecord(Copy& copy, RecordHeader& header);
   Task<> FinishRecord(Copy& copy, RecordHeader& header, std::vector<PendingPiece> pieces,
@@ -70,6 +76,7 @@ class RepairJob {
   Semaphore fetch_mutex_;
   // The chunks whose data is written and verified, but perhaps not synced.
   int transferred_chunk_count_ = 0;
+  absl::btree_set<ChunkId> partial_chunk_ids_;
   // Set while the job is paused.
   std::optional<TimePoint> resume_deadline_;
   std::optional<proto::ReplicaOutcomes> outcomes_;

@@ -26,6 +26,7 @@ RepairSources::RepairSources(ServerContext& server, ServedDisk& disk, ChunkId ch
 Task<> RepairSources::AddLocalReplica() {
   const auto replica = co_await disk_.store.GetReplica(chunk_id_);
   has_skipped_source_ |= IsTransient(replica.status());
+  has_local_file_ = !absl::IsNotFound(replica.status());
   if (!replica.ok()) co_return;
   local_replica_ = *replica;
   sources_.insert(sources_.begin(), Source{});
@@ -36,16 +37,32 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t 
   RateLimiter::Permit ingress_permit;
   std::vector<Buffer> parts;
   for (const uint64_t end = offset + length; offset < end; offset += parts.back().size()) {
-    CO_ASSIGN_OR_RETURN(Buffer part, co_await ReadPrefix(offset, end - offset, ingress_permit));
+    uint64_t unreadable_end = end;
+    CO_ASSIGN_OR_RETURN(Buffer part,
+                        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end));
     parts.push_back(std::move(part));
   }
   co_return Buffer::Concatenate(parts);
 }
 
+Task<std::vector<ChunkFragment>> RepairSources::ReadIntactFragments(uint64_t offset,
+                                                                    uint64_t length) {
+  RateLimiter::Permit ingress_permit;
+  std::vector<ChunkFragment> fragments;
+  for (const uint64_t end = offset + length; offset < end;) {
+    uint64_t unreadable_end = end;
+    absl::StatusOr<Buffer> data =
+        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
+    offset = data.ok() ? fragments.emplace_back(offset, *std::move(data)).GetEnd() : unreadable_end;
+  }
+  co_return fragments;
+}
+
 void RepairSources::RotateSources() { std::ranges::rotate(sources_, sources_.begin() + 1); }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
-                                                       RateLimiter::Permit& ingress_permit) {
+                                                       RateLimiter::Permit& ingress_permit,
+                                                       uint64_t& unreadable_end) {
   absl::Status last_error = absl::NotFoundError("every source lacks the replica");
   // A source that is failing, or fails now, is appended to this list for one late attempt.
   std::vector<Source*> attempts;
@@ -57,8 +74,9 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
     if (source.is_absent) continue;
     if (source.remote == nullptr || !source.remote->is_failing || is_late_attempt) {
       Task<absl::StatusOr<Buffer>> read =
-          source.remote == nullptr ? ReadLocal(offset, length)
-                                   : ReadRemote(*source.remote, offset, length, ingress_permit);
+          source.remote == nullptr
+              ? ReadLocal(offset, length)
+              : ReadRemote(*source.remote, offset, length, ingress_permit, unreadable_end);
       absl::StatusOr<Buffer> data = co_await read;
       if (data.ok()) co_return data;
       last_error = data.status();
@@ -88,7 +106,8 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t 
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uint64_t offset,
                                                        uint64_t length,
-                                                       RateLimiter::Permit& ingress_permit) {
+                                                       RateLimiter::Permit& ingress_permit,
+                                                       uint64_t& unreadable_end) {
   if (!ingress_permit) {
     CO_ASSIGN_OR_RETURN(ingress_permit,
                         co_await server_.ingress_cap.Acquire(EstimateWireBytes(length), deadline_));
@@ -98,13 +117,23 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   request.set_disk_id(source.location.disk_id());
   request.set_offset(offset);
   request.set_length(length);
+  request.set_reports_unreadable_end(true);
+  if (committed_ && source.location.is_suspect()) *request.mutable_required_chunk() = *committed_;
   const TimePoint deadline =
       std::min(deadline_, server_.runtime.GetTime() + server_.options.settings.stall_timeout);
   const auto reply = co_await server_.rpc_client.Call(kFetchReplicaMethod,
                                                       source.location.address(), std::move(request),
                                                       {.deadline = deadline, .lane = kFetchLane});
   source.is_failing = IsTransient(reply.status());
+  if (absl::IsDataLoss(reply.status())) {
+    unreadable_end = std::min(unreadable_end, offset + GetBlockLength(offset, length));
+  }
   CO_RETURN_IF_ERROR(reply.status());
+  if (reply->header.unreadable_end() > offset) {
+    unreadable_end = std::min(unreadable_end, reply->header.unreadable_end());
+    co_return absl::DataLossError(
+        absl::StrFormat("replica is damaged or short: disk_id=%016x", source.location.disk_id()));
+  }
   VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id_, offset, length);
   // The source has verified what it sent, so its replica is not at fault.
   if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -16,6 +17,14 @@ struct RemoteSource {
   proto::ReplicaLocation location;
   // True after a transient error, until a fetch succeeds. Such a source is tried last.
   bool is_failing = false;
+};
+
+// Verified bytes of a chunk.
+struct ChunkFragment {
+  uint64_t offset = 0;
+  Buffer data;
+
+  uint64_t GetEnd() const { return offset + data.size(); }
 };
 
 // The replicas from which one chunk can be copied, in order of preference.
@@ -33,6 +42,18 @@ class RepairSources {
   // Stays within the background caps of this server.
   Task<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length);
 
+  // Like ReadRange(), but omits the blocks that no source can supply.
+  Task<std::vector<ChunkFragment>> ReadIntactFragments(uint64_t offset, uint64_t length);
+
+  // From now on, ignores a suspect source unless its stored checksums yield the committed CRC.
+  void RequireCommittedChecksums(const proto::ChunkSummary& committed) { committed_ = committed; }
+
+  // Null unless the destination disk has a replica that could be opened.
+  const ReplicaFile* GetLocalReplica() const { return local_replica_.get(); }
+
+  // False only if the destination disk is known to have no file of this chunk.
+  bool HasLocalFile() const { return has_local_file_; }
+
   // Moves the first source to the end. No read may be running.
   void RotateSources();
   size_t GetSourceCount() const { return sources_.size(); }
@@ -47,12 +68,15 @@ class RepairSources {
     bool is_absent = false;
   };
 
-  // These return a non-empty verified prefix of the range.
+  // These return a non-empty verified prefix of the range. If a remote source cannot supply one,
+  // they lower `unreadable_end` to the next offset at which it may.
   Task<absl::StatusOr<Buffer>> ReadPrefix(uint64_t offset, uint64_t length,
-                                          RateLimiter::Permit& ingress_permit);
+                                          RateLimiter::Permit& ingress_permit,
+                                          uint64_t& unreadable_end);
   Task<absl::StatusOr<Buffer>> ReadLocal(uint64_t offset, uint64_t length);
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
-                                          RateLimiter::Permit& ingress_permit);
+                                          RateLimiter::Permit& ingress_permit,
+                                          uint64_t& unreadable_end);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -60,6 +84,8 @@ class RepairSources {
   const TimePoint deadline_;
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
+  std::optional<proto::ChunkSummary> committed_;
+  bool has_local_file_ = false;
   bool has_skipped_source_ = false;
 };
 

@@ -111,6 +111,7 @@ class SimulatedDisk::FileHandle final : public File,
   // Checks that the file is writable and can grow to `end_offset`.
   absl::Status ValidateModification(uint64_t end_offset) const {
     if (options_.mode == OpenMode::kReadOnly) return MakeSimulatedDiskError(EBADF, path_);
+    if (disk_.conditions_.is_read_only) return MakeSimulatedDiskError(EROFS, path_);
     if (end_offset > node_->inode.GetSize() + disk_.GetAvailableBytes()) {
       return MakeSimulatedDiskError(ENOSPC, path_);
     }
@@ -132,6 +133,7 @@ class SimulatedDisk::DiskHandle final : public Disk {
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path,
                                                        OpenOptions options) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(path));
+    if (options.mode != OpenMode::kReadOnly) CO_RETURN_IF_ERROR(CheckWritable(path));
     absl::StatusOr<NodePointer> node = file_system_.FindFile(path);
     if (options.mode == OpenMode::kCreateOrTruncate && node.ok()) {
       file_system_.ResizeFile(**node, 0);
@@ -148,6 +150,7 @@ class SimulatedDisk::DiskHandle final : public Disk {
   Task<absl::Status> CreateDirectory(std::string path) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(path));
     if (file_system_.FindDirectory(path).ok()) co_return absl::OkStatus();
+    CO_RETURN_IF_ERROR(CheckWritable(path));
     co_return CreateNode(path, /*is_directory=*/true).status();
   }
 
@@ -176,11 +179,13 @@ class SimulatedDisk::DiskHandle final : public Disk {
 
   Task<absl::Status> RenameFile(std::string source, std::string destination) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(source));
+    CO_RETURN_IF_ERROR(CheckWritable(source));
     co_return file_system_.RenameFile(source, destination);
   }
 
   Task<absl::Status> RemoveFile(std::string path) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(path));
+    CO_RETURN_IF_ERROR(CheckWritable(path));
     co_return file_system_.RemoveFile(path);
   }
 
@@ -193,6 +198,10 @@ class SimulatedDisk::DiskHandle final : public Disk {
  private:
   Task<absl::Status> AccessDevice(const std::string& path) {
     return disk_.PerformOperation(runtime_, path, disk_.conditions_.access_latency);
+  }
+
+  absl::Status CheckWritable(const std::string& path) const {
+    return disk_.conditions_.is_read_only ? MakeSimulatedDiskError(EROFS, path) : absl::OkStatus();
   }
 
   absl::StatusOr<NodePointer> CreateNode(const std::string& path, bool is_directory) {

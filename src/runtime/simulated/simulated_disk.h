@@ -32,6 +32,8 @@ struct DiskConditions {
   bool is_stalled = false;
   // Operations that need space fail with ENOSPC, regardless of the capacity.
   bool is_full = false;
+  // Modifications fail with EROFS.
+  bool is_read_only = false;
   // The probability that an operation fails with `error_number`: 1 for a failed disk.
   double error_probability = 0;
   int error_number = EIO;

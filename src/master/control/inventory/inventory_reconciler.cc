@@ -172,6 +172,8 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
 
 Task<absl::Status> InventoryReconciler::ResolveDifferences(DiskIndex disk,
                                                            Differences differences) {
+  // Comes first, because a read-only disk refuses the seals below.
+  CO_RETURN_IF_ERROR(co_await LogUnlistedReplicas(disk, std::move(differences.unlisted_chunk_ids)));
   const std::vector<ChunkId>& suspects = differences.suspect_chunk_ids;
   for (size_t index = 0; index < suspects.size(); index += kMaxBatchSize) {
     std::vector<ChunkId> batch(suspects.begin() + index,
@@ -186,12 +188,16 @@ Task<absl::Status> InventoryReconciler::ResolveDifferences(DiskIndex disk,
     }
     CO_RETURN_IF_ERROR(co_await checker_.MarkReplicas(disk, std::move(outcomes)));
   }
-  if (differences.unlisted_chunk_ids.empty()) co_return absl::OkStatus();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> InventoryReconciler::LogUnlistedReplicas(DiskIndex disk,
+                                                            std::vector<ChunkId> chunk_ids) {
+  if (chunk_ids.empty()) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(context_.CheckCallable(disk));
   proto::ClusterCommand command;
   command.mutable_delete_orphans()->set_disk_id(context_.GetDiskId(disk));
-  command.mutable_delete_orphans()->mutable_chunk_ids()->Add(differences.unlisted_chunk_ids.begin(),
-                                                             differences.unlisted_chunk_ids.end());
+  command.mutable_delete_orphans()->mutable_chunk_ids()->Add(chunk_ids.begin(), chunk_ids.end());
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 

@@ -13,7 +13,7 @@ namespace rackfs {
 //
 // A listing may be older than a change of the table, so it only yields suspicions. A replica is
 // marked after the disk has answered a fresh request about it, and the state machine decides
-// whether an unlisted replica is an orphan.
+// whether an unlisted replica is an orphan. Until it is deleted, an orphan is a repair source.
 class InventoryReconciler {
  public:
   InventoryReconciler(LeaderContext& context, RollbackDetector& rollback_detector,
@@ -39,6 +39,7 @@ class InventoryReconciler {
   void CompareReplica(DiskIndex disk, ChunkId chunk_id, uint32_t length,
                       Differences& differences) const;
   Task<absl::Status> ResolveDifferences(DiskIndex disk, Differences differences);
+  Task<absl::Status> LogUnlistedReplicas(DiskIndex disk, std::vector<ChunkId> chunk_ids);
 
   LeaderContext& context_;
   RollbackDetector& rollback_detector_;

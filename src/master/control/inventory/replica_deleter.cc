@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -96,12 +97,8 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
 
 bool ReplicaDeleter::IsChunkAtRisk(ChunkId chunk_id) const {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
-  const auto is_good = [&](const Replica& replica) {
-    return replica.state == ReplicaState::kGood &&
-           context_.GetServers().IsDiskAvailable(replica.disk_index);
-  };
-  return std::ranges::count_if(context_.GetChunks().GetReplicas(chunk_id), is_good) <
-         std::ptrdiff_t{kReplicaCount};
+  return AssessChunk(context_.GetChunks().GetReplicas(chunk_id), context_.GetCatalog().GetDisks())
+             .redundancy > Redundancy::kSurplus;
 }
 
 Duration ReplicaDeleter::GetPollInterval() const {

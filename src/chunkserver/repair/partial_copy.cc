@@ -1,0 +1,107 @@
+#include "chunkserver/repair/partial_copy.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "chunkserver/replica/replica_format.h"
+#include "protocol/block_checksums.h"
+
+namespace rackfs {
+namespace {
+
+Task<std::vector<ChunkFragment>> ReadPiece(RepairSources& sources, uint64_t offset, uint64_t length,
+                                           RateLimiter::Permit permit) {
+  std::vector<ChunkFragment> fragments = co_await sources.ReadIntactFragments(offset, length);
+  permit.reset();
+  co_return fragments;
+}
+
+}  // namespace
+
+PartialCopy::PartialCopy(ServerContext& server, ServedDisk& disk, RepairSources& sources,
+                         proto::ChunkSummary committed, Options options)
+    : server_(server),
+      disk_(disk),
+      sources_(sources),
+      committed_(std::move(committed)),
+      options_(std::move(options)) {}
+
+Task<absl::Status> PartialCopy::WriteFile(std::string path) {
+  sources_.RequireCommittedChecksums(committed_);
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                      co_await disk_.device.OpenFile(std::move(path), OpenMode::kCreateOrTruncate));
+  for (uint64_t offset = 0; offset < committed_.length(); offset += options_.record_bytes) {
+    const uint64_t end = std::min(offset + options_.record_bytes, committed_.length());
+    const Semaphore::Permit buffer_permit =
+        co_await disk_.repair_buffers.Acquire(end - offset, options_.deadline);
+    CO_ASSIGN_OR_RETURN(std::vector<ChunkFragment> fragments, co_await FetchFragments(offset, end));
+    CO_RETURN_IF_ERROR(co_await WriteFragments(*file, std::move(fragments)));
+  }
+  if (copied_bytes_ == 0 || copied_bytes_ == committed_.length()) {
+    co_return absl::DataLossError(
+        absl::StrFormat("the sources are unreadable or contradict the committed CRC: "
+                        "chunk_id=%016x readable_bytes=%d",
+                        committed_.chunk_id(), copied_bytes_));
+  }
+  CO_RETURN_IF_ERROR(co_await disk_.device.Run(file->Truncate(file_end_ + kOmittedIndexBytes)));
+  co_return co_await disk_.device.Run(file->Sync());
+}
+
+Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uint64_t offset,
+                                                                             uint64_t end) {
+  absl::Status status;
+  std::vector<Promise<std::vector<ChunkFragment>>> pieces;
+  for (; offset < end; offset += options_.piece_bytes) {
+    const uint64_t length = std::min(options_.piece_bytes, end - offset);
+    absl::StatusOr<RateLimiter::Permit> permit = co_await options_.admit_piece(length);
+    status = permit.status();
+    if (!status.ok()) break;
+    pieces.push_back(
+        StartTask(server_.runtime, ReadPiece(sources_, offset, length, *std::move(permit))));
+  }
+  std::vector<ChunkFragment> fragments;
+  for (const auto& piece : pieces) {
+    std::vector<ChunkFragment> piece_fragments = *co_await piece.TakeValue();
+    std::ranges::move(piece_fragments, std::back_inserter(fragments));
+  }
+  CO_RETURN_IF_ERROR(status);
+  if (sources_.HasSkippedSource()) {
+    co_return absl::UnavailableError(absl::StrFormat(
+        "a source failed during a partial copy: chunk_id=%016x", committed_.chunk_id()));
+  }
+  co_return fragments;
+}
+
+Task<absl::Status> PartialCopy::WriteFragments(File& file, std::vector<ChunkFragment> fragments) {
+  for (auto fragment = fragments.begin(); fragment != fragments.end();) {
+    ChunkFragment run{.offset = fragment->offset};
+    std::vector<Buffer> parts;
+    for (uint64_t end = run.offset; fragment != fragments.end() && fragment->offset == end;
+         ++fragment) {
+      end = fragment->GetEnd();
+      parts.push_back(std::move(fragment->data));
+    }
+    run.data = Buffer::Concatenate(parts);
+    CO_RETURN_IF_ERROR(co_await WriteRecord(file, std::move(run)));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> PartialCopy::WriteRecord(File& file, ChunkFragment fragment) {
+  const Record record{.file_offset = static_cast<uint32_t>(file_end_),
+                      .chunk_offset = static_cast<uint32_t>(fragment.offset),
+                      .length = static_cast<uint32_t>(fragment.data.size())};
+  const std::vector<uint32_t> checksums =
+      ComputeBlockChecksums(fragment.offset, fragment.data.GetView());
+  file_end_ = record.GetFileEnd();
+  copied_bytes_ += record.length;
+  CO_ASSIGN_OR_RETURN(
+      const RateLimiter::Permit permit,
+      co_await disk_.AdmitRepairIo(file_end_ - record.file_offset, options_.deadline));
+  CO_RETURN_IF_ERROR(co_await disk_.device.Run(file.Write(
+      record.file_offset, EncodeRecord(committed_.chunk_id(), record, checksums, fragment.data))));
+  server_.repair_writes.AddBytes(record.length);
+  co_return absl::OkStatus();
+}
+
+}  // namespace rackfs
