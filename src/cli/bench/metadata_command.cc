@@ -78,11 +78,13 @@ class FileCreatingClient : public MetadataLoadClient {
   std::vector<CreatedFile> files_;
 };
 
-absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load, Json& report) {
+absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load, bool is_mix_only,
+                       Json& report) {
   const std::stop_token stop_token = InterceptTerminationSignals();
   RETURN_IF_ERROR(generator.PrepareClients());
   for (const auto& [name, mutation_fraction] :
        {std::pair{"create", 1.0}, {"stat", 0.0}, {"mix", 0.1}}) {
+    if (is_mix_only && std::string_view(name) != "mix") continue;
     load.mutation_fraction = mutation_fraction;
     RETURN_IF_ERROR(generator.RunLoad(load, stop_token, report[name]));
   }
@@ -90,7 +92,7 @@ absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load, Json
 }
 
 absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
-                          const MetadataLoad& load, bool is_json) {
+                          const MetadataLoad& load, bool is_mix_only, bool is_json) {
   const std::string directory = absl::StrFormat("/bench-metadata-%08x", std::random_device()());
   ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
   RETURN_IF_ERROR(client->CreateDirectory(directory).Get().status());
@@ -101,7 +103,7 @@ absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
             runtime, config, absl::StrFormat("%s/%d", directory, client_index));
       });
   Json report = {{"clients", client_count}};
-  absl::Status status = RunPhases(generator, load, report);
+  absl::Status status = RunPhases(generator, load, is_mix_only, report);
   report["is_verified"] = status.ok();
   PrintReport(report, is_json);
   status.Update(client->Remove(directory, {.recursive = true, .purge = true}).Get());
@@ -121,6 +123,8 @@ void AddMetadataCommand(Command& bench) {
       command.AddCountOption("--depth", "Pending operations of each client (default 1)");
   const auto& rate = command.AddCountOption(
       "--rate", "Offer this many operations per second in an open loop, instead of --depth");
+  const auto& is_mix_only =
+      command.AddFlag("--mix-only", "Skip the phases of only creates and only stats");
   const auto& is_json = command.AddJsonFlag();
   SetClientConfigAction(command, [&](const ClientConfig& config) {
     const MetadataLoad load = {.duration = duration.value_or(3s),
@@ -132,7 +136,7 @@ void AddMetadataCommand(Command& bench) {
           absl::StrFormat("every value must be positive, with --clients <= %d and --depth <= %d",
                           kMaxClientCount, kMaxQueueDepth));
     }
-    return RunBenchmark(config, client_count.value_or(32), load, is_json);
+    return RunBenchmark(config, client_count.value_or(32), load, is_mix_only, is_json);
   });
 }
 
