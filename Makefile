@@ -3,6 +3,10 @@ PRESET ?= release
 JOBS ?= $(shell nproc)
 CTEST_FLAGS ?=
 PYTEST_PATHS ?= tests --ignore tests/package
+# Release 0.1.0, which `make test-upgrade` builds unless RACKFS_PREVIOUS_BINARY names its binary.
+PREVIOUS_COMMIT := 6ede0c6
+PREVIOUS_DIRECTORY := build/$(PREVIOUS_COMMIT)
+RACKFS_PREVIOUS_BINARY ?= $(PREVIOUS_DIRECTORY)/build/release/rackfs
 
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
@@ -11,7 +15,7 @@ PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs \
   /usr/bin/python3 -m pytest
 
-.PHONY: all configure test test-large test-marginal package test-package lint demo clean
+.PHONY: all configure test test-large test-marginal test-upgrade package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -24,7 +28,7 @@ test: configure
 	@scripts/install_dependencies.sh test
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-	$(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS) -m "not large and not timed"
+	$(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS) -m "not large and not timed and not upgrade"
 # Tests that assert a time or memory bound run alone, and not under a sanitizer.
 ifeq ($(PRESET),release)
 	$(PYTEST) tests --ignore tests/package -m "timed and not large and not marginal"
@@ -33,6 +37,16 @@ endif
 test-large test-marginal: all
 	@scripts/install_dependencies.sh test
 	$(PYTEST) tests --ignore tests/package -m $(@:test-%=%)
+
+test-upgrade: all $(RACKFS_PREVIOUS_BINARY)
+	@scripts/install_dependencies.sh test
+	RACKFS_PREVIOUS_BINARY=$(abspath $(RACKFS_PREVIOUS_BINARY)) \
+	  $(PYTEST) tests/cluster -m upgrade --numprocesses 2
+
+$(PREVIOUS_DIRECTORY)/build/release/rackfs:
+	mkdir -p $(PREVIOUS_DIRECTORY)
+	git archive $(PREVIOUS_COMMIT) | tar --extract --directory $(PREVIOUS_DIRECTORY)
+	$(MAKE) --directory $(PREVIOUS_DIRECTORY) PRESET=release
 
 package: configure
 	@scripts/install_dependencies.sh package

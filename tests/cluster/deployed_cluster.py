@@ -21,6 +21,7 @@ class DeployedCluster(LocalCluster):
         super().__init__(directory / "deployment")
         self.directory = directory
         self.get_command_prefix = get_command_prefix
+        self.node_binary = BINARY
         # Hosts by rack, each with one chunkserver, and hosts by master name.
         self.racks = {}
         self.masters = {}
@@ -64,8 +65,9 @@ class DeployedCluster(LocalCluster):
         node = self.nodes[name]
         with open(node.log_file, "ab") as log:
             process = self.processes[name] = subprocess.Popen(
-                [*self.get_command_prefix(Path(node.config_file).parent.name), BINARY, node.role,
-                 "--config", node.config_file], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                [*self.get_command_prefix(Path(node.config_file).parent.name), self.node_binary,
+                 node.role, "--config", node.config_file],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         node.pid = process.pid
         wait_until(lambda: f"pid {process.pid})" in self.read_log(name) or process.poll())
         assert process.poll() is None, self.read_log(name)

@@ -78,8 +78,10 @@ def populate_team(cluster, name):
     cluster.run_command("team", "key", "create", name, "--client-config", config_file)
     cluster.run_command("team", "key", "revoke", name, "--id", key_id)
     cluster.run_command("team", "quota", name, "--bytes", "1GiB", "--files", 1000)
-    run_file_commands(CommandLine(config_file), f"/{name}")
-    run_s3_requests(cluster, CommandLine(config_file), name)
+    team = CommandLine(config_file)
+    team.program = cluster.program
+    run_file_commands(team, f"/{name}")
+    run_s3_requests(cluster, team, name)
 
 
 def populate_cluster(cluster):

@@ -1,0 +1,135 @@
+"""The rolling upgrade from the previous release, with both binaries: `make test-upgrade`."""
+
+import contextlib
+import itertools
+import os
+import re
+
+import pytest
+
+from conftest import remove_cluster
+from deployed_cluster import DeployedCluster, generate_loopback_racks
+from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
+from stored_cluster import populate_team
+from workload import Workload
+
+pytestmark = pytest.mark.upgrade
+
+
+class MixedCluster(DeployedCluster):
+    """Five racks, each with a master and a chunkserver, that the previous release has set up."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.old_binary = self.node_binary = os.environ["RACKFS_PREVIOUS_BINARY"]
+        self.racks = generate_loopback_racks(5)
+        self.masters = {f"master-{rack}": host for rack, [host] in self.racks.items()}
+        self.settings |= {"paxos.snapshot_log_size": "8KiB", "liveness.dead_timeout": "4s",
+                          "compaction.interval": "1s", "gc.deletion_delay": "1s",
+                          "scrub.period": "5m", "trash.lifetime": "30s"}
+        self.binaries = {}
+        self.clients = [LocalCluster(directory), LocalCluster(directory)]
+        self.clients[0].program = [self.old_binary]
+        for client in self.clients:
+            client.config_file, client.environment = self.config_file, self.environment
+        self.team_numbers = itertools.count()
+
+    def start_node(self, name):
+        self.node_binary = self.binaries.setdefault(name, self.old_binary)
+        super().start_node(name)
+
+    def wait_until_healthy(self):
+        for client in self.clients:
+            client.run_command("wait-healthy", "--for=300ms")
+
+    def restart_node(self, name, binary):
+        self.stop_node(name)
+        self.binaries[name] = binary
+        self.start_node(name)
+
+    def install_binary(self, binary, racks):
+        for rack in racks:
+            self.run_command("maintenance", rack, "--for=30m")
+            for node in self.get_nodes(rack=rack):
+                self.restart_node(node.name, binary)
+            self.wait_until_healthy()
+            self.run_command("maintenance", rack, "--for=0")
+
+    def elect_leader(self, binary):
+        """Restarts the masters of the other version, which must be a minority."""
+        names = [name for name in self.masters if self.binaries[name] != binary]
+        for name in names:
+            self.stop_node(name)
+        self.get_leader()
+        for name in names:
+            self.start_node(name)
+        self.wait_until_healthy()
+
+    def list_common_snapshots(self):
+        pattern = re.compile(r"snapshot stored: \S+ log_index=(\d+)")
+        return set.intersection(*(set(pattern.findall(self.read_log(name)))
+                                  for name in self.masters))
+
+    def verify_digests(self):
+        """Runs most kinds of commands with both clients. The masters compare their snapshots."""
+        for client in self.clients:
+            populate_team(client, f"team{next(self.team_numbers)}")
+        snapshot_count = len(self.list_common_snapshots())
+        wait_until(lambda: len(self.list_common_snapshots()) >= snapshot_count + 2)
+        for name in self.masters:
+            assert not re.findall(r".*(?:state differs|digests=conflicting).*", self.read_log(name))
+
+    def verify_repair(self):
+        """Loses and repairs one chunkserver of each version."""
+        for rack in "rack1", "rack5":
+            [node] = self.get_nodes(rack=rack, role="chunkserver")
+            self.remove_node(node.name)
+            wait_until(lambda: self.find_underreplicated_chunks(["/archive"]) == [])
+            self.nodes[node.name] = node
+            self.start_node(node.name)
+            self.wait_until_healthy()
+
+    @contextlib.contextmanager
+    def run_verified_load(self):
+        content = generate_bytes(20 * MIB)
+        self.clients[0].write_file("/archive", content)
+        with contextlib.ExitStack() as stack:
+            workloads = [stack.enter_context(Workload(client, f"/load{index}", pause_seconds=0.3))
+                         for index, client in enumerate(self.clients)]
+            yield
+            for workload in workloads:
+                workload.wait_for_steps(2)
+        for client, workload in zip(self.clients, workloads):
+            workload.verify_results()
+            assert client.read_file("/archive") == content
+        self.wait_until_healthy()
+        self.run_command("fsck", "--deep")
+
+
+@pytest.fixture
+def mixed_cluster(tmp_path):
+    cluster = MixedCluster(tmp_path / "cluster")
+    try:
+        cluster.program = [cluster.old_binary]
+        cluster.apply_topology()
+        cluster.program = [BINARY]
+        cluster.wait_until_healthy()
+        yield cluster
+    finally:
+        remove_cluster(cluster)
+
+
+def test_versions_agree_and_can_return_to_the_previous_release(mixed_cluster):
+    cluster, racks = mixed_cluster, list(mixed_cluster.racks)
+    with cluster.run_verified_load():
+        for upgraded_racks, leader_binary in (racks[:2], cluster.old_binary), (racks[2:3], BINARY):
+            cluster.install_binary(BINARY, upgraded_racks)
+            wait_until(lambda: cluster.binaries[cluster.get_leader().name] == leader_binary
+                       or cluster.elect_leader(leader_binary))
+            cluster.verify_repair()
+            cluster.verify_digests()
+        cluster.install_binary(BINARY, racks[3:])
+        cluster.verify_digests()
+
+        cluster.install_binary(cluster.old_binary, racks)
+        cluster.verify_digests()
