@@ -112,16 +112,17 @@ ServerNode& SimulatedCluster::AddNode(const std::string& name, const std::string
                                       bool is_master) {
   ServerNode& node =
       nodes_.emplace_back(ServerNode{.is_master = is_master, .host = &world_.AddHost(name, rack)});
+  const BandwidthSettings& bandwidths = options_.GetBandwidths(name);
   NetworkInterface& interface = node.host->GetInterface();
-  interface.egress.bytes_per_second = options_.bandwidth.host_bandwidth;
-  interface.ingress.bytes_per_second = options_.bandwidth.host_bandwidth;
-  interface.rack_uplink->egress.bytes_per_second = options_.bandwidth.rack_bandwidth;
-  interface.rack_uplink->ingress.bytes_per_second = options_.bandwidth.rack_bandwidth;
+  interface.egress.bytes_per_second = bandwidths.host_bandwidth;
+  interface.ingress.bytes_per_second = bandwidths.host_bandwidth;
+  interface.rack_uplink->egress.bytes_per_second = bandwidths.rack_bandwidth;
+  interface.rack_uplink->ingress.bytes_per_second = bandwidths.rack_bandwidth;
   for (size_t index = 0; index < (is_master ? 1 : options_.disks_per_chunkserver); ++index) {
     node.disk_directories.push_back(absl::StrFormat("/disk%d", index));
     node.disks.push_back(&node.host->AddDisk(node.disk_directories.back()));
     node.disks.back()->GetConditions() = {
-        .bytes_per_second = options_.bandwidth.disk_bandwidth,
+        .bytes_per_second = bandwidths.disk_bandwidth,
         .sync_latency = world_.GetRandom().GetDuration(100us, options_.max_sync_latency)};
   }
   return node;
@@ -159,7 +160,7 @@ Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
                                    .disk_directories = node.disk_directories,
                                    .use_encryption = options_.use_encryption,
                                    .format_empty_disks = true,
-                                   .bandwidth = options_.bandwidth,
+                                   .bandwidth = options_.GetBandwidths(node.GetName()),
                                    .settings = options_.chunkserver};
   SimulatedProcess& process = *node.process;
   co_return co_await process

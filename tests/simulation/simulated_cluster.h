@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct SimulatedClusterOptions {
   size_t disks_per_chunkserver = 1;
   bool use_encryption = true;
   BandwidthSettings bandwidth;
+  // Replaces `bandwidth` for these chunkservers. The last server of a rack determines its uplink.
+  std::map<std::string, BandwidthSettings> node_bandwidths;
   NetworkConditions network;
   // Each disk draws its sync latency, so that replicas finish at different times.
   Duration max_sync_latency = 2ms;
@@ -31,6 +34,10 @@ struct SimulatedClusterOptions {
                                        .deletion_delay = 2s,
                                        .scrub_period = 30s}};
   ChunkserverSettings chunkserver;
+
+  const BandwidthSettings& GetBandwidths(const std::string& node_name) const {
+    return node_bandwidths.contains(node_name) ? node_bandwidths.at(node_name) : bandwidth;
+  }
 };
 
 // A master or chunkserver, which has its host to itself.

@@ -12,15 +12,18 @@ namespace rackfs {
 namespace {
 
 void PrintServers(const proto::ClusterStatus& status) {
-  std::vector<std::vector<std::string>> rows = {
-      {"SERVER", "RACK", "ADDRESS", "STATE", "DISK STATE", "REPLICAS", "FREE", "DISK"}};
+  std::vector<std::vector<std::string>> rows = {{"SERVER", "RACK", "ADDRESS", "STATE", "VERSION",
+                                                 "LINK", "UPLINK", "DISK STATE", "REPLICAS", "FREE",
+                                                 "DISK RATE", "DISK"}};
   for (const auto& server : status.servers()) {
     for (const auto& disk : server.disks()) {
       rows.push_back({server.name(), server.rack(), server.address(),
                       server.state() + (server.is_in_maintenance() ? ",maintenance" : ""),
+                      server.release_version().empty() ? "unknown" : server.release_version(),
+                      FormatRate(server.host_bandwidth()), FormatRate(server.rack_bandwidth()),
                       disk.state() + (disk.is_draining() ? ",draining" : ""),
                       absl::StrCat(disk.replica_count()), FormatSize(disk.available_bytes()),
-                      disk.path()});
+                      FormatRate(disk.bandwidth()), disk.path()});
     }
   }
   PrintLine("");

@@ -44,7 +44,10 @@ class LeaderContext : public ControlEnvironment {
   static constexpr Duration kMaxWaitTime = 1s;
 
   LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
-      : ControlEnvironment(environment), leadership_(leadership), tasks_(runtime) {}
+      : ControlEnvironment(environment),
+        leadership_(leadership),
+        tasks_(runtime),
+        catalog_(bandwidths) {}
 
   // Once false, it stays false.
   bool IsActive() const;

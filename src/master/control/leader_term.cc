@@ -13,13 +13,6 @@ constexpr size_t kMaxAvoidedDiskCount = 64;
 // Without pacing, the budgets only bound the number of tasks.
 constexpr uint64_t kUnpacedBandwidthFactor = 16;
 
-BandwidthSettings GetBudgetedBandwidths(const ControlEnvironment& environment) {
-  const uint64_t factor = environment.settings.enable_pacing ? 1 : kUnpacedBandwidthFactor;
-  return {.host_bandwidth = environment.bandwidths.host_bandwidth * factor,
-          .rack_bandwidth = environment.bandwidths.rack_bandwidth * factor,
-          .disk_bandwidth = environment.bandwidths.disk_bandwidth * factor};
-}
-
 uint64_t RoundUpToSeconds(Duration duration) {
   return std::chrono::ceil<std::chrono::seconds>(duration).count();
 }
@@ -44,7 +37,8 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       scrubber_(context_, checker_),
       placement_(context_.GetCatalog(), {.scatter_width = environment.settings.scatter_width},
                  environment.runtime.GetRandom()),
-      budget_(context_.GetCatalog(), GetBudgetedBandwidths(environment)),
+      budget_(context_.GetCatalog(),
+              environment.settings.enable_pacing ? 1 : kUnpacedBandwidthFactor),
       repair_queue_(context_.GetCatalog(), budget_),
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_),
       tracker_(context_, repair_queue_,

@@ -216,7 +216,8 @@ uint64_t Scrubber::GetReadRate(DiskIndex disk) const {
   // with the bounded number of requests.
   const double speedup =
       std::max(2.0, 1.2 * static_cast<double>(disks_.size()) / kMaxConcurrentBatches);
-  const auto bandwidth = static_cast<double>(context_.bandwidths.disk_bandwidth);
+  const auto bandwidth =
+      static_cast<double>(context_.GetCatalog().GetBandwidths(disk).disk_bandwidth);
   const double rate = std::clamp(mean_rate * speedup, kMinReadFraction * bandwidth, bandwidth);
   return static_cast<uint64_t>(rate * GetPolicyFraction()) + 1;
 }

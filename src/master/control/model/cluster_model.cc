@@ -50,8 +50,9 @@ double FindMaxSourceDensity(const std::vector<PlacementPolicy::Placement>& place
 
 ClusterModel::ClusterModel(const Options& options)
     : options_(options),
+      catalog_(options.bandwidths),
       placement_(catalog_, options.placement, options.seed),
-      budget_(catalog_, options.bandwidths),
+      budget_(catalog_),
       queue_(catalog_, budget_),
       scheduler_(catalog_, placement_, queue_, budget_) {
   for (RackIndex rack = 0; rack < options.rack_sizes.size(); ++rack) {

@@ -22,7 +22,7 @@ DurabilityModel::DurabilityModel(const Options& options)
     : options_(options),
       layout_(options.cluster, options.disk_capacities, options.sample_count),
       server_count_(layout_.GetDisks().size()),
-      budget_(layout_.GetCatalog(), options.cluster.bandwidths),
+      budget_(layout_.GetCatalog()),
       queue_(layout_.GetCatalog(), budget_),
       scheduler_(layout_.GetCatalog(), layout_.GetPolicy(), queue_, budget_),
       random_(~options.cluster.seed),

@@ -12,6 +12,11 @@ void SetSortedMembership(std::vector<uint32_t>& values, uint32_t value, bool is_
   if (!is_member && was_member) values.erase(position);
 }
 
+std::optional<uint64_t> GetUplinkReport(const DiskView& view) {
+  if (!view.IsReadable() || !view.reported_bandwidths) return std::nullopt;
+  return view.reported_bandwidths->rack_bandwidth;
+}
+
 }  // namespace
 
 void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
@@ -22,11 +27,30 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
   DiskView& stored_view = disks_[index];
   total_capacity_bytes_ += view.capacity_bytes - stored_view.capacity_bytes;
   max_capacity_bytes_ = std::max(max_capacity_bytes_, view.capacity_bytes);
+  UpdateUplinkBandwidths(stored_view, view);
 
   const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full;
   if (has_changed) IndexDisk(index, -1);
   stored_view = view;
   if (has_changed) IndexDisk(index, 1);
+}
+
+BandwidthSettings DiskCatalog::GetBandwidths(DiskIndex index) const {
+  const DiskView& view = disks_[index];
+  BandwidthSettings bandwidths = view.reported_bandwidths.value_or(default_bandwidths_);
+  bandwidths.host_bandwidth /= view.host_server_count;
+  const auto& uplink_bandwidths = racks_[view.rack].uplink_bandwidths;
+  if (!uplink_bandwidths.empty()) bandwidths.rack_bandwidth = *uplink_bandwidths.begin();
+  return bandwidths;
+}
+
+void DiskCatalog::UpdateUplinkBandwidths(const DiskView& old_view, const DiskView& new_view) {
+  if (const std::optional<uint64_t> bandwidth = GetUplinkReport(new_view)) {
+    racks_[new_view.rack].uplink_bandwidths.insert(*bandwidth);
+  }
+  if (const std::optional<uint64_t> bandwidth = GetUplinkReport(old_view)) {
+    racks_[old_view.rack].uplink_bandwidths.extract(*bandwidth);
+  }
 }
 
 uint64_t DiskCatalog::GetReferenceCapacity() const {

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include <absl/container/btree_set.h>
+
+#include "common/settings.h"
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/server_table.h"
 
@@ -41,6 +45,8 @@ struct DiskView {
   uint64_t stored_bytes = 0;
   // Open chunks and queued requests.
   uint32_t load = 0;
+  // Absent before the first heartbeat, and for release 0.1.0.
+  std::optional<BandwidthSettings> reported_bandwidths;
 
   bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
@@ -62,6 +68,10 @@ struct DiskView {
 // The views of all disks, with the indexes that placement needs. Performs no I/O.
 class DiskCatalog {
  public:
+  // `default_bandwidths` apply to the disks that report none.
+  explicit DiskCatalog(const BandwidthSettings& default_bandwidths = {})
+      : default_bandwidths_(default_bandwidths) {}
+
   // Grows the catalog if necessary. Disks that were never stored are dead.
   void PutDisk(DiskIndex index, const DiskView& view);
 
@@ -71,6 +81,10 @@ class DiskCatalog {
   size_t GetDiskCount() const { return disks_.size(); }
   const DiskView& GetDisk(DiskIndex index) const { return disks_[index]; }
   const std::vector<DiskView>& GetDisks() const { return disks_; }
+
+  // Returns the bandwidth of the disk, its server's share of the host link, and the lowest
+  // bandwidth that a server reports for the uplink of its rack.
+  BandwidthSettings GetBandwidths(DiskIndex index) const;
 
   // These three are sorted.
   const std::vector<DiskIndex>& GetWritableDisks() const { return writable_disks_; }
@@ -92,11 +106,15 @@ class DiskCatalog {
   struct Rack {
     std::vector<DiskIndex> writable_disks;
     size_t disk_in_service_count = 0;
+    // One for each readable disk that reports it.
+    absl::btree_multiset<uint64_t> uplink_bandwidths;
   };
 
   // `sign` is 1 to add the stored view of the disk to the indexes, and -1 to remove it.
   void IndexDisk(DiskIndex index, int sign);
+  void UpdateUplinkBandwidths(const DiskView& old_view, const DiskView& new_view);
 
+  BandwidthSettings default_bandwidths_;
   std::vector<DiskView> disks_;
   std::vector<Rack> racks_;
   std::vector<DiskIndex> writable_disks_;

@@ -79,15 +79,17 @@ ResourceList BandwidthBudget::SelectUplinks(ResourceList resources) {
 Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
   const auto make_resource = [&](uint32_t index, uint64_t bandwidth) {
     const double fraction = kind == Kind::kDisk ? kDiskFraction : kLinkFraction;
-    return Resource{index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
-                    static_cast<uint64_t>(static_cast<double>(bandwidth) * fraction) + 1};
+    return Resource{
+        index * static_cast<uint32_t>(Kind::kCount) + static_cast<uint32_t>(kind),
+        static_cast<uint64_t>(static_cast<double>(bandwidth * bandwidth_factor_) * fraction) + 1};
   };
   const DiskView& view = catalog_.GetDisk(disk);
-  if (kind == Kind::kDisk) return make_resource(disk, bandwidths_.disk_bandwidth);
+  const BandwidthSettings bandwidths = catalog_.GetBandwidths(disk);
+  if (kind == Kind::kDisk) return make_resource(disk, bandwidths.disk_bandwidth);
   if (kind == Kind::kRackOut || kind == Kind::kRackIn)
-    return make_resource(view.rack, bandwidths_.rack_bandwidth);
+    return make_resource(view.rack, bandwidths.rack_bandwidth);
   // The servers of one host enforce equal shares of its cap, so each share is a resource.
-  return make_resource(view.server, bandwidths_.host_bandwidth / view.host_server_count);
+  return make_resource(view.server, bandwidths.host_bandwidth);
 }
 
 }  // namespace rackfs

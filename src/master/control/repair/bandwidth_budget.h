@@ -6,7 +6,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/settings.h"
 #include "master/control/placement/disk_catalog.h"
 
 namespace rackfs {
@@ -33,8 +32,9 @@ class BandwidthBudget {
   static constexpr double kLinkFraction = 0.225;
   static constexpr double kDiskFraction = 0.235;
 
-  BandwidthBudget(const DiskCatalog& catalog, const BandwidthSettings& bandwidths)
-      : catalog_(catalog), bandwidths_(bandwidths) {}
+  // The bandwidths of `catalog` are multiplied by `bandwidth_factor`.
+  explicit BandwidthBudget(const DiskCatalog& catalog, uint64_t bandwidth_factor = 1)
+      : catalog_(catalog), bandwidth_factor_(bandwidth_factor) {}
 
   // The distinct resources that a copy from any of `sources` can cross. Without a destination,
   // the task only reads the disks.
@@ -64,7 +64,7 @@ class BandwidthBudget {
   Resource GetResource(Kind kind, DiskIndex disk) const;
 
   const DiskCatalog& catalog_;
-  const BandwidthSettings bandwidths_;
+  const uint64_t bandwidth_factor_;
   std::vector<uint64_t> reserved_rates_;
   size_t reservation_count_ = 0;
 };

@@ -145,6 +145,7 @@ Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, Lo
   request.set_placement_log_index(context_.AddEpochToIndex(task_id));
   request.set_bytes_per_second(task.bytes_per_second);
   request.set_headroom_bytes_per_second(task.headroom_bytes_per_second);
+  request.set_allows_partial_copy(task.request.allows_partial_copy);
   const auto& logged_tasks = context_.GetState().GetRepairTasks();
   if (const auto logged_task = logged_tasks.find(task_id); logged_task != logged_tasks.end()) {
     for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
@@ -190,10 +191,11 @@ proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task
 
 Task<> RepairDispatcher::LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes) {
   proto::ClusterCommand command;
-  command.mutable_finish_repair()->set_task_id(task_id);
+  proto::FinishRepair& finish = *command.mutable_finish_repair();
+  finish.set_task_id(task_id);
   for (const auto& [chunk_id, outcome] : outcomes) {
-    if (outcome != proto::REPLICA_OUTCOME_OK) continue;
-    command.mutable_finish_repair()->add_repaired_chunk_ids(chunk_id);
+    if (outcome == proto::REPLICA_OUTCOME_OK) finish.add_repaired_chunk_ids(chunk_id);
+    if (outcome == proto::REPLICA_OUTCOME_PARTIAL) finish.add_partial_chunk_ids(chunk_id);
   }
   while (!(co_await context_.Propose(command)).ok()) {
     if (!co_await context_.Sleep(kRetryInterval)) co_return;

@@ -106,7 +106,7 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   if (first_group == groups.end()) return;
   const RepairPriority priority = first_group->first.first;
 
-  ResourceList resources = queue_.GetSource(source).resources;
+  ResourceList resources = budget_.ListOutgoingResources(source);
   const double min_rate =
       GetMinCapacity(resources) * GetRateFraction(priority) * GetMinRateFraction();
   if (priority == RepairPriority::kTrim) resources.resize(1);
@@ -126,7 +126,7 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
       blocked_groups.push_back(&group);
     } else if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
-    } else if (catalog_.GetDisk(source).is_reachable) {
+    } else if (catalog_.GetDisk(source).IsReadable()) {
       const double max_capacity = FindMaxCapacity(group);
       const size_t destination_count = CountUsableDestinations(group, source);
       for (size_t index = 0; index < destination_count; ++index) {
@@ -166,7 +166,7 @@ void RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
 bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
   const RepairRequest& request = *group.request;
   const auto reachable_count = std::ranges::count_if(
-      request.sources, [&](DiskIndex disk) { return catalog_.GetDisk(disk).is_reachable; });
+      request.sources, [&](DiskIndex disk) { return catalog_.GetDisk(disk).IsReadable(); });
   if (reachable_count < (request.needs_all_sources ? std::ssize(request.sources) : 1)) return false;
   if (request.priority == RepairPriority::kTrim) return true;
 
@@ -203,7 +203,7 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
   double max_capacity = 0;
   if (group.request->needs_all_sources) return max_capacity;
   for (const DiskIndex source : group.request->sources) {
-    if (!catalog_.GetDisk(source).is_reachable) continue;
+    if (!catalog_.GetDisk(source).IsReadable()) continue;
     const double source_capacity = GetMinCapacity(budget_.ListOutgoingResources(source));
     const size_t destination_count = CountUsableDestinations(group, source);
     for (size_t index = 0; index < destination_count && max_capacity < source_capacity; ++index) {

@@ -25,10 +25,11 @@ class RepairSchedulerTest : public ::testing::Test {
     return tasks;
   }
 
-  ClusterModel model_{{.rack_sizes = std::vector<size_t>(5, 1)}};
+  ClusterModel model_{
+      {.rack_sizes = std::vector<size_t>(5, 1),
+       .bandwidths = {.host_bandwidth = 40'000'000, .disk_bandwidth = 1'000'000'000}}};
   DiskCatalog& catalog_ = model_.GetCatalog();
-  BandwidthBudget budget_{catalog_,
-                          {.host_bandwidth = 40'000'000, .disk_bandwidth = 1'000'000'000}};
+  BandwidthBudget budget_{catalog_};
   RepairQueue queue_{catalog_, budget_};
   RepairScheduler scheduler_{catalog_, model_.GetPlacement(), queue_, budget_};
   TimePoint now_;
@@ -36,7 +37,8 @@ class RepairSchedulerTest : public ::testing::Test {
 
 TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion) {
   queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
-  queue_.PutChunk(2, kChunkBytes, {RepairPriority::kLastReplica, {0}, false, {0}});
+  queue_.PutChunk(2, kChunkBytes,
+                  {.priority = RepairPriority::kLastReplica, .sources = {0}, .kept_disks = {0}});
   std::vector<RepairTask> tasks = RunPass();
   ASSERT_THAT(tasks, SizeIs(1));
   EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
@@ -60,7 +62,9 @@ TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
 
 TEST_F(RepairSchedulerTest, ChunkWithoutADestinationWaitsWithoutBlockingOthers) {
   catalog_.PutDisk(4, {.rack = 4, .server = 4, .is_full = true});
-  queue_.PutChunk(1, kChunkBytes, {RepairPriority::kLastReplica, {0}, false, {0, 1, 2, 3}});
+  queue_.PutChunk(
+      1, kChunkBytes,
+      {.priority = RepairPriority::kLastReplica, .sources = {0}, .kept_disks = {0, 1, 2, 3}});
   queue_.PutChunk(2, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
   std::vector<RepairTask> tasks = RunPass();
   ASSERT_THAT(tasks, SizeIs(1));
@@ -76,7 +80,8 @@ TEST_F(RepairSchedulerTest, ChunkWithoutADestinationWaitsWithoutBlockingOthers) 
 
 TEST_F(RepairSchedulerTest, AppliesTheRateFractionOfEachPriority) {
   queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
-  queue_.PutChunk(2, kChunkBytes, {RepairPriority::kDrain, {0}, false, {1, 2}});
+  queue_.PutChunk(2, kChunkBytes,
+                  {.priority = RepairPriority::kDrain, .sources = {0}, .kept_disks = {1, 2}});
   const std::vector<RepairTask> tasks = RunPass({0, 0, 0.5, 0.5, 0.5});
   ASSERT_THAT(tasks, SizeIs(1));
   EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
