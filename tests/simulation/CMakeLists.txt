@@ -6,6 +6,9 @@ rackfs_add_module(simulation
 add_executable(rackfs_simulate simulate_main.cc)
 target_link_libraries(rackfs_simulate PRIVATE rackfs_simulation CLI11::CLI11)
 
+add_executable(repair_benchmark repair_benchmark_main.cc)
+target_link_libraries(repair_benchmark PRIVATE rackfs_simulation)
+
 add_executable(spinning_disk_benchmark spinning_disk_benchmark_main.cc)
 target_link_libraries(spinning_disk_benchmark PRIVATE rackfs_simulation)
 

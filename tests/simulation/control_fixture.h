@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 #include <functional>
 #include <set>
 #include <string>
@@ -9,43 +8,12 @@
 
 #include "common/testing.h"
 #include "simulation/invariant_checker.h"
+#include "simulation/link_observer.h"
 #include "simulation/simulation_log.h"
 
 namespace rackfs {
 
 using Nodes = std::vector<ServerNode*>;
-
-// Samples the byte counters of links every 10 ms and keeps the busiest one-second window.
-class LinkObserver {
- public:
-  static constexpr Duration kSampleInterval = 10ms;
-
-  void AddLink(const uint64_t& counter, uint64_t bandwidth) {
-    links_.push_back({&counter, bandwidth, std::deque<uint64_t>(1s / kSampleInterval, counter)});
-  }
-
-  void TakeSample() {
-    for (auto& [counter, bandwidth, samples] : links_) {
-      peak_utilization_ =
-          std::max(peak_utilization_, static_cast<double>(*counter - samples.front()) /
-                                          static_cast<double>(bandwidth));
-      samples.pop_front();
-      samples.push_back(*counter);
-    }
-  }
-
-  double GetPeakUtilization() const { return peak_utilization_; }
-
- private:
-  struct ObservedLink {
-    const uint64_t* counter;
-    uint64_t bandwidth;
-    std::deque<uint64_t> samples;
-  };
-
-  std::vector<ObservedLink> links_;
-  double peak_utilization_ = 0;
-};
 
 // A simulated cluster with one file, "/data/file", of 1 MiB chunks.
 class ControlTest : public ::testing::Test {
@@ -169,21 +137,8 @@ class ControlTest : public ::testing::Test {
   }
 
   void ObserveLinks() {
-    for (const ServerNode* node : SelectNodes()) {
-      const NetworkInterface& interface = node->host->GetInterface();
-      observer_.AddLink(interface.ingress.transferred_bytes, options_.bandwidth.host_bandwidth);
-      observer_.AddLink(interface.egress.transferred_bytes, options_.bandwidth.host_bandwidth);
-      observer_.AddLink(interface.rack_uplink->ingress.transferred_bytes,
-                        options_.bandwidth.rack_bandwidth);
-      observer_.AddLink(interface.rack_uplink->egress.transferred_bytes,
-                        options_.bandwidth.rack_bandwidth);
-    }
-    SampleLinks();
-  }
-
-  void SampleLinks() {
-    observer_.TakeSample();
-    GetWorld().GetEvents().ScheduleAfter(LinkObserver::kSampleInterval, [this] { SampleLinks(); });
+    for (const ServerNode* node : SelectNodes()) observer_.AddLinks(node->host->GetInterface());
+    observer_.SampleContinuously(GetWorld().GetEvents());
   }
 
   // Kills the chunkservers of rack 0, runs `inject_fault` during the repair, and returns the time
