@@ -56,7 +56,7 @@ class Client {
   // Copies a file or directory tree as of one instant, without copying data.
   Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
-  // `discarded_file_ids` in the same step.
+  // `discarded_file_ids` in the same step. Returns DataLoss if a discarded source has a lost range.
   Future<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                                PublishOptions target,
                                                std::vector<uint64_t> discarded_file_ids = {});
@@ -116,22 +116,27 @@ class Client {
 
   // Staging files are hidden files that are named by id. They hold the parts of an upload.
 
-  // If `options.key` exists, returns that file unchanged.
+  // If `options.key` exists, returns that file with its content and attributes. From feature level
+  // 2 it gets a new id then, and again when it is published, so earlier writers fail with NotFound.
   Future<absl::StatusOr<FileInfo>> CreateStagingFile(StagingOptions options);
   // Lists the team's staging files that have a key, in key order.
   Future<absl::StatusOr<ListPage>> ListStagingFiles(ListOptions options = {});
+  // Lists all staging files that the team has created or is charged for, or for the administrator
+  // those of all teams.
+  Future<absl::StatusOr<UploadPage>> ListUploads(uint64_t start_after = 0);
   // Like Concatenate(), but replaces the content of the staging file `file_id`.
   Future<absl::StatusOr<FileInfo>> ConcatenateIntoStagingFile(
       std::vector<ConcatenationSource> sources, uint64_t file_id,
       std::vector<uint64_t> discarded_file_ids = {});
-  // Refused unless the staging file has `expected_size` and no holes.
+  // Refused unless the staging file has `expected_size`, no holes and no lost range.
   Future<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
                                                       PublishOptions target);
   Future<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
 
   // Inspection.
 
-  // Computes the CRC32C from committed and stored checksums, without transferring the data.
+  // Computes the CRC32C from committed and stored checksums, and transfers only the ranges that
+  // have no good replica. Returns DataLoss if one of those cannot be read.
   Future<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
   Future<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
   Future<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});

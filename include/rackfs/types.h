@@ -14,8 +14,7 @@ namespace rackfs {
 
 using Attributes = std::map<std::string, std::string>;
 
-// Names a file by path or by id. An id stays valid while the file is renamed, staged or in the
-// trash.
+// Names a file by path or by id. An id stays valid while the file is renamed or in the trash.
 struct FileReference {
   FileReference() = default;
   // NOLINTBEGIN(google-explicit-constructor): a path converts implicitly.
@@ -161,6 +160,19 @@ struct StagingOptions {
   // the team, it stays until it has been idle for the staging lifetime of the cluster.
   std::string key;
   Attributes attributes;
+};
+
+struct UploadEntry {
+  // At feature level 1, the masters know only the directory of the team.
+  std::string target_path;
+  // The staging file.
+  FileInfo file;
+};
+
+struct UploadPage {
+  std::vector<UploadEntry> entries;
+  // If the listing continues, the `start_after` of the next page.
+  std::optional<uint64_t> next_start_after;
 };
 
 struct FileChecksum {

@@ -129,6 +129,10 @@ Future<absl::StatusOr<ListPage>> Client::ListStagingFiles(ListOptions options) {
   return loop_->StartOperation(loop_->GetCore().ListStagingFiles(std::move(options)));
 }
 
+Future<absl::StatusOr<UploadPage>> Client::ListUploads(uint64_t start_after) {
+  return loop_->StartOperation(loop_->GetCore().ListUploads(start_after));
+}
+
 Future<absl::StatusOr<FileInfo>> Client::ConcatenateIntoStagingFile(
     std::vector<ConcatenationSource> sources, uint64_t file_id,
     std::vector<uint64_t> discarded_file_ids) {

@@ -44,6 +44,8 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetc
 
 ClientCore::~ClientCore() = default;
 
+Runtime& ClientCore::GetRuntime() const { return context_->runtime; }
+
 Task<absl::Status> ClientCore::Close() {
   const TimePoint deadline = context_->runtime.GetTime() + kCloseTimeout;
   const auto status = StartTask(context_->runtime, context_->session.Close(deadline));

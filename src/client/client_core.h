@@ -7,6 +7,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "client/file_gaps.h"
 #include "proto/administration.pb.h"
 #include "rackfs/buffer.h"
 #include "rackfs/client_config.h"
@@ -57,6 +58,8 @@ class ClientCore {
   ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers = nullptr);
   ~ClientCore();
 
+  Runtime& GetRuntime() const;
+
   // Closes the session, waiting one second at most. Later mutations fail with Cancelled.
   Task<absl::Status> Close();
 
@@ -95,6 +98,7 @@ class ClientCore {
 
   Task<absl::StatusOr<FileInfo>> CreateStagingFile(StagingOptions options);
   Task<absl::StatusOr<ListPage>> ListStagingFiles(ListOptions options = {});
+  Task<absl::StatusOr<UploadPage>> ListUploads(uint64_t start_after = 0);
   Task<absl::StatusOr<FileInfo>> ConcatenateIntoStagingFile(
       std::vector<ConcatenationSource> sources, uint64_t file_id,
       std::vector<uint64_t> discarded_file_ids = {});
@@ -103,6 +107,7 @@ class ClientCore {
   Task<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
 
   Task<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
+  Task<absl::StatusOr<FileGaps>> FindFileGaps(uint64_t file_id);
   Task<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
   Task<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
 

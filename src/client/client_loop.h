@@ -47,14 +47,24 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
     return StartOperation(WrapResult<Handle>(std::move(task)));
   }
 
-  // Returns a `Handle` whose last copy, on any thread, has `object` destroyed on the loop.
-  template <typename Handle, typename Object>
-  Handle CreateHandle(std::shared_ptr<Object> object) {
+  // Returns a pointer whose last copy, on any thread, has `object` destroyed on the loop.
+  template <typename Object>
+  std::shared_ptr<Object> BindToLoop(std::shared_ptr<Object> object) {
     Object* pointer = object.get();
     auto release = [loop = shared_from_this(), object = std::move(object)](Object*) mutable {
       std::exchange(loop, nullptr)->ReleaseObject(std::move(object));
     };
-    return Handle(shared_from_this(), std::shared_ptr<Object>(pointer, std::move(release)));
+    return std::shared_ptr<Object>(pointer, std::move(release));
+  }
+
+  template <typename Handle, typename Object>
+  Handle CreateHandle(std::shared_ptr<Object> object) {
+    return Handle(shared_from_this(), BindToLoop(std::move(object)));
+  }
+
+  static std::pair<ClientLoop&, std::shared_ptr<StreamWriter>> UnwrapWriter(
+      const FileWriter& writer) {
+    return {*writer.loop_, writer.writer_};
   }
 
   // Runs `transfer` on a new thread, with a Client that does not own the loop.

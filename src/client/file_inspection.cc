@@ -43,6 +43,21 @@ uint64_t GetChunkOffset(const ExtentPart& part) {
   return part.extent->extent().chunk_offset() + part.range.offset - part.extent->file_offset();
 }
 
+// The committed checksum outlives the data, so a range without a good replica must be read. Damaged
+// replicas may still supply all of its blocks together.
+Task<absl::StatusOr<uint32_t>> ComputePartChecksum(ExtentReader& replicas, ExtentPart part) {
+  const auto [start, length] = part.range;
+  if (!IsExtentLost(*part.extent)) co_return co_await replicas.FetchChecksum(start, length);
+  uint32_t crc32c = 0;
+  for (uint64_t offset = 0; offset < length; offset += kFrameBytes) {
+    const auto result =
+        co_await replicas.ReadRange(start + offset, std::min(kFrameBytes, length - offset));
+    CO_RETURN_IF_ERROR(result.status);
+    crc32c = CombineCrc32c(crc32c, result.crc32c, result.data.size());
+  }
+  co_return crc32c;
+}
+
 // Asks one replica to read `part` from its disk, and returns the file ranges that it cannot supply.
 Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPart part,
                                                 size_t replica_index) {
@@ -99,14 +114,6 @@ Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPar
   co_return problems;
 }
 
-void AppendRange(FileRange range, std::vector<FileRange>& ranges) {
-  if (!ranges.empty() && ranges.back().offset + ranges.back().length == range.offset) {
-    ranges.back().length += range.length;
-  } else {
-    ranges.push_back(range);
-  }
-}
-
 // Adds the ranges of `part` whose intact replicas are in fewer than three racks to `check`.
 void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& problems,
                     FileCheck& check) {
@@ -152,7 +159,9 @@ void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& p
 
 Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference file,
                                                                FileRange range) {
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await ExtentCache::Open(*context_, file, range));
+  CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await ExtentCache::Open(*context_, file, range, /*include_replica_details=*/true));
   FileChecksum checksum{.file = extents->GetFileInfo()};
   const uint64_t end = GetRangeEnd(range, checksum.file.size);
   ExtentReader replicas(*context_, extents, end);
@@ -161,7 +170,7 @@ Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference fil
     std::vector<Task<absl::StatusOr<uint32_t>>> tasks;
     tasks.reserve(parts.size());
     for (const ExtentPart& part : parts) {
-      tasks.push_back(replicas.FetchChecksum(part.range.offset, part.range.length));
+      tasks.push_back(ComputePartChecksum(replicas, part));
     }
     const auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
     for (size_t index = 0; index < parts.size(); ++index) {
@@ -170,6 +179,10 @@ Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference fil
     }
   }
   co_return checksum;
+}
+
+Task<absl::StatusOr<FileGaps>> ClientCore::FindFileGaps(uint64_t file_id) {
+  return rackfs::FindFileGaps(*context_, file_id);
 }
 
 Task<absl::StatusOr<FileLayout>> ClientCore::LocateFile(FileReference file, FileRange range) {

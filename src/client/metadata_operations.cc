@@ -1,5 +1,7 @@
 // The operations of ClientCore that are requests to the masters and nothing else.
 
+#include <algorithm>
+
 #include "client/client_context.h"
 #include "client/client_core.h"
 #include "client/proto_conversion.h"
@@ -149,7 +151,15 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
                                                        std::vector<uint64_t> discarded_file_ids) {
   proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
   *request.mutable_concatenate()->mutable_target() = EncodePublishOptions(target);
-  return MutateForFile(*context_, std::move(request));
+  std::ranges::sort(discarded_file_ids);
+  std::vector<FileId> part_ids;
+  for (const ConcatenationSource& source : sources) {
+    if (std::ranges::binary_search(discarded_file_ids, source.file.file_id)) {
+      part_ids.push_back(source.file.file_id);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, std::move(part_ids)));
+  co_return co_await MutateForFile(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity() {
@@ -216,6 +226,19 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListStagingFiles(ListOptions options)
   return QueryListPage(*context_, std::move(request));
 }
 
+Task<absl::StatusOr<UploadPage>> ClientCore::ListUploads(uint64_t start_after) {
+  proto::QueryRequest request;
+  request.mutable_list_uploads()->set_start_after_file_id(start_after);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  UploadPage page;
+  for (const proto::UploadEntry& entry : response.uploads()) {
+    page.entries.push_back({entry.target_path(), DecodeFileInfo(entry.file())});
+    if (response.has_more()) page.next_start_after = entry.file().file_id();
+  }
+  co_return page;
+}
+
 Task<absl::StatusOr<FileInfo>> ClientCore::ConcatenateIntoStagingFile(
     std::vector<ConcatenationSource> sources, uint64_t file_id,
     std::vector<uint64_t> discarded_file_ids) {
@@ -232,7 +255,8 @@ Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
   operation.set_file_id(file_id);
   operation.set_expected_size(expected_size);
   *operation.mutable_target() = EncodePublishOptions(target);
-  return MutateForFile(*context_, std::move(request));
+  CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, {file_id}));
+  co_return co_await MutateForFile(*context_, std::move(request));
 }
 
 Task<absl::Status> ClientCore::DiscardStagingFiles(std::vector<uint64_t> file_ids) {

@@ -13,17 +13,16 @@
 namespace rackfs {
 namespace {
 
-constexpr const char* kModeAttribute = "posix.mode";
 constexpr const char* kUserAttribute = "posix.uid";
 constexpr const char* kGroupAttribute = "posix.gid";
 
 // Programs size their reads and writes by this value, and each read costs a master round trip.
 constexpr blksize_t kPreferredIoBytes = 1 << 20;
 
-uint32_t ParseAttribute(const FileInfo& file, const char* key, int base, uint32_t default_value) {
+uint32_t ParseAttribute(const FileInfo& file, const char* key, uint32_t default_value) {
   uint32_t value = default_value;
   if (const auto entry = file.attributes.find(key); entry != file.attributes.end()) {
-    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), value, base);
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), value);
   }
   return value;
 }
@@ -76,11 +75,10 @@ struct stat ConvertToStat(const FileInfo& file) {
   result.st_ino = file.file_id;
   // One link tells `find` that the link count says nothing about subdirectories.
   result.st_nlink = 1;
-  result.st_uid = ParseAttribute(file, kUserAttribute, 10, kUserId);
-  result.st_gid = ParseAttribute(file, kGroupAttribute, 10, kGroupId);
-  result.st_mode = ParseAttribute(file, kModeAttribute, 8,
-                                  file.is_directory ? kDefaultDirectoryMode : kDefaultFileMode) &
-                   ALLPERMS;
+  result.st_uid = ParseAttribute(file, kUserAttribute, kUserId);
+  result.st_gid = ParseAttribute(file, kGroupAttribute, kGroupId);
+  result.st_mode = FindModeAttribute(file).value_or(file.is_directory ? kDefaultDirectoryMode
+                                                                      : kDefaultFileMode);
   const auto symlink_target = file.attributes.find(kSymlinkAttribute);
   if (file.is_directory) {
     result.st_mode |= S_IFDIR;
@@ -97,10 +95,6 @@ struct stat ConvertToStat(const FileInfo& file) {
   result.st_atim = result.st_mtim;
   result.st_ctim = result.st_mtim;
   return result;
-}
-
-void SetModeAttribute(mode_t mode, Attributes& attributes) {
-  attributes[kModeAttribute] = absl::StrFormat("%o", mode & ALLPERMS);
 }
 
 void SetUserAttribute(uid_t user_id, Attributes& attributes) {

@@ -6,6 +6,7 @@
 
 #include <absl/status/status.h>
 
+#include "client/posix_attributes.h"
 #include "rackfs/types.h"
 
 // The POSIX view of files and errors. Mode, owner and symbolic link target are stored as
@@ -13,19 +14,12 @@
 
 namespace rackfs {
 
-inline constexpr const char* kSymlinkAttribute = "posix.symlink";
-
-// The modes of entries without a mode attribute.
-inline constexpr mode_t kDefaultFileMode = 0644;
-inline constexpr mode_t kDefaultDirectoryMode = 0755;
-
 // Returns zero for OK.
 int ConvertToErrno(const absl::Status& status);
 
 // The mounting user owns a file that has no owner attribute.
 struct stat ConvertToStat(const FileInfo& file);
 
-void SetModeAttribute(mode_t mode, Attributes& attributes);
 void SetUserAttribute(uid_t user_id, Attributes& attributes);
 void SetGroupAttribute(gid_t group_id, Attributes& attributes);
 

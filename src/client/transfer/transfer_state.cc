@@ -1,33 +1,21 @@
 #include "client/transfer/transfer_state.h"
 
 #include <algorithm>
-#include <atomic>
-#include <semaphore>
-#include <thread>
 
-#include "common/constants.h"
+#include "client/transfer/local_file.h"
 
 namespace rackfs {
 namespace {
 
-constexpr size_t kThreadCount = 4;
-// Each thread holds two buffers outside the memory budget, so the threads that all transfers of a
-// process add to their own are limited.
-constexpr ptrdiff_t kMaxAddedThreadCount = 24;
-std::counting_semaphore<kMaxAddedThreadCount> added_thread_slots(kMaxAddedThreadCount);
-
-// An uploaded segment is contiguous in its chunks, so its size is also that of the extents.
-constexpr uint64_t kMinSegmentBytes = 32 * kMiB;
-constexpr uint64_t kMaxSegmentBytes = 1 * kGiB;
-
-}  // namespace
-
-std::vector<FileRange> DivideIntoSegments(const std::vector<FileRange>& ranges,
-                                          uint64_t file_size) {
-  // The number of segments is a multiple of kThreadCount, so that all threads finish together.
-  const uint64_t segment_count = (file_size / (kThreadCount * kMaxSegmentBytes) + 1) * kThreadCount;
+std::vector<FileRange> DivideIntoSegments(const std::vector<FileRange>& ranges, uint64_t file_size,
+                                          const TransferTuning& tuning) {
+  // The number of segments is a multiple of the worker count, so that all workers finish together.
+  const uint64_t segment_count =
+      (file_size / (tuning.worker_count * tuning.max_segment_bytes) + 1) * tuning.worker_count;
+  const uint64_t buffer_count =
+      (file_size / segment_count + tuning.buffer_bytes - 1) / tuning.buffer_bytes;
   const uint64_t segment_bytes =
-      std::max(kMinSegmentBytes, (file_size / segment_count + kMiB - 1) / kMiB * kMiB);
+      std::max(tuning.min_segment_bytes, buffer_count * tuning.buffer_bytes);
   std::vector<FileRange> segments;
   for (const FileRange& range : ranges) {
     for (uint64_t offset = 0; offset < range.length; offset += segment_bytes) {
@@ -37,42 +25,46 @@ std::vector<FileRange> DivideIntoSegments(const std::vector<FileRange>& ranges,
   return segments;
 }
 
+}  // namespace
+
 absl::Status TransferState::RecordProgress(uint64_t byte_count, bool is_resumed) {
   const MutexLock lock(mutex_);
-  progress_.completed_bytes += byte_count;
+  // A lost range is transferred twice.
+  progress_.completed_bytes = std::min(progress_.completed_bytes + byte_count,
+                                       progress_.total_bytes.value_or(kToEndOfFile));
   if (is_resumed) progress_.resumed_bytes += byte_count;
-  if (options_.report_progress) options_.report_progress(progress_);
-  if (options_.stop_token.stop_requested()) {
-    status_.Update(MakeStoppedError());
-  }
+  if (context_.options.report_progress) context_.options.report_progress(progress_);
+  if (context_.options.stop_token.stop_requested()) status_.Update(MakeStoppedError());
   return status_;
 }
 
-absl::Status TransferState::TransferSegments(
-    const std::vector<FileRange>& segments,
-    const std::function<absl::Status(FileRange)>& transfer_segment) {
-  std::atomic<size_t> next_index = 0;
-  const auto run_worker = [&] {
-    for (size_t index = next_index++; index < segments.size(); index = next_index++) {
-      const absl::Status status = transfer_segment(segments[index]);
-      const MutexLock lock(mutex_);
-      status_.Update(status);
-      if (!status_.ok()) return;
-    }
-  };
+Task<absl::Status> TransferState::TransferRanges(std::vector<FileRange> ranges, uint64_t file_size,
+                                                 SegmentFunction transfer_segment) {
+  const std::vector<FileRange> segments = DivideIntoSegments(ranges, file_size, context_.tuning);
   {
-    std::vector<std::jthread> threads;
-    while (threads.size() + 1 < std::min(kThreadCount, segments.size()) &&
-           added_thread_slots.try_acquire()) {
-      threads.emplace_back([&] {
-        run_worker();
-        added_thread_slots.release();
-      });
-    }
-    run_worker();
+    const MutexLock lock(mutex_);
+    pending_segments_.assign(segments.rbegin(), segments.rend());
   }
+  co_await context_.executor.RunWorkers(std::min(context_.tuning.worker_count, segments.size()),
+                                        [&] { return RunWorker(transfer_segment); });
   const MutexLock lock(mutex_);
-  return status_;
+  co_return status_;
+}
+
+Task<> TransferState::RunWorker(SegmentFunction transfer_segment) {
+  absl::Status status;
+  while (const std::optional<FileRange> segment = TakeSegment(status)) {
+    status = co_await transfer_segment(*segment);
+  }
+}
+
+std::optional<FileRange> TransferState::TakeSegment(const absl::Status& previous_status) {
+  const MutexLock lock(mutex_);
+  status_.Update(previous_status);
+  if (!status_.ok() || pending_segments_.empty()) return std::nullopt;
+  const FileRange segment = pending_segments_.back();
+  pending_segments_.pop_back();
+  return segment;
 }
 
 }  // namespace rackfs

@@ -3,54 +3,69 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include <absl/status/status.h>
 
-#include "client/transfer/local_file.h"
+#include "client/transfer/transfer_executor.h"
+#include "common/constants.h"
 #include "common/mutex.h"
-#include "rackfs/future.h"
 #include "rackfs/transfer.h"
 #include "rackfs/types.h"
 
 namespace rackfs {
 
-// Divides `ranges` of a file of `file_size` bytes into the units of work of a parallel transfer.
-std::vector<FileRange> DivideIntoSegments(const std::vector<FileRange>& ranges, uint64_t file_size);
+struct TransferTuning {
+  size_t worker_count = 4;
+  // The unit of reads from a local file.
+  uint64_t buffer_bytes = 1 * kMiB;
+  // A smaller file is uploaded through one writer, unless the upload is resumable.
+  uint64_t min_parallel_bytes = 64 * kMiB;
+  // An uploaded segment is contiguous in its chunks, so its size is also that of the extents.
+  uint64_t min_segment_bytes = 32 * kMiB;
+  uint64_t max_segment_bytes = 1 * kGiB;
+  // A resumed download compares the partial file with the source in units of this size.
+  uint64_t comparison_bytes = 32 * kMiB;
+  // The first lookup of a download starts to fetch this much, so a small file needs no second one.
+  uint64_t head_bytes = 1 * kMiB;
+};
 
-// Returns the result of `future`, or Cancelled soon after a stop request.
-template <typename T>
-T WaitForResult(Future<T> future, const std::stop_token& stop_token) {
-  while (!future.WaitFor(kStopCheckInterval)) {
-    if (stop_token.stop_requested()) return MakeStoppedError();
-  }
-  return future.Get();
-}
+// Lifetime: `executor` must outlive the transfer.
+struct TransferContext {
+  TransferExecutor& executor;
+  TransferOptions options;
+  TransferTuning tuning;
+};
 
 // The progress and the first error of one upload or download.
 //
-// Thread ownership: thread-safe.
+// Thread ownership: thread-safe. Lifetime: `context` must outlive it.
 class TransferState {
  public:
-  TransferState(TransferOptions options, std::optional<uint64_t> total_bytes)
-      : options_(std::move(options)), progress_{.total_bytes = total_bytes} {}
+  using SegmentFunction = std::function<Task<absl::Status>(FileRange)>;
 
-  template <typename T>
-  T WaitForResult(Future<T> future) const {
-    return rackfs::WaitForResult(std::move(future), options_.stop_token);
-  }
+  TransferState(const TransferContext& context, std::optional<uint64_t> total_bytes)
+      : context_(context), progress_{.total_bytes = total_bytes} {}
 
   // Reports progress. Returns an error if the transfer has been stopped or has failed.
   absl::Status RecordProgress(uint64_t byte_count, bool is_resumed = false);
 
-  // Calls `transfer_segment` for each segment, on several threads. Returns the first error.
-  absl::Status TransferSegments(const std::vector<FileRange>& segments,
-                                const std::function<absl::Status(FileRange)>& transfer_segment);
+  // Divides `ranges` of a file of `file_size` bytes into segments, for which concurrent workers
+  // call `transfer_segment`. Returns the first error.
+  Task<absl::Status> TransferRanges(std::vector<FileRange> ranges, uint64_t file_size,
+                                    SegmentFunction transfer_segment);
 
  private:
-  const TransferOptions options_;
+  Task<> RunWorker(SegmentFunction transfer_segment);
+  // Returns nullopt after the last segment, and after any error.
+  std::optional<FileRange> TakeSegment(const absl::Status& previous_status);
+
+  const TransferContext& context_;
   Mutex mutex_;
   TransferProgress progress_ ABSL_GUARDED_BY(mutex_);
+  // In descending order.
+  std::vector<FileRange> pending_segments_ ABSL_GUARDED_BY(mutex_);
   absl::Status status_ ABSL_GUARDED_BY(mutex_);
 };
 

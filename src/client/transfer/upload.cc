@@ -1,249 +1,219 @@
-// Client::UploadFile().
-
-#include <fcntl.h>
-#include <unistd.h>
+#include "client/transfer/upload.h"
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
+#include <utility>
+#include <vector>
 
 #include <absl/strings/escaping.h>
 #include <openssl/sha.h>
 
-#include "client/client_loop.h"
-#include "client/transfer/local_file.h"
-#include "client/transfer/path_transfers.h"
-#include "client/transfer/transfer_state.h"
 #include "client/write/file_stream_writer.h"
 #include "client/write/small_file_writer.h"
-#include "common/constants.h"
+#include "common/coverage_probe.h"
 
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kReadBytes = 1 * kMiB;
-// A smaller file is uploaded through one writer.
-constexpr uint64_t kMinParallelBytes = 64 * kMiB;
-
-constexpr Duration kDiscardTimeout = 5s;
-
 // The staging file of a resumable upload has this prefix in its key, and this attribute. The number
-// is the version of the format of both.
-constexpr const char* kStagingKeyPrefix = "rackfs-upload-1/";
+// is the version of the protocol: clients of different versions must not share a staging file.
+constexpr const char* kStagingKeyPrefix = "rackfs-upload-2/";
 constexpr const char* kFingerprintAttribute = "source-fingerprint";
 
-absl::Status MakeSourceChangedError(const LocalFile& source, std::string_view description) {
-  return WithReason(absl::AbortedError(absl::StrFormat("%s %s", source.GetName(), description)),
-                    ErrorReason::kFileChanged);
-}
+// Each pass after the first replaces the ranges that were lost during the previous one.
+constexpr int kMaxPassCount = 3;
 
-// Changes whenever the content does: unlike the modification time, the change time cannot be set.
-std::string GetFingerprint(const struct stat& attributes) {
-  return absl::StrFormat("size=%d inode=%d modified=%d changed=%d", attributes.st_size,
-                         attributes.st_ino, ToUnixTimeNs(attributes.st_mtim),
-                         ToUnixTimeNs(attributes.st_ctim));
-}
-
-std::string GetStagingKey(const std::string& local_path, const std::string& remote_path) {
-  std::array<char, HOST_NAME_MAX + 1> host_name = {};
-  gethostname(host_name.data(), HOST_NAME_MAX);
-  std::error_code ignored_error;
-  const std::string identity =
-      std::string(host_name.data()) + '\0' +
-      std::filesystem::weakly_canonical(local_path, ignored_error).string() + '\0' + remote_path;
+std::string GetStagingKey(const std::string& source_identity, const std::string& target_path) {
+  const std::string identity = source_identity + '\0' + target_path;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest = {};
   SHA256(reinterpret_cast<const unsigned char*>(identity.data()), identity.size(), digest.data());
   return kStagingKeyPrefix +
          absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
 }
 
-// The upload of what one descriptor supplies.
+// Whatever has happened to the staging file, the target is untouched.
+absl::Status DescribeUnpublishedError(const absl::Status& error) {
+  const bool is_interruption = GetReason(error) == ErrorReason::kOutcomeUnknown ||
+                               (absl::IsAborted(error) && GetReason(error) == ErrorReason::kNone);
+  return is_interruption ? MakeInterruptedUploadError(error) : error;
+}
+
+// False if the staged bytes are obsolete, or occupy the quota or space whose lack caused `error`.
+bool AllowsResumption(const absl::Status& error) {
+  const ErrorReason reason = GetReason(error);
+  return reason != ErrorReason::kFileChanged && reason != ErrorReason::kQuotaExceeded &&
+         reason != ErrorReason::kNoSpace;
+}
+
 class Upload {
  public:
-  // `source` must outlive the upload.
-  Upload(const LocalFile& source, const struct stat& attributes, const TransferOptions& options)
-      : source_(source),
-        attributes_(attributes),
-        start_offset_(std::max<off_t>(0, lseek(source.GetDescriptor(), 0, SEEK_CUR))),
-        size_(GetRemainingSize()),
-        state_(options, size_) {}
+  Upload(const TransferContext& context, UploadSource& source)
+      : context_(context), source_(source) {}
 
-  absl::StatusOr<FileInfo> WriteSequentially(const FileWriter& writer) {
-    source_.EnlargePipeBuffer();
-    RETURN_IF_ERROR(state_.RecordProgress(0));
-    RETURN_IF_ERROR(CopyRange({.length = size_.value_or(kToEndOfFile)}, writer));
-    RETURN_IF_ERROR(CheckSourceUnchanged());
-    return state_.WaitForResult(writer.Close());
+  Task<absl::StatusOr<FileInfo>> WriteInOneCall(PublishOptions target) {
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadSource(0, size_));
+    CO_RETURN_IF_ERROR(state_.RecordProgress(size_));
+    CO_RETURN_IF_ERROR(CheckSourceUnchanged());
+    co_return co_await executor_.StartOperation(
+        core_.WriteFile(std::move(target), std::move(data)));
+  }
+
+  Task<absl::StatusOr<FileInfo>> WriteSequentially(std::shared_ptr<StreamWriter> writer) {
+    CO_RETURN_IF_ERROR(state_.RecordProgress(0));
+    co_return co_await WriteRange({0, size_}, std::move(writer));
   }
 
   // `staging_key` is empty unless the upload is resumable.
-  absl::StatusOr<FileInfo> CreateFile(Client& client, PublishOptions target,
-                                      const std::string& staging_key) {
-    if (size_ && !target.modification_time_unix_ns) {
-      target.modification_time_unix_ns = ToUnixTimeNs(attributes_.st_mtim);
+  Task<absl::StatusOr<FileInfo>> WriteInSegments(PublishOptions target, std::string staging_key) {
+    const Attributes attributes = {{kFingerprintAttribute, description_.fingerprint}};
+    const absl::StatusOr<FileInfo> staging_file = co_await executor_.StartOperation(
+        core_.CreateStagingFile({target, staging_key, attributes}));
+    if (!staging_file.ok()) co_return DescribeUnpublishedError(staging_file.status());
+    absl::StatusOr<FileInfo> result;
+    if (staging_file->attributes == attributes) {
+      result = co_await FillAndPublish(staging_file->file_id, std::move(target));
+    } else {
+      RACKFS_COVERAGE_PROBE("upload.source_changed_before_resumption");
+      result = MakeSourceChangedError(
+          "has changed since its upload was interrupted; the partial upload is discarded, and the "
+          "next one starts over");
     }
-    if (size_ && *size_ <= kMaxSmallFileBytes && staging_key.empty()) {
-      return WriteInOneCall(client, std::move(target), *size_);
-    }
-    if (!size_ || (*size_ < kMinParallelBytes && staging_key.empty())) {
-      return WriteSequentially(client.CreateFile(std::move(target)));
-    }
-    const Attributes attributes = {{kFingerprintAttribute, GetFingerprint(attributes_)}};
-    absl::StatusOr<FileInfo> staging_file =
-        state_.WaitForResult(client.CreateStagingFile({target, staging_key, attributes}));
-    if (!staging_file.ok()) return DescribeUnpublishedError(staging_file.status());
-    absl::Status status =
-        staging_file->attributes == attributes
-            ? FillStagingFile(client, *staging_file)
-            : MakeSourceChangedError(source_,
-                                     "has changed since its upload was interrupted; the partial "
-                                     "upload is discarded, and the next one starts over");
-    // A staging file without a key is discarded when its session expires.
-    if (absl::IsNotFound(status)) status = MakeInterruptedUploadError(status);
-    absl::StatusOr<FileInfo> result =
-        status.ok()
-            ? state_.WaitForResult(client.PublishStagingFile(staging_file->file_id, *size_, target))
-            : DescribeUnpublishedError(status);
-    if (!result.ok() && (staging_key.empty() || GetReason(status) == ErrorReason::kFileChanged ||
-                         GetReason(status) == ErrorReason::kQuotaExceeded)) {
+    if (!result.ok() && (staging_key.empty() || !AllowsResumption(result.status()))) {
       // A staging file that this fails to discard expires.
-      client.DiscardStagingFiles({staging_file->file_id}).WaitFor(kDiscardTimeout);
+      co_await executor_.RunCleanup(core_.DiscardStagingFiles({staging_file->file_id}));
     }
-    return result;
+    co_return result;
   }
 
  private:
-  // A regular file without blocks and size can be one like those of /proc, which has content.
-  std::optional<uint64_t> GetRemainingSize() const {
-    if (!S_ISREG(attributes_.st_mode)) return std::nullopt;
-    char byte = 0;
-    if (attributes_.st_size == 0 && pread(source_.GetDescriptor(), &byte, 1, 0) != 0) {
-      return std::nullopt;
+  Task<absl::StatusOr<FileInfo>> FillAndPublish(FileId staging_id, PublishOptions target) {
+    const absl::StatusOr<uint64_t> version = co_await FillStagingFile(staging_id);
+    if (absl::IsNotFound(version.status())) {
+      RACKFS_COVERAGE_PROBE("upload.superseded");
+      co_return MakeInterruptedUploadError(version.status());
     }
-    return attributes_.st_size - std::min<uint64_t>(attributes_.st_size, start_offset_);
-  }
+    if (!version.ok()) co_return DescribeUnpublishedError(version.status());
+    // Every byte of that version, whichever upload has staged it, was read before this check.
+    CO_RETURN_IF_ERROR(CheckSourceUnchanged());
 
-  absl::StatusOr<FileInfo> WriteInOneCall(Client& client, PublishOptions target, uint64_t size) {
-    ASSIGN_OR_RETURN(Buffer data, ReadSource(0, size));
-    RETURN_IF_ERROR(state_.RecordProgress(size));
-    RETURN_IF_ERROR(CheckSourceUnchanged());
-    return state_.WaitForResult(client.WriteFile(std::move(target), std::move(data)));
-  }
-
-  // Returns fewer than `length` bytes only at the end of a source of unknown size.
-  absl::StatusOr<Buffer> ReadSource(uint64_t offset, uint64_t length) const {
-    if (!size_) return source_.ReadBytes(length, std::nullopt);
-    ASSIGN_OR_RETURN(Buffer data, source_.ReadBytes(length, start_offset_ + offset));
-    if (data.size() < length) return MakeSourceChangedError(source_, "shrank during the upload");
-    return data;
-  }
-
-  // Whatever has happened to the staging file, the target is untouched.
-  static absl::Status DescribeUnpublishedError(const absl::Status& error) {
-    const bool is_interruption = GetReason(error) == ErrorReason::kOutcomeUnknown ||
-                                 (absl::IsAborted(error) && GetReason(error) == ErrorReason::kNone);
-    if (!is_interruption) return error;
-    return MakeInterruptedUploadError(error);
-  }
-
-  absl::Status FillStagingFile(Client& client, const FileInfo& staging_file) {
-    const FileReference file = FileReference::FromId(staging_file.file_id);
-    std::vector<FileRange> missing_ranges;
-    uint64_t present_end = 0;
-    uint64_t present_bytes = 0;
-    while (present_end < staging_file.size) {
-      constexpr uint64_t kPageBytes = 16 * kGiB;
-      const uint64_t page_bytes = std::min(kPageBytes, staging_file.size - present_end);
-      ASSIGN_OR_RETURN(const FileLayout layout,
-                       state_.WaitForResult(client.LocateFile(file, {present_end, page_bytes})));
-      for (const ExtentInfo& extent : layout.extents) {
-        if (extent.chunk_id == 0) {
-          missing_ranges.push_back({extent.file_offset, extent.length});
-        } else {
-          present_bytes += extent.length;
-        }
+    // At feature level 1, an earlier upload still has the id of the staging file. A concatenation
+    // checks the version, and gives the published file another id.
+    const FileReference staging_file = FileReference::FromId(staging_id);
+    absl::StatusOr<FileInfo> file = co_await executor_.StartOperation(
+        core_.Concatenate({{staging_file, {0, size_}, *version}}, std::move(target), {staging_id}));
+    if (absl::IsNotFound(file.status()) || GetReason(file.status()) == ErrorReason::kFileChanged) {
+      // The error concerns either the target or the staging file.
+      const auto current = co_await executor_.StartOperation(core_.GetFileInfo(staging_file));
+      if (!current.ok() || current->version != *version) {
+        co_return MakeInterruptedUploadError(file.status());
       }
-      present_end += page_bytes;
     }
-    missing_ranges.push_back({present_end, *size_ - std::min(*size_, present_end)});
-    RETURN_IF_ERROR(state_.RecordProgress(present_bytes, /*is_resumed=*/true));
-    RETURN_IF_ERROR(state_.TransferSegments(
-        DivideIntoSegments(missing_ranges, *size_), [&](FileRange segment) -> absl::Status {
-          const FileWriter writer = client.OpenWriterAt(file, segment.offset);
-          RETURN_IF_ERROR(CopyRange(segment, writer));
-          RETURN_IF_ERROR(state_.WaitForResult(writer.Close()).status());
-          return CheckSourceUnchanged();
-        }));
-    return CheckSourceUnchanged();
+    co_return file;
   }
 
-  // Reads each buffer while the writer takes the previous one.
-  absl::Status CopyRange(FileRange range, const FileWriter& writer) {
-    std::optional<Future<absl::Status>> pending_write;
+  // Returns a version of the staging file in which no range is missing.
+  Task<absl::StatusOr<uint64_t>> FillStagingFile(FileId file_id) {
+    for (int pass_count = 0;; ++pass_count) {
+      CO_ASSIGN_OR_RETURN(FileGaps gaps,
+                          co_await executor_.StartOperation(core_.FindFileGaps(file_id)));
+      std::vector<FileRange> ranges = std::move(gaps.holes);
+      ranges.insert(ranges.end(), gaps.lost_ranges.begin(), gaps.lost_ranges.end());
+      if (gaps.file.size < size_) ranges.push_back({gaps.file.size, size_ - gaps.file.size});
+      if (pass_count == 0) {
+        uint64_t present_bytes = size_;
+        for (const FileRange& range : ranges) present_bytes -= range.length;
+        if (present_bytes > 0) RACKFS_COVERAGE_PROBE("upload.resumed");
+        CO_RETURN_IF_ERROR(state_.RecordProgress(present_bytes, /*is_resumed=*/true));
+      }
+      if (ranges.empty()) co_return gaps.file.version;
+      if (pass_count == kMaxPassCount) {
+        co_return absl::AbortedError(absl::StrFormat(
+            "staged data keeps being lost: pass_count=%d offset=%d", pass_count, ranges[0].offset));
+      }
+      const auto write_segment = [&](FileRange segment) { return WriteSegment(file_id, segment); };
+      CO_RETURN_IF_ERROR(co_await state_.TransferRanges(std::move(ranges), size_, write_segment));
+    }
+  }
+
+  Task<absl::Status> WriteSegment(FileId file_id, FileRange segment) {
+    const auto writer =
+        executor_.BindToRuntime(core_.OpenWriterAt(FileReference::FromId(file_id), segment.offset));
+    co_return (co_await WriteRange(segment, writer)).status();
+  }
+
+  // Reads each buffer while the writer takes the previous one, and closes the writer.
+  Task<absl::StatusOr<FileInfo>> WriteRange(FileRange range, std::shared_ptr<StreamWriter> writer) {
+    std::optional<Task<absl::Status>> pending_write;
     for (uint64_t offset = 0; offset < range.length;) {
-      const uint64_t length = std::min(kReadBytes, range.length - offset);
-      ASSIGN_OR_RETURN(const Buffer data, ReadSource(range.offset + offset, length));
-      if (pending_write) RETURN_IF_ERROR(state_.WaitForResult(*std::move(pending_write)));
-      pending_write = writer.Write(data);
-      RETURN_IF_ERROR(state_.RecordProgress(data.size()));
+      const uint64_t length = std::min(context_.tuning.buffer_bytes, range.length - offset);
+      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(range.offset + offset, length));
+      if (pending_write) CO_RETURN_IF_ERROR(co_await *pending_write);
+      pending_write = executor_.StartOperation(writer->Write(data), writer);
+      CO_RETURN_IF_ERROR(state_.RecordProgress(data.size()));
       if (data.size() < length) break;
       offset += length;
     }
-    // The next call of the writer returns the error of the last write.
-    return absl::OkStatus();
+    CO_RETURN_IF_ERROR(CheckSourceUnchanged());
+    // Also returns the error of the last write.
+    co_return co_await executor_.StartOperation(writer->Close({}), writer);
+  }
+
+  // Returns fewer than `length` bytes only at the end of a source of unknown size.
+  Task<absl::StatusOr<Buffer>> ReadSource(uint64_t offset, uint64_t length) {
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await source_.ReadBytes(offset, length));
+    if (description_.size && data.size() < length) {
+      co_return MakeSourceChangedError("shrank during the upload");
+    }
+    co_return data;
   }
 
   absl::Status CheckSourceUnchanged() const {
-    if (!size_) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const struct stat attributes, source_.GetAttributes());
-    if (GetFingerprint(attributes) == GetFingerprint(attributes_)) return absl::OkStatus();
-    return MakeSourceChangedError(source_, "changed during the upload");
+    if (!description_.size) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const std::string fingerprint, source_.GetFingerprint());
+    if (fingerprint == description_.fingerprint) return absl::OkStatus();
+    RACKFS_COVERAGE_PROBE("upload.source_changed");
+    return MakeSourceChangedError("changed during the upload");
   }
 
-  const LocalFile& source_;
-  const struct stat attributes_;
-  const uint64_t start_offset_;
-  // Unknown unless the source is a regular file.
-  const std::optional<uint64_t> size_;
-  TransferState state_;
+  absl::Status MakeSourceChangedError(std::string_view change) const {
+    return WithReason(absl::AbortedError(absl::StrFormat("%s %s", description_.name, change)),
+                      ErrorReason::kFileChanged);
+  }
+
+  const TransferContext& context_;
+  UploadSource& source_;
+  TransferExecutor& executor_ = context_.executor;
+  ClientCore& core_ = executor_.GetCore();
+  const UploadSource::Description description_ = source_.GetDescription();
+  const uint64_t size_ = description_.size.value_or(kToEndOfFile);
+  TransferState state_{context_, description_.size};
 };
 
 }  // namespace
 
-absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
-                                        const PublishOptions& target,
-                                        const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenLocalFile(local_path, O_RDONLY));
-  const LocalFile source(descriptor.GetValue(), local_path, options.stop_token);
-  ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
-  const bool is_resumable = std::cmp_greater_equal(attributes.st_size, options.min_resumable_bytes);
-  return Upload(source, attributes, options)
-      .CreateFile(client, target, is_resumable ? GetStagingKey(local_path, target.path) : "");
+Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSource& source,
+                                               PublishOptions target, std::string source_identity) {
+  Upload upload(context, source);
+  if (const std::optional<uint64_t> size = source.GetDescription().size) {
+    if (!source_identity.empty() && *size >= context.options.min_resumable_bytes) {
+      co_return co_await upload.WriteInSegments(target,
+                                                GetStagingKey(source_identity, target.path));
+    }
+    if (*size <= kMaxSmallFileBytes) co_return co_await upload.WriteInOneCall(std::move(target));
+    if (*size >= context.tuning.min_parallel_bytes) {
+      RACKFS_COVERAGE_PROBE("upload.parallel_without_key");
+      co_return co_await upload.WriteInSegments(std::move(target), /*staging_key=*/"");
+    }
+  }
+  TransferExecutor& executor = context.executor;
+  co_return co_await upload.WriteSequentially(
+      executor.BindToRuntime(executor.GetCore().CreateFile(std::move(target))));
 }
 
-Future<absl::StatusOr<FileInfo>> Client::UploadFile(std::string local_path, PublishOptions target,
-                                                    TransferOptions options) {
-  return loop_->StartTransfer([=](Client& client) -> absl::StatusOr<FileInfo> {
-    return UploadFromPath(client, local_path, target, options);
-  });
-}
-
-Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, PublishOptions target,
-                                                    TransferOptions options) {
-  return loop_->StartTransfer([=](Client& client) -> absl::StatusOr<FileInfo> {
-    const LocalFile source = LocalFile::FromDescriptor(descriptor, options.stop_token);
-    ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
-    return Upload(source, attributes, options).CreateFile(client, target, /*staging_key=*/"");
-  });
-}
-
-Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, FileWriter writer,
-                                                    TransferOptions options) {
-  return loop_->StartTransfer([=](Client& /*client*/) -> absl::StatusOr<FileInfo> {
-    const LocalFile source = LocalFile::FromDescriptor(descriptor, options.stop_token);
-    ASSIGN_OR_RETURN(const struct stat attributes, source.GetAttributes());
-    return Upload(source, attributes, options).WriteSequentially(writer);
-  });
+Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSource& source,
+                                              std::shared_ptr<StreamWriter> writer) {
+  Upload upload(context, source);
+  co_return co_await upload.WriteSequentially(std::move(writer));
 }
 
 }  // namespace rackfs

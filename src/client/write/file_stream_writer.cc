@@ -139,6 +139,10 @@ class FileStreamWriter : public StreamWriter,
                           co_await pipeline_->CommitPrefix(std::move(commit), written_bytes_));
       co_return DecodeFileInfo(result.response.file());
     }
+    if (const absl::Status status = co_await CheckNoStagedRangeIsLost(context_, {file_.file_id});
+        !status.ok()) {
+      co_return absl::IsDataLoss(status) ? MakeInterruptedUploadError(status) : status;
+    }
     proto::MutationRequest request;
     proto::PublishStagingFile& publication = *request.mutable_publish_staging_file();
     publication.set_file_id(file_.file_id);

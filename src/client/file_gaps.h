@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+#include "proto/master.pb.h"
+#include "rackfs/types.h"
+#include "runtime/task.h"
+
+// Finds the ranges of a file that, as far as the masters know, have no stored data.
+
+namespace rackfs {
+
+struct ClientContext;
+
+struct FileGaps {
+  // As of the start of the search.
+  FileInfo file;
+  std::vector<FileRange> holes;
+  std::vector<FileRange> lost_ranges;
+};
+
+// True if every replica is damaged, missing, or on a failed disk or dead server. `extent` must have
+// been looked up with replica details.
+bool IsExtentLost(const proto::LocatedExtent& extent);
+
+// Merges `range` into the last of `ranges` if they are adjacent.
+void AppendRange(FileRange range, std::vector<FileRange>& ranges);
+
+Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id);
+
+// Precedes a publication. Returns DataLoss if one of the files has a lost range. Ignores the ids
+// that do not exist, which the publication reports.
+Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<FileId> file_ids);
+
+}  // namespace rackfs
