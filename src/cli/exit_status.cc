@@ -24,9 +24,11 @@ std::string_view FindCorrectiveAction(const absl::Status& status) {
     case ErrorReason::kRetentionLocked:
       return "`rackfs stat` shows when the lock ends";
     case ErrorReason::kQuotaExceeded:
-      return "remove files and run `rackfs trash purge`, or raise it with `rackfs team quota`";
+      return "remove files and run `rackfs trash purge`, abort what `rackfs uploads list` shows, "
+             "or raise it with `rackfs team quota`";
     case ErrorReason::kNoSpace:
-      return "run `rackfs trash purge` or add chunkservers";
+      return "run `rackfs trash purge`, abort what `rackfs uploads list` shows, or add "
+             "chunkservers";
     default:
       break;
   }

@@ -36,6 +36,7 @@ void AddCommands(Command& root) {
   AddListingCommands(root);
   AddNamespaceCommands(root);
   AddTrashCommands(root);
+  AddUploadCommands(root);
   AddInspectionCommands(root);
 
   root.BeginSection("Administration");

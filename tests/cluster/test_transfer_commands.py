@@ -137,8 +137,59 @@ def test_repeated_tree_copy_skips_identical_files_only(shared_cluster, directory
 def test_tree_upload_reports_entries_that_it_cannot_copy(shared_cluster, directory, tree):
     (tree / "dangling").symlink_to("missing")
 
-    assert "dangling" in shared_cluster.get_error("put", "-r", tree, directory)
+    assert "dangling" in shared_cluster.get_error("put", "-r", "--dereference", tree, directory)
     assert shared_cluster.get_report("du", directory)["file_count"] == 30
+    os.mkfifo(tree / "pipe")
+    assert "pipe" in shared_cluster.get_error("put", "-r", tree, directory)
+
+
+def test_tree_copy_preserves_symbolic_links_and_modes(shared_cluster, directory, tree, tmp_path):
+    modes = {".": 0o750, "empty": 0o500, "private": 0o600, "script": 0o775}
+    links = {"latest": "private", "dangling": "missing", "to_directory": "empty"}
+    for name, mode in modes.items():
+        (tree / name).touch()
+        (tree / name).chmod(mode)
+    for name, target in links.items():
+        (tree / name).symlink_to(target)
+    copy = tmp_path / "copy"
+
+    for _ in range(2):
+        shared_cluster.run_command("put", "-r", tree, directory)
+        shared_cluster.run_command("get", "-r", f"{directory}/tree/.", copy)
+
+    assert {name: (copy / name).stat().st_mode & 0o7777 for name in modes} == modes
+    assert {name: os.readlink(copy / name) for name in links} == links
+    assert "symbolic link" in shared_cluster.get_error("cat", f"{directory}/tree/latest")
+    (copy / "latest").unlink()
+    (copy / "latest").touch()
+    assert "latest" in shared_cluster.get_error("get", "-r", f"{directory}/tree/.", copy)
+
+
+def test_tree_download_does_not_write_through_symbolic_link(shared_cluster, directory, tree):
+    shared_cluster.run_command("put", "--parents", "-", f"{directory}/link/file", stdin=b"x")
+    (tree / "link").symlink_to("empty")
+
+    assert "symbolic link" in shared_cluster.get_error("get", "-r", f"{directory}/.", tree)
+    assert list((tree / "empty").iterdir()) == []
+
+
+def test_unfinished_upload_is_listed_and_can_be_aborted(shared_cluster, directory):
+    def list_targets():
+        return [entry["path"] for entry in shared_cluster.get_report("uploads", "list", directory)
+                if entry["size"] > 0]
+
+    path = f"{directory}/file"
+    upload = shared_cluster.start_command("put", "-", path, stdin=subprocess.PIPE)
+    upload.stdin.write(CONTENT)
+    wait_until(lambda: list_targets() == [path])
+
+    assert "no unfinished upload" in shared_cluster.get_error("uploads", "abort", directory)
+    shared_cluster.run_command("uploads", "abort", "-r", directory)
+
+    assert list_targets() == []
+    upload.communicate()
+    assert upload.returncode != 0
+    assert shared_cluster.list_names(directory) == []
 
 
 def test_progress_appears_only_on_terminal(shared_cluster, directory):

@@ -16,6 +16,8 @@ void AddListingCommands(Command& root);
 void AddNamespaceCommands(Command& root);
 // rm, undelete, trash
 void AddTrashCommands(Command& root);
+// uploads list, abort
+void AddUploadCommands(Command& root);
 // checksum, locate
 void AddInspectionCommands(Command& root);
 void AddFsckCommand(Command& root);

@@ -10,6 +10,7 @@
 #include "cli/commands/tree_transfer.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
+#include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
@@ -51,12 +52,18 @@ absl::Status UploadSingleFile(Client& client, const std::string& local,
   ProgressBar progress_bar;
   TransferOptions options = progress_bar.MakeTransferOptions();
   if (local == "-") return client.UploadFile(STDIN_FILENO, target, options).Get().status();
-  if (fs::is_regular_file(local)) options.stop_token = InterceptTerminationSignals();
-  return client.UploadFile(local, target, options).Get().status();
+  const bool is_regular = fs::is_regular_file(local);
+  const bool is_resumable = is_regular && fs::file_size(local) >= options.min_resumable_bytes;
+  if (is_regular) options.stop_token = InterceptTerminationSignals();
+  absl::Status status = client.UploadFile(local, target, options).Get().status();
+  if (!is_resumable || !(IsRetryable(status) || absl::IsCancelled(status))) return status;
+  return AddHint(status, absl::StrFormat("the same command resumes a partial upload, and `rackfs "
+                                         "uploads abort %s` frees its space",
+                                         QuoteShellWord(target.path)));
 }
 
 absl::Status RunPut(Client& client, const std::string& local, const std::string& path,
-                    const CopyFlags& flags, bool create_parents) {
+                    const CopyFlags& flags, bool create_parents, bool dereference) {
   if (local != "-" && access(local.c_str(), R_OK) != 0) {
     return MakeLocalError("cannot read local file", local);
   }
@@ -69,6 +76,7 @@ absl::Status RunPut(Client& client, const std::string& local, const std::string&
     if (!flags.is_recursive) return MakeRecursionError(local);
     TreeTransfer transfer = flags.MakeTreeTransfer(local, destination);
     transfer.create_parents = create_parents;
+    transfer.dereference = dereference;
     status = UploadTree(client, transfer);
   } else {
     status = UploadSingleFile(client, local, {destination, flags.overwrite, create_parents});
@@ -107,7 +115,7 @@ absl::Status RunGet(Client& client, const std::string& source, const std::string
   ASSIGN_OR_RETURN(const FileInfo file, client.GetFileInfo(path).Get());
   if (!file.is_directory) return DownloadSingleFile(client, path, destination, flags.overwrite);
   if (!flags.is_recursive) return MakeRecursionError(path);
-  return DownloadTree(client, flags.MakeTreeTransfer(destination, path), file.size);
+  return DownloadTree(client, flags.MakeTreeTransfer(destination, path), file);
 }
 
 void AddPutCommand(Command& root) {
@@ -116,8 +124,10 @@ void AddPutCommand(Command& root) {
   const auto& path = command.AddArgument("PATH", "New file, or the directory to store it in");
   const CopyFlags flags(command);
   const auto& create_parents = command.AddFlag("-p,--parents", "Create missing directories");
+  const auto& dereference =
+      command.AddFlag("-L,--dereference", "With -r, store the files that symbolic links name");
   SetClientAction(command, [&, flags](Client& client) {
-    return RunPut(client, local, path, flags, create_parents);
+    return RunPut(client, local, path, flags, create_parents, dereference);
   });
 }
 
