@@ -82,13 +82,8 @@ Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
 
 Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<ServedDisk> disk, std::move(load_result));
-  if (const auto original = server.FindDisk(disk->id); original.ok()) {
-    const std::string path = disk->path;
-    spdlog::warn("disk {} is a copy of {} and gets a new disk id", path, (*original)->path);
-    CO_RETURN_IF_ERROR(
-        (co_await FormatDisk(server.runtime, *disk->disk, server.options.cluster_id)).status());
-    disk.reset();
-    CO_ASSIGN_OR_RETURN(disk, co_await LoadDisk(server, path));
+  if (server.FindDisk(disk->id).ok()) {
+    CO_RETURN_IF_ERROR(co_await disk->RenewId(server.options.cluster_id));
   }
   CO_RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
   server.disks.push_back(std::move(disk));

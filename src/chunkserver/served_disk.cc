@@ -1,7 +1,11 @@
 #include "chunkserver/served_disk.h"
 
 #include <algorithm>
+#include <utility>
 
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/disk/disk_identity.h"
 #include "chunkserver/server_context.h"
 
 namespace rackfs {
@@ -54,6 +58,20 @@ Task<absl::Status> ServedDisk::LoadState() {
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
   CO_RETURN_IF_ERROR(co_await store.LoadInventory());
   co_await monitor.RefreshSpace();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ServedDisk::RenewId(std::string cluster_id) {
+  if (std::exchange(is_renewing_id, true)) {
+    co_return absl::UnavailableError("the disk id is being replaced: path=" + path);
+  }
+  const auto identity = co_await FormatDisk(device.GetRuntime(), *disk, std::move(cluster_id));
+  is_renewing_id = false;
+  CO_RETURN_IF_ERROR(identity.status());
+  spdlog::warn("disk {} is a copy of another one: old_disk_id={:016x} new_disk_id={:016x}", path,
+               id, identity->disk_id());
+  id = identity->disk_id();
+  store.SetDiskId(id);
   co_return absl::OkStatus();
 }
 

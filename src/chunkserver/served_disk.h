@@ -27,6 +27,9 @@ struct ServedDisk {
   // Reads the fence and the inventory. The fence of the server is not changed.
   Task<absl::Status> LoadState();
 
+  // Durably replaces the id of a disk that is a copy of another one.
+  Task<absl::Status> RenewId(std::string cluster_id);
+
   // Spawns the health checks and the retries of failed removals, which need the disk to stay alive.
   void StartBackgroundTasks();
 
@@ -41,7 +44,8 @@ struct ServedDisk {
   // Waits until a repair may read or write `bytes` within the background cap of the disk.
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
 
-  const DiskId id;
+  // Changed only by RenewId().
+  DiskId id;
   const std::string path;
   // In bytes per second.
   const uint64_t bandwidth;
@@ -57,6 +61,7 @@ struct ServedDisk {
   FenceFile fence_file;
   DiskMonitor monitor;
   ReplicaStore store;
+  bool is_renewing_id = false;
 };
 
 }  // namespace rackfs

@@ -37,5 +37,7 @@ inline constexpr Method<proto::CollectFindingsRequest, proto::CollectFindingsRes
     kCollectFindingsMethod{317, "CollectFindings", MethodAccess::kServer};
 inline constexpr Method<proto::AssembleReplicaRequest, proto::AssembleReplicaResponse>
     kAssembleReplicaMethod{318, "AssembleReplica", MethodAccess::kServer};
+inline constexpr Method<proto::RenewDiskIdRequest, google::protobuf::Empty> kRenewDiskIdMethod{
+    319, "RenewDiskId", MethodAccess::kServer};
 
 }  // namespace rackfs

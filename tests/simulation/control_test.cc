@@ -338,22 +338,26 @@ TEST_F(ControlTest, EmptyMastersFreezeAndCannotAcceptTheOtherHistory) {
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
 }
 
-TEST_F(ControlTest, ClonedDiskIsRefusedAndTheReplicasOfItsServerAreReplaced) {
+TEST_F(ControlTest, ClonedDiskCountsOnceAndTheReplicasOfItsServerAreReplaced) {
   StartCluster(16);
   ServerNode& node = cluster_->GetNode("chunkserver0-0");
   CutPower({&node});
   node.disks.front()->RestoreImage(cluster_->GetNode("chunkserver1-0").disks.front()->SaveImage());
   cluster_->StartNode(node);
-  const std::set<std::string> cloned_replicas = ListReplicas({&node});
   GetWorld().RunFor(5s);
   EXPECT_TRUE(WaitForRepair(0));
   GetWorld().RunFor(1min);
   EXPECT_EQ(FetchStatus().chunkservers().live(), 10);
-  EXPECT_EQ(ListReplicas({&node}), cloned_replicas);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 16 * kReplicaCount);
   ExpectFullRedundancy();
 }
 
-TEST_F(ControlTest, SecondServerWithTheSameNameIsRefusedWithoutFlapping) {
+// The parameter is the address that the second server announces.
+class ClonedServerTest : public ControlTest, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, ClonedServerTest,
+                         ::testing::Values("clone:7000", "chunkserver0-0:7000"));
+
+TEST_P(ClonedServerTest, SecondServerWithTheSameNameIsRefusedWithoutFlapping) {
   StartCluster(8);
   const auto get_registration_index = [&] {
     const ServerTable& servers =
@@ -366,7 +370,8 @@ TEST_F(ControlTest, SecondServerWithTheSameNameIsRefusedWithoutFlapping) {
   ChunkserverOptions options = {.name = "chunkserver0-0",
                                 .rack = "rack0",
                                 .host = "clone",
-                                .address = "clone:7000",
+                                .address = GetParam(),
+                                .listen_address = "clone:7000",
                                 .cluster_id = "simulation",
                                 .disk_directories = {"/disk0"},
                                 .format_empty_disks = true};
@@ -378,7 +383,6 @@ TEST_F(ControlTest, SecondServerWithTheSameNameIsRefusedWithoutFlapping) {
                                            *ClusterKeys::Create({std::string(32, 'k')}), options);
   ASSERT_OK(GetWorld().RunTask(process, clone.Start()));
 
-  GetWorld().RunFor(1s);
   EXPECT_FALSE(
       WaitForStatus([](const auto& status) { return status.chunkservers().live() != 10; }));
   EXPECT_EQ(get_registration_index(), registration_index);

@@ -53,4 +53,10 @@ std::string DamageRandomFile(SimulatedDisk& disk, SeededRandom& random) {
   }
 }
 
+void ExchangeDisks(SimulatedDisk& first, SimulatedDisk& second) {
+  const SimulatedDisk::Image first_image = first.SaveImage();
+  first.RestoreImage(second.SaveImage());
+  second.RestoreImage(first_image);
+}
+
 }  // namespace rackfs

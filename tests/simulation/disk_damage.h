@@ -11,4 +11,7 @@ namespace rackfs {
 // description, which is empty if the disk has no such file.
 std::string DamageRandomFile(SimulatedDisk& disk, SeededRandom& random);
 
+// Swaps the synced contents of two disks, which no live process may have open.
+void ExchangeDisks(SimulatedDisk& first, SimulatedDisk& second);
+
 }  // namespace rackfs

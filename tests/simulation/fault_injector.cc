@@ -101,6 +101,8 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     LoseRack();
   } else if (kind == kReplaceMaster) {
     operator_.process->GetRuntime().Spawn(ReplaceMaster(duration_));
+  } else if (kind >= kMakeDiskReadOnly && kind <= kCopyReplicas) {
+    InjectSalvageFault(kind, node);
   } else if (burst_count_++ < kMaxBurstCount) {
     spdlog::info("fault: overload");
     for (size_t index = 0; index < clients_.size(); ++index) start_burst_(index);
@@ -244,6 +246,41 @@ void FaultInjector::DestroyData(FaultKind kind) {
   }
   record_.damaged_servers.insert(node.GetName());
   spdlog::info("fault: stored data: name={} disk={} {}", node.GetName(), disk_index, description);
+}
+
+void FaultInjector::InjectSalvageFault(FaultKind kind, ServerNode& other_node) {
+  const auto choose_chunkserver = [this]() -> ServerNode& {
+    return *damageable_nodes_[random_.GetBelow(damageable_nodes_.size() - 1)];
+  };
+  ServerNode& node = choose_chunkserver();
+  ServerNode& source_node =
+      kind == kCopyReplicas && !other_node.is_master ? other_node : choose_chunkserver();
+  SimulatedDisk& disk = *random_.ChooseElement(node.disks);
+  SimulatedDisk& source_disk = *random_.ChooseElement(source_node.disks);
+  if (kind == kMakeDiskReadOnly) {
+    spdlog::info("fault: read-only disk: name={} seconds={}", node.GetName(), ToSeconds(duration_));
+    disk.GetConditions().is_read_only = true;
+    ScheduleRecovery([&disk] { disk.GetConditions().is_read_only = false; });
+    return;
+  }
+  StopServer(node, /*cut_power=*/true);
+  record_.damaged_servers.insert(node.GetName());
+  if (kind == kFlipIdentityBit) {
+    spdlog::info("fault: flipped identity bit: name={}", node.GetName());
+    // A wiped disk has no identity file.
+    disk.FlipBit("identity", random_.GetBelow(disk.ReadFile("identity").value_or("").size() + 1))
+        .IgnoreError();
+  } else if (kind == kExchangeDisks) {
+    spdlog::info("fault: exchanged disks: names={},{}", node.GetName(), source_node.GetName());
+    StopServer(source_node, /*cut_power=*/true);
+    record_.damaged_servers.insert(source_node.GetName());
+    ExchangeDisks(disk, source_disk);
+  } else {
+    spdlog::info("fault: copied disk: name={} source={} has_identity={}", node.GetName(),
+                 source_node.GetName(), kind == kCloneDisk);
+    disk.RestoreImage(source_disk.SaveImage());
+    if (kind == kCopyReplicas) disk.RemoveFile("identity").IgnoreError();
+  }
 }
 
 void FaultInjector::RollBackAcceptor() {

@@ -43,6 +43,14 @@ enum class FaultKind {
   kReplaceMaster,
   // Every client starts a burst of concurrent operations.
   kOverload,
+  // These affect the chunkservers of the rack in which kDamageFile does.
+  kMakeDiskReadOnly,
+  kFlipIdentityBit,
+  kExchangeDisks,
+  // Overwrites a disk with another one of its rack.
+  kCloneDisk,
+  // Overwrites a disk with one of any rack, except for the identity file.
+  kCopyReplicas,
 };
 
 struct FaultOptions {
@@ -79,6 +87,7 @@ class FaultInjector {
   void InjectDiskFault(FaultKind kind, ServerNode& node);
   void InjectClientFault(FaultKind kind);
   void DestroyData(FaultKind kind);
+  void InjectSalvageFault(FaultKind kind, ServerNode& other_node);
   void RollBackAcceptor();
   void LoseRack();
   Task<> ReplaceMaster(Duration shutdown_delay);

@@ -53,6 +53,16 @@ void AddOverload(SeededRandom& random, Scenario& scenario) {
   scenario.cluster.chunkserver.memory_limit_bytes = random.ChooseValue({16, 64}) * kMiB;
 }
 
+void AddSalvageFaults(SeededRandom& random, Scenario& scenario) {
+  using enum FaultKind;
+  for (const FaultKind kind :
+       {kMakeDiskReadOnly, kFlipIdentityBit, kExchangeDisks, kCloneDisk, kCopyReplicas}) {
+    if (random.DrawBernoulli(0.6)) scenario.faults.kinds.push_back(kind);
+  }
+  // Dead servers then return after their replicas have been trimmed.
+  scenario.cluster.master.control.dead_replica_retention = random.GetDuration(0s, 5s);
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -74,6 +84,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.cluster.master.compaction_interval = random.ChooseValue<Duration>({50ms, 300ms, 2s});
   if (random.DrawBernoulli(0.3)) scenario.faults.kinds.push_back(FaultKind::kReplaceMaster);
   if (random.DrawBernoulli(0.2)) AddOverload(random, scenario);
+  if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
   return scenario;
 }
 

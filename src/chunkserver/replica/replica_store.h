@@ -31,6 +31,8 @@ class ReplicaStore {
   ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
                ReplicaCacheLimits cache_limits);
 
+  void SetDiskId(DiskId disk_id) { disk_id_ = disk_id; }
+
   // Builds the inventory from the directory. Replicas found unsealed are readable but not writable.
   Task<absl::Status> LoadInventory();
 
@@ -103,7 +105,7 @@ class ReplicaStore {
 
   Device& device_;
   Runtime& runtime_;
-  const DiskId disk_id_;
+  DiskId disk_id_;
   FindingQueue& findings_;
   absl::btree_map<ChunkId, InventoryEntry> inventory_;
   uint64_t last_generation_ = 0;

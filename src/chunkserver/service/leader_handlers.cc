@@ -143,6 +143,16 @@ Reply<proto::GetRegistrationResponse> GetRegistration(
   co_return Message{std::move(response)};
 }
 
+Reply<google::protobuf::Empty> RenewDiskId(ServerContext& server, RequestContext /*context*/,
+                                           Message<proto::RenewDiskIdRequest> request) {
+  if (request.header.boot_id() != server.boot_id) {
+    co_return absl::AbortedError("the request is for another boot: server=" + server.options.name);
+  }
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.header.disk_id()));
+  CO_RETURN_IF_ERROR(co_await disk->RenewId(server.options.cluster_id));
+  co_return Message<google::protobuf::Empty>();
+}
+
 Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestContext /*context*/,
                                                 Message<proto::ListReplicasRequest> request) {
   const proto::ListReplicasRequest& header = request.header;
@@ -286,6 +296,7 @@ auto WithReplyMargin(ServerContext& server, auto handler) {
 void RegisterLeaderHandlers(ServerContext& server, RpcServer& rpc_server) {
   const auto bind_server = [&](auto handler) { return std::bind_front(handler, std::ref(server)); };
   rpc_server.RegisterHandler(kGetRegistrationMethod, bind_server(GetRegistration));
+  rpc_server.RegisterHandler(kRenewDiskIdMethod, bind_server(RenewDiskId));
   rpc_server.RegisterHandler(kListReplicasMethod, bind_server(ListReplicas));
   rpc_server.RegisterHandler(kCollectFindingsMethod, bind_server(CollectFindings));
   rpc_server.RegisterHandler(kAssembleReplicaMethod, WithReplyMargin(server, AssembleReplica));

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/coverage_probe.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -124,6 +125,7 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
     examinations_.erase(boot);
   } else {
     RecordRefusal(boot, /*is_clone=*/false, std::string(refusal.message()));
+    context_.Spawn(RenewClonedDisks(registration));
   }
   const std::optional<ServerIndex> server_index = context_.GetServers().FindServer(name);
   // A known server is registered even without disks, which releases its previous ones.
@@ -150,6 +152,32 @@ absl::Status ServerRegistrar::RemoveRefusedDisks(proto::RegisterServer& command)
     refusal.Update(status);
   }
   return refusal;
+}
+
+Task<> ServerRegistrar::RenewClonedDisks(proto::GetRegistrationResponse registration) {
+  for (const proto::DiskRegistration& disk : registration.disks()) {
+    if (!context_.IsActive()) co_return;
+    const std::optional<DiskIndex> index = context_.GetServers().FindDisk(disk.disk_id());
+    if (!index || !context_.CheckCallable(*index).ok() ||
+        context_.GetCatalog().GetDisk(*index).condition != DiskCondition::kHealthy) {
+      continue;
+    }
+    const auto owner = co_await FetchRegistration(
+        context_.GetServers().GetServerOfDisk(*index).address, std::nullopt);
+    if (!owner.ok() || owner->name() == registration.name() ||
+        std::ranges::count(owner->disks(), disk.disk_id(), &proto::DiskRegistration::disk_id) ==
+            0) {
+      continue;
+    }
+    RACKFS_COVERAGE_PROBE("registrar.cloned_disk_renewed");
+    proto::RenewDiskIdRequest request;
+    request.set_boot_id(registration.boot_id());
+    request.set_disk_id(disk.disk_id());
+    // The next examination repeats a failed request.
+    (co_await context_.CallAddress(kRenewDiskIdMethod, registration.address(), request,
+                                   kRegistrationTimeout))
+        .IgnoreError();
+  }
 }
 
 bool ServerRegistrar::IsOtherBootReachable(const proto::Heartbeat& heartbeat) const {

@@ -70,6 +70,9 @@ class ServerRegistrar {
 
   // Returns the error of a removed disk, if there is one.
   absl::Status RemoveRefusedDisks(proto::RegisterServer& command) const;
+
+  // Gives a new id to each disk of `registration` whose original another server still serves.
+  Task<> RenewClonedDisks(proto::GetRegistrationResponse registration);
   bool IsOtherBootReachable(const proto::Heartbeat& heartbeat) const;
   void RecordRefusal(const Boot& boot, bool is_clone, const std::string& cause);
 
