@@ -39,7 +39,7 @@ class RackfsSystem(StorageSystem):
                            check=True)
         self.cluster.start_processes()
         self.team_configs = [
-            self.cluster.run_command("team", "create", f"team{index}", "--client-config=-").decode()
+            self.cluster.run_command("team", "add", f"team{index}", "--client-config=-").decode()
             for index in range(TEAM_COUNT)]
 
     def list_client_configs(self, host: Host) -> list[Path]:
