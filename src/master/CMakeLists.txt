@@ -1,1 +1,3 @@
-rackfs_add_module(master DEPENDS rackfs_control rackfs_metadata rackfs_paxos rackfs_protocol)
+rackfs_add_module(master
+  SUBDIRECTORIES delegation
+  DEPENDS rackfs_control rackfs_metadata rackfs_paxos rackfs_protocol)

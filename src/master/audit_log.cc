@@ -1,5 +1,8 @@
 #include "master/audit_log.h"
 
+#include <memory>
+#include <vector>
+
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +11,23 @@ namespace {
 
 const google::protobuf::Message* FindOverwrite(const proto::PublishOptions& target) {
   return target.overwrite() ? &target : nullptr;
+}
+
+// Returns a copy of `operation` whose paths are absolute.
+std::unique_ptr<google::protobuf::Message> ExpandPaths(const MetadataState& state,
+                                                       const google::protobuf::Message& operation) {
+  using google::protobuf::FieldDescriptor;
+  std::unique_ptr<google::protobuf::Message> copy(operation.New());
+  copy->CopyFrom(operation);
+  const google::protobuf::Reflection& reflection = *operation.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(operation, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (field->type() != FieldDescriptor::TYPE_STRING || field->is_repeated()) continue;
+    reflection.SetString(copy.get(), field,
+                         state.GetAbsolutePath(reflection.GetString(operation, field)));
+  }
+  return copy;
 }
 
 }  // namespace
@@ -47,7 +67,7 @@ void WriteAuditRecord(const MetadataState& state, const Principal& principal,
   // ShortDebugString() and CEscape() escape control characters, so user text cannot forge a line.
   logger->info(R"(team="{}" key_id={} operation={} {{{}}} {})",
                absl::CEscape(state.GetTeamName(principal.team_id)), principal.key_id,
-               operation.GetDescriptor()->name(), operation.ShortDebugString(),
+               operation.GetDescriptor()->name(), ExpandPaths(state, operation)->ShortDebugString(),
                result.ok() ? "requested" : "error=\"" + absl::CEscape(result.message()) + "\"");
 }
 

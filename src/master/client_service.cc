@@ -7,6 +7,7 @@
 
 #include "common/error_proto.h"
 #include "master/audit_log.h"
+#include "master/feature_check.h"
 #include "metadata/client_commands.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
@@ -69,6 +70,7 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
       locator_(locator),
       expiry_manager_(expiry_manager),
       team_load_(team_load),
+      delegations_(runtime, rpc_server, log),
       mutation_queue_(runtime, kQueueLimits),
       query_queue_(runtime, kQueueLimits) {
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
@@ -87,13 +89,15 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     RequestContext context, Message<proto::MutationRequest> request) {
   proto::MutationRequest& mutation = request.header;
   const Principal& principal = context.principal;
-  CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
+  CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
   }
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
+  CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
+  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutation, permit));
 
   std::unique_ptr<google::protobuf::Message> audited_operation;
   if (const google::protobuf::Message* operation = FindAuditedOperation(mutation)) {
@@ -101,11 +105,13 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     audited_operation->CopyFrom(*operation);
     WriteAuditRecord(log_.GetState(), principal, *operation);
   }
+  const SessionId session_id = mutation.session_id();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
   proto::ClientCommand command = CreateClientCommand(principal);
   *command.mutable_request() = std::move(mutation);
-  absl::StatusOr<proto::MutationResponse> response =
-      co_await log_.ProposeClientCommand(std::move(command), context.deadline);
+  absl::StatusOr<proto::MutationResponse> response = co_await log_.ProposeClientCommand(
+      std::move(command), change ? kNoDeadline : context.deadline);
+  change.reset();
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
   team_load_.RecordRequests(principal.team_id, 1, result.ok() ? commit_bytes : 0, 0);
@@ -113,6 +119,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
   }
   CO_RETURN_IF_ERROR(response.status());
+  co_await delegations_.RecallDelegations(session_id, *response, permit);
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());
@@ -137,15 +144,20 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(request.header.requests()));
   const size_t mutation_count = mutations.size();
   CO_ASSIGN_OR_RETURN(
-      const FairQueue::Permit permit,
+      FairQueue::Permit permit,
       co_await mutation_queue_.Acquire(context.team_id, mutation_count, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
+  CO_RETURN_IF_ERROR(CheckFeatureLevel(mutations, log_.GetClusterState().GetFeatureLevel()));
+  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutations, permit));
   proto::ClientCommand command = CreateClientCommand(context.principal);
   command.set_batch(std::move(*request.header.mutable_requests()));
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
-                      co_await log_.ProposeClientBatch(std::move(command), context.deadline));
+                      co_await log_.ProposeClientBatch(std::move(command),
+                                                       change ? kNoDeadline : context.deadline));
+  change.reset();
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
+  co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
   co_return Message<proto::BatchResponse>{std::move(response)};
 }
 

@@ -6,6 +6,7 @@
 #include "master/chunk_locator.h"
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
+#include "master/delegation/delegation_service.h"
 #include "master/expiry_manager.h"
 #include "master/team_load_tracker.h"
 #include "proto/master.pb.h"
@@ -55,6 +56,7 @@ class ClientService {
   ChunkLocator& locator_;
   ExpiryManager& expiry_manager_;
   TeamLoadTracker& team_load_;
+  DelegationService delegations_;
   // Separate, so that a slow log does not delay queries.
   FairQueue mutation_queue_;
   FairQueue query_queue_;

@@ -162,6 +162,7 @@ uint64_t CountCommittedBytes(const proto::MutationRequest& request) {
 
 void EndSession(Tables& tables, SessionId session_id, int64_t time_unix_ms) {
   if (tables.sessions.FindSession(session_id) == nullptr) return;
+  tables.locks.ReleaseSessionLocks(session_id);
   tables.sessions.RemoveSession(session_id);
   tables.cluster.ReleaseSessionChunks(session_id);
   const auto& staging = tables.inodes.GetIndexes().session_staging;

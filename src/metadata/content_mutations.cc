@@ -100,13 +100,16 @@ absl::Status Mutation::CommitToFile(const proto::Commit& request, std::span<cons
   const uint64_t offset = request.has_write_at() ? request.write_at().offset() : size;
   const uint64_t length = GetTotalLength(extents);
   RETURN_IF_ERROR(CheckFileRange(offset, length));
+  if (request.write_at().expects_no_data() && tables_.cluster.HasFeatureLevel(kFeatureLevel2)) {
+    RETURN_IF_ERROR(CheckNoData(file.slot, offset, length));
+  }
   RETURN_IF_ERROR(CheckGrowth(file, offset + length, extents.size()));
 
   tree_.ModifyContent(file.slot, /*is_rewrite=*/offset < size, [&](ExtentList& list) {
     tables_.extents.WriteExtents(list, offset, extents);
   });
   response_.set_offset(offset);
-  SetResultFile(file.slot);
+  SetContentResult(file);
   return absl::OkStatus();
 }
 
@@ -158,6 +161,26 @@ absl::Status Mutation::CheckGrowth(const ResolvedFile& file, uint64_t end_offset
       file.team_id, {.byte_count = static_cast<int64_t>(end_offset - list.GetSize())});
 }
 
+absl::Status Mutation::CheckNoData(InodeSlot slot, uint64_t offset, uint64_t length) const {
+  const ExtentList& list = tables_.inodes[slot].GetFile().extents;
+  bool is_expected = offset <= list.GetSize();
+  int hole_count = 0;
+  tables_.extents.VisitExtents(list, offset, length, [&](uint64_t, const Extent& extent) {
+    is_expected = extent.IsHole() && ++hole_count <= kMaxRequestItems;
+    return is_expected;
+  });
+  if (is_expected) return absl::OkStatus();
+  return MakeFileChangedError(absl::StrFormat(
+      "another writer has filled the range or truncated the file: offset=%d length=%d size=%d",
+      offset, length, list.GetSize()));
+}
+
+void Mutation::SetContentResult(const ResolvedFile& file) {
+  SetResultFile(file.slot);
+  response_.set_is_content_change(file.state != InodeState::kStaged &&
+                                  tables_.cluster.HasFeatureLevel(kFeatureLevel2));
+}
+
 absl::Status Mutation::Truncate(const proto::Truncate& request) {
   ASSIGN_OR_RETURN(const ResolvedFile file, ResolveUnlockedFile(request.file()));
   RETURN_IF_ERROR(CheckFileRange(0, request.size()));
@@ -168,7 +191,7 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
       tables_.extents.ResizeList(list, request.size());
     });
   }
-  SetResultFile(file.slot);
+  SetContentResult(file);
   return absl::OkStatus();
 }
 
@@ -249,6 +272,9 @@ absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
     if (inode.IsDirectory()) return MakeIsDirectoryError(DescribeFile(request.file()));
     if (file.state == InodeState::kStaged) {
       return absl::FailedPreconditionError("a staging file cannot have a retention lock");
+    }
+    if (file.state == InodeState::kTrashed) {
+      return absl::FailedPreconditionError("a deleted file cannot have a retention lock");
     }
   }
   const bool only_extends_lock = request.set_attributes().empty() &&

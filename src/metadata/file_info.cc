@@ -69,6 +69,9 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_name(inode.name);
   info.set_file_id(tables.inodes.GetFileId(slot));
   info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
+  info.set_change_time_unix_ns(inode.change_time_unix_ns);
+  info.set_is_deleted(inode.state == InodeState::kTrashed &&
+                      tables.cluster.HasFeatureLevel(kFeatureLevel2));
   if (inode.IsDirectory()) {
     info.set_is_directory(true);
     info.set_size(inode.GetDirectory().usage.byte_count);

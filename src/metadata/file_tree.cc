@@ -1,6 +1,7 @@
 #include "metadata/file_tree.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace rackfs::metadata {
@@ -21,7 +22,7 @@ InodeSlot FileTree::CreateDirectory(TeamId team_id) {
 void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name) {
   DetachInode(slot);
   ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
-  Inode& inode = tables_.inodes.GetMutable(slot);
+  Inode& inode = RecordChange(slot);
   inode.parent = parent;
   inode.name = name;
   inode.link_sequence = tables_.IssueSequence();
@@ -42,7 +43,7 @@ void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment)
 void FileTree::TrashInode(InodeSlot slot, std::string path) {
   const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
-  Inode& inode = tables_.inodes.GetMutable(slot);
+  Inode& inode = RecordChange(slot);
   inode.detachment =
       std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(), std::move(path));
   inode.link_sequence = tables_.IssueSequence();
@@ -56,7 +57,20 @@ void FileTree::ReleaseInode(InodeSlot slot) {
 
 Inode& FileTree::ModifyInode(InodeSlot slot) {
   tables_.copier.PreserveInode(slot);
-  return tables_.inodes.GetMutable(slot);
+  return RecordChange(slot);
+}
+
+Inode& FileTree::RecordChange(InodeSlot slot) {
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return inode;
+  // An incremental backup misses a change whose time is too early, so this is an upper bound.
+  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+  constexpr int64_t kMaxTime = std::numeric_limits<int64_t>::max();
+  const int64_t time_ms =
+      std::min(tables_.cluster.GetLatestTimeUnixMs() + 1, kMaxTime / kNanosecondsPerMs);
+  inode.change_time_unix_ns =
+      std::max(std::min(inode.change_time_unix_ns, kMaxTime - 1) + 1, time_ms * kNanosecondsPerMs);
+  return inode;
 }
 
 void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
@@ -106,7 +120,7 @@ void FileTree::DetachInode(InodeSlot slot) {
   AddUsage(slot, -inodes[slot].GetUsage());
   inodes.DetachInode(slot);
   if (state != InodeState::kLinked) return;
-  inodes.GetMutable(parent_slot).modification_time_unix_ns = GetTimeUnixNs();
+  RecordChange(parent_slot).modification_time_unix_ns = GetTimeUnixNs();
   inodes.UpdatePathBounds(parent_slot);
 }
 

@@ -48,6 +48,8 @@ class FileTree {
   void ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms);
 
  private:
+  // Advances the change time.
+  Inode& RecordChange(InodeSlot slot);
   void DetachInode(InodeSlot slot);
   void AttachInode(InodeSlot slot, InodeState state);
 

@@ -102,6 +102,8 @@ struct Inode {
   // Orders the linking or deletion of the inode against tree snapshots and other deletions.
   uint64_t link_sequence = 0;
   int64_t modification_time_unix_ns = 0;
+  // Zero if the last change was at feature level 1.
+  int64_t change_time_unix_ns = 0;
   // For a directory, the latest date of any file that is or was below it.
   int64_t retain_until_unix_ms = 0;
   std::variant<FileContent, DirectoryContent> content;

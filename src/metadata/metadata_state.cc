@@ -37,6 +37,12 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
     metadata::MaintainNamespace(tables, time_unix_ms, command.maintain_namespace());
     return absl::OkStatus();
   }
+  if (command.has_update_delegation_groups() && tables.cluster.HasFeatureLevel(kFeatureLevel2)) {
+    const proto::UpdateDelegationGroups& update = command.update_delegation_groups();
+    tables.delegation_groups.insert(update.added_groups().begin(), update.added_groups().end());
+    for (const uint32_t group : update.removed_groups()) tables.delegation_groups.erase(group);
+    return absl::OkStatus();
+  }
   if (!command.has_expire_sessions()) {
     return absl::UnimplementedError("the command is malformed or has no known operation");
   }
@@ -147,6 +153,14 @@ std::optional<TeamId> MetadataState::FindSessionTeam(SessionId session_id) const
 
 std::vector<SessionId> MetadataState::ListSessionIds() const {
   return tables_->sessions.ListSessionIds();
+}
+
+const absl::btree_set<uint32_t>& MetadataState::GetDelegationGroups() const {
+  return tables_->delegation_groups;
+}
+
+std::string MetadataState::GetAbsolutePath(const std::string& path) const {
+  return metadata::ExpandRelativePath(*tables_, kAdministratorTeamId, path).value_or(path);
 }
 
 std::string MetadataState::GetTeamName(TeamId team_id) const {

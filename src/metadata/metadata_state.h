@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
@@ -71,6 +72,12 @@ class MetadataState : public StateMachine {
 
   // In ascending order.
   std::vector<SessionId> ListSessionIds() const;
+
+  // See proto::UpdateDelegationGroups. Installing a snapshot invalidates the reference.
+  const absl::btree_set<uint32_t>& GetDelegationGroups() const;
+
+  // Returns `path` itself unless it begins with the id of an existing directory.
+  std::string GetAbsolutePath(const std::string& path) const;
 
   // Returns an empty string for an unknown team.
   std::string GetTeamName(TeamId team_id) const;

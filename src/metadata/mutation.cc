@@ -76,6 +76,9 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
       return CreateAccessKey(request.create_access_key());
     case Request::kRevokeAccessKey:
       return RevokeAccessKey(request.revoke_access_key());
+    case Request::kSetLock:
+      if (tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return SetLock(request.set_lock());
+      break;
     case Request::kOpenSession:
     case Request::kCloseSession:
     case Request::OPERATION_NOT_SET:

@@ -78,6 +78,8 @@ class Mutation {
   absl::Status CompactFile(const proto::Commit& request, std::span<const Extent> extents);
   absl::Status CheckGrowth(const ResolvedFile& file, uint64_t end_offset,
                            size_t extent_count) const;
+  absl::Status CheckNoData(InodeSlot slot, uint64_t offset, uint64_t length) const;
+  void SetContentResult(const ResolvedFile& file);
   absl::Status Truncate(const proto::Truncate& request);
   absl::Status Concatenate(const proto::Concatenate& request);
   absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request) const;
@@ -100,6 +102,9 @@ class Mutation {
   absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
   absl::Status PurgeTrash(const proto::PurgeTrash& request);
   absl::Status CreateSnapshot(const proto::CreateSnapshot& request);
+
+  // lock_table.cc
+  absl::Status SetLock(const proto::SetLock& request);
 
   // team_mutations.cc
   absl::Status CreateTeam(const proto::CreateTeam& request);

@@ -30,6 +30,8 @@ class Query {
     ASSIGN_OR_RETURN(const ResolvedFile file,
                      ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
     FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    // Includes the entries of a deleted directory.
+    response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
     return absl::OkStatus();
   }
 

@@ -1,5 +1,9 @@
 #include "metadata/resolution.h"
 
+#include <algorithm>
+
+#include <absl/strings/numbers.h>
+
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 
@@ -64,7 +68,15 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
   if (is_hidden || !(is_public || tables.teams.HasAccess(caller, location.team_id, level))) {
     return MakeAccessError(tables, caller, level, DescribeFile(reference));
   }
-  if (location.state == InodeState::kTrashed && level == proto::ACCESS_LEVEL_WRITE) {
+  const bool has_level_2 = tables.cluster.HasFeatureLevel(kFeatureLevel2);
+  if (has_level_2 && reference.lock_session_id() != 0 &&
+      tables.sessions.FindSession(reference.lock_session_id()) == nullptr) {
+    return absl::AbortedError(absl::StrFormat("the locks on %s have expired: lock_session_id=%d",
+                                              DescribeFile(reference),
+                                              reference.lock_session_id()));
+  }
+  if (location.state == InodeState::kTrashed && level == proto::ACCESS_LEVEL_WRITE &&
+      !(has_level_2 && reference.allows_deleted())) {
     return absl::NotFoundError(
         absl::StrFormat("%s has been deleted or replaced", DescribeFile(reference)));
   }
@@ -74,10 +86,39 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
 
 }  // namespace
 
+absl::StatusOr<std::string> ExpandRelativePath(const Tables& tables, TeamId caller,
+                                               std::string_view path) {
+  const size_t id_end = std::min(path.find('/'), path.size());
+  FileId file_id = 0;
+  if (!path.starts_with('@') ||
+      !absl::SimpleAtoi(std::string(path.substr(1, id_end - 1)), &file_id)) {
+    return absl::InvalidArgumentError(R"(invalid path: a file id must follow "@")");
+  }
+  proto::FileReference reference;
+  reference.set_file_id(file_id);
+  ASSIGN_OR_RETURN(const ResolvedFile directory,
+                   ResolveFileId(tables, caller, reference, proto::ACCESS_LEVEL_READ));
+  if (directory.state != InodeState::kLinked) return MakeNotFoundError(DescribeFile(reference));
+  PathComponents components;
+  for (InodeSlot slot = directory.slot; slot != kRootSlot; slot = tables.inodes[slot].parent) {
+    components.push_back(tables.inodes[slot].name);
+  }
+  std::ranges::reverse(components);
+  if (id_end < path.size()) components.push_back(path.substr(id_end + 1));
+  return JoinPath(components);
+}
+
 absl::StatusOr<ResolvedPath> ResolvePath(const Tables& tables, TeamId caller, std::string_view path,
                                          proto::AccessLevel level) {
+  std::shared_ptr<const std::string> expanded_path;
+  if (path.starts_with('@') && tables.cluster.HasFeatureLevel(kFeatureLevel2)) {
+    ASSIGN_OR_RETURN(std::string absolute_path, ExpandRelativePath(tables, caller, path));
+    expanded_path = std::make_shared<const std::string>(std::move(absolute_path));
+    path = *expanded_path;
+  }
   absl::StatusOr<ResolvedPath> resolved = ResolveOwner(tables, caller, path, level);
   if (!resolved.ok()) return resolved;
+  resolved->expanded_path = std::move(expanded_path);
   for (; !resolved->IsPresent(); ++resolved->present_count) {
     const Inode& parent = tables.inodes[resolved->slot];
     if (!parent.IsDirectory()) {

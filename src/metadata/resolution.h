@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,8 +20,9 @@ struct ResolvedPath {
   bool IsPresent() const { return present_count == components.size(); }
   std::string GetCanonicalPath() const { return JoinPath(components); }
 
-  // They point into the request.
+  // They point into the request, or into `expanded_path` if the request has a relative path.
   PathComponents components;
+  std::shared_ptr<const std::string> expanded_path;
   // The team that owns the path.
   TeamId team_id = kAdministratorTeamId;
   // The inode of the longest prefix that exists, and the number of its components.
@@ -35,6 +37,10 @@ struct ResolvedFile {
   TeamId team_id = kAdministratorTeamId;
 };
 
+// Returns the absolute form of "@ID/name", or NotFound if the directory ID has been deleted.
+absl::StatusOr<std::string> ExpandRelativePath(const Tables& tables, TeamId caller,
+                                               std::string_view path);
+
 // The path need not exist. Every caller may read the root. Returns FailedPrecondition if a parent
 // is a file, and Unavailable if one is incomplete.
 absl::StatusOr<ResolvedPath> ResolvePath(const Tables& tables, TeamId caller, std::string_view path,
@@ -44,7 +50,7 @@ absl::StatusOr<ResolvedPath> ResolvePath(const Tables& tables, TeamId caller, st
 absl::StatusOr<ResolvedPath> ResolvePresentPath(const Tables& tables, TeamId caller,
                                                 std::string_view path, proto::AccessLevel level);
 
-// Resolves a file or directory. A trashed one can be read but not written.
+// Resolves a file or directory. A trashed one can be written only with `allows_deleted`.
 absl::StatusOr<ResolvedFile> ResolveInode(const Tables& tables, TeamId caller,
                                           const proto::FileReference& reference,
                                           proto::AccessLevel level);

@@ -8,6 +8,7 @@
 
 #include "common/copy_on_write.h"
 #include "common/identifiers.h"
+#include "proto/master.pb.h"
 
 namespace rackfs::metadata {
 
@@ -23,6 +24,8 @@ struct Session {
   // Serialized MutationResponse messages by sequence.
   absl::btree_map<uint64_t, std::string> results;
   size_t result_bytes = 0;
+  // Only LockTable changes them.
+  absl::btree_map<FileId, std::vector<proto::FileLock>> locks;
 };
 
 class SessionTable {

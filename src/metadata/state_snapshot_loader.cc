@@ -83,6 +83,8 @@ class Loader : public SnapshotLoader {
     if (header.last_sequence() >> 63 != 0) return MakeSnapshotError("last_sequence is too large");
     header_ = header;
     tables_->last_sequence = header.last_sequence();
+    tables_->delegation_groups.insert(header.delegation_groups().begin(),
+                                      header.delegation_groups().end());
     return absl::OkStatus();
   }
 
@@ -116,6 +118,12 @@ class Loader : public SnapshotLoader {
       }
       session.AddResult(result.sequence(), result.response());
     }
+    for (const proto::StoredSession::Lock& lock : stored.locks()) {
+      if (!ValidateLock(lock.lock()).ok() ||
+          !tables_->locks.SetLock(stored.session_id(), lock.file_id(), lock.lock()).ok()) {
+        return MakeSnapshotError("a lock is invalid or exceeds a limit");
+      }
+    }
     return absl::OkStatus();
   }
 
@@ -142,6 +150,7 @@ class Loader : public SnapshotLoader {
                 .state = static_cast<InodeState>(stored.state()),
                 .link_sequence = stored.link_sequence(),
                 .modification_time_unix_ns = stored.modification_time_unix_ns(),
+                .change_time_unix_ns = stored.change_time_unix_ns(),
                 .retain_until_unix_ms = stored.retain_until_unix_ms()};
     if (!stored.attributes().empty()) {
       if (!proto::FileInfo().ParseFromString(stored.attributes())) {

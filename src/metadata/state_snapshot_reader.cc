@@ -34,6 +34,13 @@ void EncodeSession(SessionId session_id, const Session& session, proto::StoredSe
     result.set_sequence(sequence);
     result.set_response(response);
   }
+  for (const auto& [file_id, locks] : session.locks) {
+    for (const proto::FileLock& lock : locks) {
+      proto::StoredSession::Lock& stored_lock = *stored.add_locks();
+      stored_lock.set_file_id(file_id);
+      *stored_lock.mutable_lock() = lock;
+    }
+  }
 }
 
 void EncodeFile(const FileContent& file, proto::StoredInode::File& stored) {
@@ -67,6 +74,7 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
   stored.set_name(inode.name);
   stored.set_link_sequence(inode.link_sequence);
   stored.set_modification_time_unix_ns(inode.modification_time_unix_ns);
+  stored.set_change_time_unix_ns(inode.change_time_unix_ns);
   stored.set_retain_until_unix_ms(inode.retain_until_unix_ms);
   if (inode.attributes) stored.set_attributes(*inode.attributes);
   if (inode.detachment) {
@@ -89,6 +97,7 @@ class Reader : public SnapshotReader {
   explicit Reader(Tables& tables)
       : feature_level_(tables.cluster.GetFeatureLevel()),
         last_sequence_(tables.last_sequence),
+        delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
         teams_(tables.teams.CaptureTeams()),
         session_shards_(tables.sessions.CaptureShards()),
         segments_(tables.extents.CaptureSegments()),
@@ -122,6 +131,7 @@ class Reader : public SnapshotReader {
     header.set_format_version(feature_level_);
     header.set_last_sequence(last_sequence_);
     header.set_team_count(teams_.size);
+    header.mutable_delegation_groups()->Add(delegation_groups_.begin(), delegation_groups_.end());
   }
 
   // Returns false if no item remains.
@@ -163,6 +173,7 @@ class Reader : public SnapshotReader {
 
   FeatureLevel feature_level_;
   uint64_t last_sequence_;
+  std::vector<uint32_t> delegation_groups_;
   TeamTable::Teams::Capture teams_;
   SessionTable::Shards::Capture session_shards_;
   ExtentStore::Segments::Capture segments_;

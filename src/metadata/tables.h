@@ -6,6 +6,7 @@
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
+#include "metadata/lock_table.h"
 #include "metadata/session_table.h"
 #include "metadata/team_table.h"
 #include "metadata/tree_copier.h"
@@ -23,6 +24,9 @@ struct Tables {
   ClusterState cluster;
   TeamTable teams;
   SessionTable sessions;
+  LockTable locks{sessions};
+  // See proto::UpdateDelegationGroups.
+  absl::btree_set<uint32_t> delegation_groups;
   ExtentStore extents{cluster};
   InodeTable inodes;
   TreeCopier copier{inodes, extents, cluster};

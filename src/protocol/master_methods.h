@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/administration.pb.h"
+#include "proto/delegation.pb.h"
 #include "proto/master.pb.h"
 #include "rpc/method.h"
 
@@ -24,6 +25,8 @@ inline constexpr Method<proto::BatchRequest, proto::BatchResponse> kMutateBatchM
     206, "MutateBatch", MethodAccess::kClient};
 inline constexpr Method<proto::BatchRequest, proto::BatchResponse> kQueryBatchMethod{
     207, "QueryBatch", MethodAccess::kClient};
+inline constexpr Method<proto::DelegationRequest, proto::DelegationResponse> kDelegateMethod{
+    215, "Delegate", MethodAccess::kClient};
 inline constexpr Method<proto::TeamLoadReport, proto::AdministrationResponse> kReportTeamLoadMethod{
     220, "ReportTeamLoad", MethodAccess::kServer};
 

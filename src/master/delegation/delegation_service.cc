@@ -1,0 +1,343 @@
+#include "master/delegation/delegation_service.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "common/check.h"
+#include "common/error_proto.h"
+#include "protocol/delegation_limits.h"
+#include "protocol/master_methods.h"
+#include "protocol/request_batch.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+// The delegations or groups that maintenance visits without yielding.
+constexpr size_t kMaintenanceBatchCount = 1024;
+// Keeps a program that reopens files from causing two log entries for each open.
+constexpr Duration kGroupIdleTimeout = 10s;
+
+void AddFile(uint64_t delegation_id, const absl::StatusOr<proto::FileInfo>& file,
+             proto::DelegationResponse& response) {
+  proto::DelegationResponse::File& result = *response.add_files();
+  result.set_delegation_id(delegation_id);
+  if (!file.ok()) {
+    *result.mutable_error() = EncodeError(file.status());
+    return;
+  }
+  result.set_version(file->version());
+  result.set_rewrite_version(file->rewrite_version());
+  result.set_size(file->size());
+}
+
+}  // namespace
+
+DelegationService::DelegationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log)
+    : runtime_(runtime), log_(log) {
+  rpc_server.RegisterHandler(kDelegateMethod,
+                             std::bind_front(&DelegationService::HandleRequest, this));
+  runtime.Spawn(RunMaintenance());
+}
+
+Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::HandleRequest(
+    RequestContext context, Message<proto::DelegationRequest> message) {
+  const proto::DelegationRequest& request = message.header;
+  if (std::max(request.confirmations_size(), request.released_ids_size()) > kMaxDelegationItems) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("a list of the request is too long: limit=%d", kMaxDelegationItems));
+  }
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  ObserveLeadership();
+  const std::optional<Leadership> leadership = leadership_;
+  // Proves that no other master was elected before the holder sent the request.
+  CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
+  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel2)) {
+    co_return absl::UnimplementedError("read delegations need feature level 2");
+  }
+  CO_RETURN_IF_ERROR(co_await LogGroups(context, request));
+  CO_RETURN_IF_ERROR(CheckLeadership(leadership));
+
+  const HolderKey key = {context.principal.team_id, request.holder_id()};
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t epoch,
+      table_.RenewHolder(key, request.session_id(), runtime_.GetRandom() | 1, runtime_.GetTime()));
+  proto::DelegationResponse response;
+  response.set_epoch(epoch);
+  for (const uint64_t id : request.released_ids()) table_.ReleaseDelegation(key, id);
+  for (const auto& confirmation : request.confirmations()) {
+    AddFile(confirmation.delegation_id(), ApplyConfirmation(context.principal, key, confirmation),
+            response);
+    response.mutable_files()->rbegin()->set_has_read_right(
+        !pending_change_counts_.contains(confirmation.file_id()));
+  }
+  NotifyHolder(key);
+  if (request.poll().epoch() == epoch) {
+    co_await AnswerPoll(context.principal, key, request.poll(), response);
+  }
+  co_return Message<proto::DelegationResponse>{std::move(response)};
+}
+
+Task<absl::Status> DelegationService::LogGroups(RequestContext context,
+                                                const proto::DelegationRequest& request) {
+  std::set<uint32_t> groups;
+  proto::Command command;
+  for (const auto& confirmation : request.confirmations()) {
+    const uint32_t group = GetDelegationGroup(confirmation.file_id());
+    if (groups.contains(group) || !GetFileInfo(context.principal, confirmation.file_id()).ok()) {
+      continue;
+    }
+    groups.insert(group);
+    GroupUse& use = group_uses_[group];
+    ++use.pending_count;
+    if (!use.is_logged) command.mutable_update_delegation_groups()->add_added_groups(group);
+  }
+  const std::optional<Leadership> leadership = leadership_;
+  absl::Status status;
+  if (command.has_update_delegation_groups()) {
+    status = (co_await log_.ProposeInternalCommand(std::move(command))).status();
+  }
+  for (const uint32_t group : groups) {
+    GroupUse& use = group_uses_.at(group);
+    --use.pending_count;
+    use.use_time = runtime_.GetTime();
+    use.is_logged |= status.ok() && leadership == leadership_;
+  }
+  // The command is idempotent, so an unknown outcome is retryable.
+  co_return status.ok() || IsRetryable(status) ? status : absl::UnavailableError(status.message());
+}
+
+absl::StatusOr<proto::FileInfo> DelegationService::GetFileInfo(const Principal& principal,
+                                                               FileId file_id) const {
+  proto::QueryRequest request;
+  request.mutable_get_file_info()->mutable_file()->set_file_id(file_id);
+  ASSIGN_OR_RETURN(proto::QueryResponse response, log_.GetState().Query(principal, request));
+  if (response.file().is_directory()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("a directory cannot be delegated: file_id=%d", file_id));
+  }
+  return std::move(*response.mutable_file());
+}
+
+absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
+    const Principal& principal, HolderKey key,
+    const proto::DelegationRequest::Confirmation& confirmation) {
+  ASSIGN_OR_RETURN(proto::FileInfo file, GetFileInfo(principal, confirmation.file_id()));
+  if (const auto use = group_uses_.find(GetDelegationGroup(file.file_id()));
+      use == group_uses_.end() || !use->second.is_logged) {
+    return absl::UnavailableError("the file became readable during the request");
+  }
+  const bool is_first_grant =
+      confirmation.version() == 0 && !table_.HasDelegation(key, confirmation.delegation_id());
+  RETURN_IF_ERROR(table_.ConfirmVersion(key, confirmation.delegation_id(), file.file_id(),
+                                        is_first_grant ? file.version() : confirmation.version(),
+                                        !pending_change_counts_.contains(file.file_id())));
+  return file;
+}
+
+Task<> DelegationService::AnswerPoll(Principal principal, HolderKey key,
+                                     proto::DelegationRequest::Poll poll,
+                                     proto::DelegationResponse& response) {
+  const TimePoint deadline = runtime_.GetTime() + (poll.waits() ? kDelegationPollDelay : 0s);
+  while (table_.GetEpoch(key) == poll.epoch()) {
+    const auto recalls = table_.ListRecalls(key, poll.recall_sequence(), kMaxDelegationItems);
+    if (recalls.empty() && runtime_.GetTime() < deadline) {
+      co_await WaitForHolder(key, deadline);
+      continue;
+    }
+    for (const DelegationTable::Recall& recall : recalls) {
+      AddFile(recall.delegation_id, GetFileInfo(principal, recall.file_id), response);
+    }
+    response.set_recall_sequence(recalls.empty() ? poll.recall_sequence()
+                                                 : recalls.back().sequence);
+    response.set_is_renewal(std::ssize(recalls) < kMaxDelegationItems);
+    break;
+  }
+}
+
+Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::RevokeReadRights(
+    const proto::MutationRequest& mutation, FairQueue::Permit& permit) {
+  std::vector<Change> changes;
+  AddTarget(mutation, changes);
+  return BeginChanges(std::move(changes), permit);
+}
+
+Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::RevokeReadRights(
+    std::span<const std::string_view> mutations, FairQueue::Permit& permit) {
+  std::vector<Change> changes;
+  proto::MutationRequest mutation;
+  for (const std::string_view bytes : mutations) {
+    if (HasGroups() && mutation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      AddTarget(mutation, changes);
+    }
+  }
+  return BeginChanges(std::move(changes), permit);
+}
+
+void DelegationService::AddTarget(const proto::MutationRequest& mutation,
+                                  std::vector<Change>& changes) const {
+  const proto::Commit& commit = mutation.commit();
+  const bool is_write = commit.has_append() || commit.has_record_append() || commit.has_write_at();
+  if (!HasGroups() || !(is_write || mutation.has_truncate())) return;
+  const proto::FileReference& file = is_write ? commit.file() : mutation.truncate().file();
+  Change change = {.file_id = file.file_id(), .session_id = mutation.session_id()};
+  if (file.file_id() == 0) {
+    proto::QueryRequest query;
+    *query.mutable_get_file_info()->mutable_file() = file;
+    const auto response = log_.GetState().Query({.is_server = true}, query);
+    if (!response.ok()) return;
+    // The writer cannot tell which of its own delegations a path affects, so none is exempt.
+    change = {.file_id = response->file().file_id()};
+  }
+  if (MayBeDelegated(change.file_id)) changes.push_back(change);
+}
+
+Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::BeginChanges(
+    std::vector<Change> changes, FairQueue::Permit& permit) {
+  if (changes.empty()) co_return PendingChange();
+  for (const Change& change : changes) ++pending_change_counts_[change.file_id];
+  PendingChange pending(this, [changes](DelegationService* service) {
+    auto& counts = service->pending_change_counts_;
+    for (const Change& change : changes) {
+      if (--counts[change.file_id] == 0) counts.erase(change.file_id);
+    }
+  });
+  const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
+  co_await RecallFiles(changes, permit);
+  CO_RETURN_IF_ERROR(CheckLeadership(leadership));
+  co_return pending;
+}
+
+Task<> DelegationService::RecallDelegations(SessionId session_id,
+                                            const proto::MutationResponse& response,
+                                            FairQueue::Permit& permit) {
+  const Change change = {response.file().file_id(), response.file().version(), session_id};
+  if (response.is_content_change() && MayBeDelegated(change.file_id)) {
+    co_await RecallFiles({&change, 1}, permit);
+  }
+}
+
+Task<> DelegationService::RecallDelegations(SessionId session_id,
+                                            const proto::BatchResponse& response,
+                                            FairQueue::Permit& permit) {
+  if (!HasGroups()) co_return;
+  const auto results = SplitBatch(response.responses());
+  RACKFS_CHECK(results.ok());
+  std::vector<Change> changes;
+  proto::MutationResponse result;
+  for (const std::string_view bytes : *results) {
+    RACKFS_CHECK(result.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    if (result.is_content_change() && MayBeDelegated(result.file().file_id())) {
+      changes.push_back({result.file().file_id(), result.file().version(), session_id});
+    }
+  }
+  if (!changes.empty()) co_await RecallFiles(changes, permit);
+}
+
+bool DelegationService::HasGroups() const {
+  return !group_uses_.empty() || !log_.GetState().GetDelegationGroups().empty();
+}
+
+// The first grant in any other group follows a log entry, and so every earlier proposal.
+bool DelegationService::MayBeDelegated(FileId file_id) const {
+  const uint32_t group = GetDelegationGroup(file_id);
+  return group_uses_.contains(group) || log_.GetState().GetDelegationGroups().contains(group);
+}
+
+Task<> DelegationService::RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit) {
+  ObserveLeadership();
+  // Every renewal from now on carries the recall.
+  const TimePoint lapse_time = runtime_.GetTime() + kDelegationLifetime;
+  // A master that has lost its leadership may not have observed the start of it.
+  const TimePoint grace_end_time = leadership_ ? grace_end_time_ : lapse_time;
+  std::vector<DelegationTable::Conflict> conflicts;
+  for (const Change& change : changes) {
+    for (const auto& conflict :
+         table_.RecallFile(change.file_id, change.version, change.session_id)) {
+      NotifyHolder(conflict.holder);
+      conflicts.push_back(conflict);
+    }
+  }
+  if (!conflicts.empty() || runtime_.GetTime() < grace_end_time) permit.reset();
+  for (const auto& conflict : conflicts) {
+    while (runtime_.GetTime() < table_.GetConflictEnd(conflict)) {
+      if (runtime_.GetTime() >= lapse_time) {
+        table_.MarkLapsed(conflict);
+        break;
+      }
+      co_await WaitForHolder(conflict.holder,
+                             std::min(lapse_time, table_.GetConflictEnd(conflict)));
+    }
+  }
+  if (runtime_.GetTime() < grace_end_time) co_await runtime_.SleepUntil(grace_end_time);
+}
+
+Task<> DelegationService::WaitForHolder(HolderKey key, TimePoint deadline) {
+  std::shared_ptr<ConditionVariable>& entry = holder_changes_[key];
+  if (entry == nullptr) entry = std::make_shared<ConditionVariable>(runtime_);
+  std::shared_ptr<ConditionVariable> change = entry;
+  co_await change->Wait(deadline);
+  change.reset();
+  if (holder_changes_.at(key).use_count() == 1) holder_changes_.erase(key);
+}
+
+void DelegationService::NotifyHolder(HolderKey key) {
+  if (const auto entry = holder_changes_.find(key); entry != holder_changes_.end()) {
+    entry->second->NotifyAll();
+  }
+}
+
+absl::Status DelegationService::CheckLeadership(const std::optional<Leadership>& expected) const {
+  if (log_.GetLog().GetLeadership() == expected) return log_.CheckLeadership();
+  return WithReason(absl::UnavailableError("the leadership changed during the request"),
+                    ErrorReason::kNotLeader);
+}
+
+void DelegationService::ObserveLeadership() {
+  const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
+  if (leadership == leadership_) return;
+  leadership_ = leadership;
+  grace_end_time_ = runtime_.GetTime() + kDelegationLifetime;
+  // Another leader may have removed the groups.
+  for (auto& [group, use] : group_uses_) use.is_logged = false;
+  std::erase_if(group_uses_, [](const auto& entry) { return entry.second.pending_count == 0; });
+}
+
+Task<> DelegationService::RunMaintenance() {
+  while (true) {
+    co_await runtime_.Sleep(kMaintenanceInterval);
+    while (table_.RemoveExpired(runtime_.GetTime(), kMaintenanceBatchCount)) {
+      co_await runtime_.Yield();
+    }
+    ObserveLeadership();
+    if (leadership_ && runtime_.GetTime() >= grace_end_time_) co_await RemoveIdleGroups();
+  }
+}
+
+Task<> DelegationService::RemoveIdleGroups() {
+  const auto& groups = log_.GetState().GetDelegationGroups();
+  proto::Command command;
+  auto group = groups.lower_bound(group_cursor_);
+  for (size_t count = 0; count < kMaintenanceBatchCount && group != groups.end();
+       ++count, ++group) {
+    const auto use = group_uses_.find(*group);
+    if (table_.HasDelegationInGroup(*group) ||
+        (use != group_uses_.end() &&
+         (use->second.pending_count > 0 ||
+          runtime_.GetTime() < use->second.use_time + kGroupIdleTimeout))) {
+      continue;
+    }
+    // A later grant logs the group again, after this command.
+    group_uses_.erase(*group);
+    command.mutable_update_delegation_groups()->add_removed_groups(*group);
+  }
+  group_cursor_ = group == groups.end() ? 0 : *group;
+  if (!command.has_update_delegation_groups()) co_return;
+  // After a failure, the next pass finds the groups again.
+  (co_await log_.ProposeInternalCommand(std::move(command))).IgnoreError();
+}
+
+}  // namespace rackfs

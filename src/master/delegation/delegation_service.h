@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "master/command_log.h"
+#include "master/delegation/delegation_table.h"
+#include "proto/delegation.pb.h"
+#include "rpc/fair_queue.h"
+#include "rpc/rpc_server.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// Grants read delegations, and delays the commits that conflict with them.
+// docs/design/delegations.md describes the protocol.
+//
+// Thread ownership: belongs to `runtime`.
+// Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
+class DelegationService {
+ public:
+  DelegationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log);
+
+  // While it exists, no read right is granted for the files of a proposal. It is null if they
+  // cannot be delegated. Otherwise the proposal must have no deadline, after which it could still
+  // be chosen.
+  using PendingChange = std::shared_ptr<void>;
+
+  // Each returns once a mutation, or those of a batch, may be proposed, which must follow without a
+  // suspension. Releases `permit` if it waits. The arguments must outlive the call.
+  Task<absl::StatusOr<PendingChange>> RevokeReadRights(const proto::MutationRequest& mutation,
+                                                       FairQueue::Permit& permit);
+  Task<absl::StatusOr<PendingChange>> RevokeReadRights(std::span<const std::string_view> mutations,
+                                                       FairQueue::Permit& permit);
+
+  // The same for sending the result of a mutation of `session_id`, or of a batch.
+  Task<> RecallDelegations(SessionId session_id, const proto::MutationResponse& response,
+                           FairQueue::Permit& permit);
+  Task<> RecallDelegations(SessionId session_id, const proto::BatchResponse& response,
+                           FairQueue::Permit& permit);
+
+ private:
+  using HolderKey = DelegationTable::HolderKey;
+
+  // The arguments of DelegationTable::RecallFile().
+  struct Change {
+    FileId file_id = 0;
+    uint64_t version = 0;
+    SessionId session_id = 0;
+  };
+
+  // A group that this leadership has added to the replicated state, or is adding.
+  struct GroupUse {
+    bool is_logged = false;
+    size_t pending_count = 0;
+    TimePoint use_time;
+  };
+
+  Task<absl::StatusOr<Message<proto::DelegationResponse>>> HandleRequest(
+      RequestContext context, Message<proto::DelegationRequest> message);
+  // Returns OK once the replicated state has the groups of the readable files of `request`.
+  Task<absl::Status> LogGroups(RequestContext context, const proto::DelegationRequest& request);
+  absl::StatusOr<proto::FileInfo> GetFileInfo(const Principal& principal, FileId file_id) const;
+  absl::StatusOr<proto::FileInfo> ApplyConfirmation(
+      const Principal& principal, HolderKey key,
+      const proto::DelegationRequest::Confirmation& confirmation);
+  Task<> AnswerPoll(Principal principal, HolderKey key, proto::DelegationRequest::Poll poll,
+                    proto::DelegationResponse& response);
+
+  bool HasGroups() const;
+  bool MayBeDelegated(FileId file_id) const;
+  // Adds the file whose content `mutation` would change, if that may be delegated.
+  void AddTarget(const proto::MutationRequest& mutation, std::vector<Change>& changes) const;
+  Task<absl::StatusOr<PendingChange>> BeginChanges(std::vector<Change> changes,
+                                                   FairQueue::Permit& permit);
+  Task<> RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit);
+
+  Task<> WaitForHolder(HolderKey key, TimePoint deadline);
+  void NotifyHolder(HolderKey key);
+
+  absl::Status CheckLeadership(const std::optional<Leadership>& expected) const;
+  void ObserveLeadership();
+  Task<> RunMaintenance();
+  Task<> RemoveIdleGroups();
+
+  Runtime& runtime_;
+  CommandLog& log_;
+  DelegationTable table_;
+  std::map<FileId, size_t> pending_change_counts_;
+  // For each holder with a waiting poll or commit.
+  std::map<HolderKey, std::shared_ptr<ConditionVariable>> holder_changes_;
+
+  std::optional<Leadership> leadership_;
+  // Until then, an earlier leader's delegations can be valid.
+  TimePoint grace_end_time_;
+  std::map<uint32_t, GroupUse> group_uses_;
+  uint32_t group_cursor_ = 0;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,144 @@
+#include "master/delegation/delegation_table.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "protocol/delegation_limits.h"
+
+namespace rackfs {
+
+absl::StatusOr<uint64_t> DelegationTable::RenewHolder(HolderKey key, SessionId session_id,
+                                                      uint64_t new_epoch, TimePoint now) {
+  if (!holders_.contains(key)) {
+    RETURN_IF_ERROR(CheckTeamLimit(key.team_id));
+    ++team_counts_[key.team_id];
+  }
+  Holder& holder = holders_[key];
+  // RemoveExpired() may have removed some delegations, so the holder must confirm all again.
+  if (holder.epoch == 0 || holder.expiry_time <= now) holder.epoch = new_epoch;
+  // Session ids increase, and requests can be reordered.
+  holder.session_id = std::max(holder.session_id, session_id);
+  holder.expiry_time = now + kDelegationLifetime;
+  return holder.epoch;
+}
+
+uint64_t DelegationTable::GetEpoch(HolderKey key) const {
+  const auto holder = holders_.find(key);
+  return holder == holders_.end() ? 0 : holder->second.epoch;
+}
+
+absl::Status DelegationTable::ConfirmVersion(HolderKey key, uint64_t delegation_id, FileId file_id,
+                                             uint64_t version, bool grants_read_right) {
+  Holder& holder = holders_.at(key);
+  if (!holder.delegations.contains(delegation_id)) {
+    RETURN_IF_ERROR(CheckTeamLimit(key.team_id));
+    auto& file_delegations = delegations_by_file_[file_id];
+    if (file_delegations.size() >= limits_.max_file_count) {
+      return absl::ResourceExhaustedError(
+          absl::StrFormat("the file has too many delegations: file_id=%d limit=%d", file_id,
+                          limits_.max_file_count));
+    }
+    file_delegations.emplace(key, delegation_id);
+    holder.delegations[delegation_id].file_id = file_id;
+    ++team_counts_[key.team_id];
+    ++group_counts_[GetDelegationGroup(file_id)];
+  }
+  Delegation& delegation = holder.delegations[delegation_id];
+  delegation.confirmed_version = std::max(delegation.confirmed_version, version);
+  delegation.is_lapsed = false;
+  if (grants_read_right) delegation.read_right = ReadRight::kGranted;
+  return absl::OkStatus();
+}
+
+void DelegationTable::ReleaseDelegation(HolderKey key, uint64_t delegation_id) {
+  Holder& holder = holders_.at(key);
+  const auto entry = holder.delegations.extract(delegation_id);
+  if (entry.empty()) return;
+  const FileId file_id = entry.mapped().file_id;
+  holder.recalls.erase(entry.mapped().recall_sequence);
+  auto& file_delegations = delegations_by_file_.at(file_id);
+  file_delegations.erase({key, delegation_id});
+  if (file_delegations.empty()) delegations_by_file_.erase(file_id);
+  --team_counts_[key.team_id];
+  const uint32_t group = GetDelegationGroup(file_id);
+  if (--group_counts_[group] == 0) group_counts_.erase(group);
+}
+
+std::vector<DelegationTable::Recall> DelegationTable::ListRecalls(HolderKey key,
+                                                                  uint64_t received_sequence,
+                                                                  size_t max_count) {
+  Holder& holder = holders_.at(key);
+  while (!holder.recalls.empty() && holder.recalls.begin()->first <= received_sequence) {
+    ReadRight& right = holder.delegations.at(holder.recalls.begin()->second).read_right;
+    if (right == ReadRight::kRecalled) right = ReadRight::kNone;
+    holder.recalls.erase(holder.recalls.begin());
+  }
+  std::vector<Recall> recalls;
+  for (const auto& [sequence, delegation_id] : holder.recalls) {
+    if (recalls.size() == max_count) break;
+    recalls.push_back({sequence, delegation_id, holder.delegations.at(delegation_id).file_id});
+  }
+  return recalls;
+}
+
+bool DelegationTable::HasDelegation(HolderKey key, uint64_t delegation_id) const {
+  const auto holder = holders_.find(key);
+  return holder != holders_.end() && holder->second.delegations.contains(delegation_id);
+}
+
+std::vector<DelegationTable::Conflict> DelegationTable::RecallFile(FileId file_id, uint64_t version,
+                                                                   SessionId session_id) {
+  std::vector<Conflict> conflicts;
+  const auto file = delegations_by_file_.find(file_id);
+  if (file == delegations_by_file_.end()) return conflicts;
+  for (const auto& [key, delegation_id] : file->second) {
+    Holder& holder = holders_.at(key);
+    Delegation& delegation = holder.delegations.at(delegation_id);
+    if ((session_id != 0 && holder.session_id == session_id) || !delegation.HasConflict(version))
+      continue;
+    conflicts.push_back({key, delegation_id, version});
+    if (version == 0 && delegation.read_right == ReadRight::kRecalled) continue;
+    if (delegation.read_right == ReadRight::kGranted) delegation.read_right = ReadRight::kRecalled;
+    holder.recalls.erase(delegation.recall_sequence);
+    delegation.recall_sequence = ++holder.last_recall_sequence;
+    holder.recalls[delegation.recall_sequence] = delegation_id;
+  }
+  return conflicts;
+}
+
+TimePoint DelegationTable::GetConflictEnd(const Conflict& conflict) const {
+  if (!HasDelegation(conflict.holder, conflict.delegation_id)) return TimePoint::min();
+  const Holder& holder = holders_.at(conflict.holder);
+  const Delegation& delegation = holder.delegations.at(conflict.delegation_id);
+  const bool has_ended = delegation.is_lapsed || !delegation.HasConflict(conflict.version);
+  return has_ended ? TimePoint::min() : holder.expiry_time;
+}
+
+void DelegationTable::MarkLapsed(const Conflict& conflict) {
+  holders_.at(conflict.holder).delegations.at(conflict.delegation_id).is_lapsed = true;
+}
+
+bool DelegationTable::RemoveExpired(TimePoint now, size_t max_count) {
+  for (auto entry = holders_.begin(); entry != holders_.end();) {
+    auto& [key, holder] = *entry;
+    if (holder.expiry_time > now) {
+      ++entry;
+    } else if (max_count-- == 0) {
+      return true;
+    } else if (holder.delegations.empty()) {
+      --team_counts_[key.team_id];
+      entry = holders_.erase(entry);
+    } else {
+      ReleaseDelegation(key, holder.delegations.begin()->first);
+    }
+  }
+  return false;
+}
+
+absl::Status DelegationTable::CheckTeamLimit(TeamId team_id) {
+  if (team_counts_[team_id] < limits_.max_team_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("the team has too many delegations: limit=%d", limits_.max_team_count));
+}
+
+}  // namespace rackfs

@@ -1,0 +1,152 @@
+#include "metadata/lock_table.h"
+
+#include <algorithm>
+#include <span>
+
+#include "common/status.h"
+#include "metadata/mutation.h"
+
+namespace rackfs::metadata {
+namespace {
+
+using Lock = proto::FileLock;
+
+// These values decide the results of logged commands. They bound the work of one SetLock, and the
+// memory of one team.
+constexpr size_t kMaxFileLocks = 1024;
+constexpr size_t kMaxTeamLocks = 16'384;
+
+bool HasOverlap(const Lock& first, const Lock& second) {
+  return first.first_byte() <= second.last_byte() && second.first_byte() <= first.last_byte();
+}
+
+bool IsFollowedBy(const Lock& first, const Lock& second) {
+  return second.first_byte() != 0 && first.last_byte() == second.first_byte() - 1;
+}
+
+// Returns the locks of one session and file after `change`, with ranges split and merged.
+std::vector<Lock> ApplyChange(std::span<const Lock> locks, const Lock& change) {
+  std::vector<Lock> result;
+  Lock merged = change;
+  for (const Lock& lock : locks) {
+    const bool has_same_owner =
+        lock.owner() == change.owner() && lock.is_flock() == change.is_flock();
+    if (has_same_owner && lock.mode() == change.mode() &&
+        (HasOverlap(lock, change) || IsFollowedBy(lock, change) || IsFollowedBy(change, lock))) {
+      merged.set_first_byte(std::min(merged.first_byte(), lock.first_byte()));
+      merged.set_last_byte(std::max(merged.last_byte(), lock.last_byte()));
+    } else if (has_same_owner && HasOverlap(lock, change)) {
+      if (lock.first_byte() < change.first_byte()) {
+        result.emplace_back(lock).set_last_byte(change.first_byte() - 1);
+      }
+      if (lock.last_byte() > change.last_byte()) {
+        result.emplace_back(lock).set_first_byte(change.last_byte() + 1);
+      }
+    } else {
+      result.push_back(lock);
+    }
+  }
+  if (change.mode() != Lock::MODE_UNLOCKED) result.push_back(std::move(merged));
+  return result;
+}
+
+}  // namespace
+
+absl::Status ValidateLock(const Lock& lock) {
+  if (Lock::Mode_IsValid(lock.mode()) && lock.first_byte() <= lock.last_byte()) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("invalid lock: mode=%d first_byte=%d last_byte=%d", lock.mode(),
+                      lock.first_byte(), lock.last_byte()));
+}
+
+std::optional<Lock> LockTable::FindConflict(SessionId session_id, FileId file_id,
+                                            const Lock& lock) const {
+  if (lock.mode() == Lock::MODE_UNLOCKED) return std::nullopt;
+  for (const SessionId holder_id : ListLockingSessions(file_id)) {
+    for (const Lock& held : sessions_.FindSession(holder_id)->locks.at(file_id)) {
+      if ((holder_id != session_id || held.owner() != lock.owner()) &&
+          held.is_flock() == lock.is_flock() && HasOverlap(held, lock) &&
+          (held.mode() == Lock::MODE_EXCLUSIVE || lock.mode() == Lock::MODE_EXCLUSIVE)) {
+        return held;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock) {
+  Session& session = sessions_.GetMutable(session_id);
+  std::span<const Lock> old_locks;
+  if (const auto entry = session.locks.find(file_id); entry != session.locks.end()) {
+    old_locks = entry->second;
+  }
+  // Unknown fields would be stored without being charged.
+  Lock change = lock;
+  change.DiscardUnknownFields();
+  std::vector<Lock> locks = ApplyChange(old_locks, change);
+  if (locks.size() > old_locks.size()) {
+    RETURN_IF_ERROR(CheckLimits(session.team_id, file_id, locks.size() - old_locks.size()));
+  }
+  size_t& lock_count = lock_counts_[session.team_id];
+  lock_count = lock_count + locks.size() - old_locks.size();
+  if (locks.empty()) {
+    session.locks.erase(file_id);
+    locking_sessions_.erase({file_id, session_id});
+  } else {
+    session.locks[file_id] = std::move(locks);
+    locking_sessions_.emplace(file_id, session_id);
+  }
+  return absl::OkStatus();
+}
+
+void LockTable::ReleaseSessionLocks(SessionId session_id) {
+  Session& session = sessions_.GetMutable(session_id);
+  for (const auto& [file_id, locks] : std::exchange(session.locks, {})) {
+    lock_counts_[session.team_id] -= locks.size();
+    locking_sessions_.erase({file_id, session_id});
+  }
+}
+
+std::vector<SessionId> LockTable::ListLockingSessions(FileId file_id) const {
+  std::vector<SessionId> session_ids;
+  for (auto entry = locking_sessions_.lower_bound({file_id, 0});
+       entry != locking_sessions_.end() && entry->first == file_id; ++entry) {
+    session_ids.push_back(entry->second);
+  }
+  return session_ids;
+}
+
+absl::Status LockTable::CheckLimits(TeamId team_id, FileId file_id, size_t added_count) const {
+  size_t file_count = added_count;
+  for (const SessionId session_id : ListLockingSessions(file_id)) {
+    file_count += sessions_.FindSession(session_id)->locks.at(file_id).size();
+  }
+  const auto team = lock_counts_.find(team_id);
+  const size_t team_count = added_count + (team == lock_counts_.end() ? 0 : team->second);
+  if (file_count <= kMaxFileLocks && team_count <= kMaxTeamLocks) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "too many locks: file_lock_count=%d file_limit=%d team_lock_count=%d team_limit=%d",
+      file_count, kMaxFileLocks, team_count, kMaxTeamLocks));
+}
+
+absl::Status Mutation::SetLock(const proto::SetLock& request) {
+  RETURN_IF_ERROR(ValidateLock(request.lock()));
+  FileId file_id = request.file().file_id();
+  // A purge of the file, or the loss of a grant, must not prevent the release.
+  if (request.lock().mode() != Lock::MODE_UNLOCKED || file_id == 0) {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+    file_id = tables_.inodes.GetFileId(file.slot);
+  }
+  response_.set_session_id(session_id_);
+  if (auto conflict = tables_.locks.FindConflict(session_id_, file_id, request.lock())) {
+    *response_.mutable_conflicting_lock() = *std::move(conflict);
+    return absl::OkStatus();
+  }
+  if (request.is_test()) return absl::OkStatus();
+  return tables_.locks.SetLock(session_id_, file_id, request.lock());
+}
+
+}  // namespace rackfs::metadata

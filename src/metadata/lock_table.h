@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/status/status.h>
+
+#include "metadata/session_table.h"
+
+namespace rackfs::metadata {
+
+// The advisory locks of all sessions. Session::locks stores them, and this class indexes them by
+// file. The owner of a lock is its session and FileLock.owner.
+//
+// Lifetime: `sessions` must outlive it. Each `session_id` parameter must name a session in it.
+class LockTable {
+ public:
+  explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
+
+  // Returns a lock of another owner that prevents `lock`.
+  std::optional<proto::FileLock> FindConflict(SessionId session_id, FileId file_id,
+                                              const proto::FileLock& lock) const;
+
+  // Replaces what the owner holds in the range of `lock`. Does not check for conflicts. Returns
+  // ResourceExhausted if the file or the team would have too many locks.
+  absl::Status SetLock(SessionId session_id, FileId file_id, const proto::FileLock& lock);
+
+  void ReleaseSessionLocks(SessionId session_id);
+
+ private:
+  std::vector<SessionId> ListLockingSessions(FileId file_id) const;
+  absl::Status CheckLimits(TeamId team_id, FileId file_id, size_t added_count) const;
+
+  SessionTable& sessions_;
+  absl::btree_set<std::pair<FileId, SessionId>> locking_sessions_;
+  absl::btree_map<TeamId, size_t> lock_counts_;
+};
+
+// Returns InvalidArgument unless the mode is known and the range has at least one byte.
+absl::Status ValidateLock(const proto::FileLock& lock);
+
+}  // namespace rackfs::metadata
