@@ -5,7 +5,7 @@ groups:
     rules:
       - alert: RackfsChunksUnavailable
         expr: |
-          max by (job) ((rackfs_cluster_lost_chunks > 0)
+          max by (job) ((rackfs_cluster_lost_chunks > 0 or rackfs_cluster_assured_racks == 0)
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 1m
         labels: {severity: critical}
@@ -14,7 +14,8 @@ groups:
 
       - alert: RackfsChunksInOneRack
         expr: |
-          max by (job) ((rackfs_cluster_single_replica_chunks > 0)
+          max by (job) ((rackfs_cluster_single_replica_chunks > 0
+              or rackfs_cluster_assured_racks == 1)
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 1m
         labels: {severity: critical}
@@ -24,11 +25,12 @@ groups:
       - alert: RackfsChunksUnderReplicated
         expr: |
           max by (job) ((rackfs_cluster_under_replicated_chunks > 0)
+            and delta(rackfs_cluster_under_replicated_chunks[1h]) >= 0
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 2h
         labels: {severity: warning}
         annotations:
-          summary: Repair has not finished for 2 hours. See `rackfs status`.
+          summary: The under-replicated chunks have not decreased for 2 hours. See `rackfs status`.
 
       - alert: RackfsRepairRestricted
         expr: |
@@ -66,12 +68,12 @@ groups:
 
       - alert: RackfsMasterUnavailable
         expr: |
-          max by (job) ((rackfs_cluster_voting_masters < rackfs_cluster_masters)
+          max by (job, master) (rackfs_cluster_nonvoting_master
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: A master is unreachable or recovering.
+          summary: Master {{ $labels.master }} is unreachable or recovering.
 
       - alert: RackfsQuorumAtRisk
         expr: |
@@ -87,13 +89,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: This master is recovering, or its log disk fails.
+          summary: Master {{ $labels.instance }} is recovering, or its log disk fails.
 
       - alert: RackfsMasterDiverged
         expr: increase(rackfs_paxos_state_divergences_total[1h]) > 0
         labels: {severity: critical}
         annotations:
-          summary: The state of this master differed from that of the majority.
+          summary: The state of master {{ $labels.instance }} differed from that of the majority.
 
       - alert: RackfsMasterDigestConflict
         expr: max by (job) (rackfs_paxos_digest_conflict) == 1
@@ -104,21 +106,21 @@ groups:
 
       - alert: RackfsDiskFailed
         expr: |
-          max by (job) ((rackfs_cluster_faulty_disks > 0)
+          max by (job, server, disk) (rackfs_cluster_fault{disk!=""}
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Disks are failed or unhealthy. See `rackfs status --servers`.
+          summary: Disk {{ $labels.server }}:{{ $labels.disk }} is failed or unhealthy.
 
       - alert: RackfsChunkserverDead
         expr: |
-          max by (job) ((rackfs_cluster_chunkservers{state="dead"} > 0)
+          max by (job, server) (rackfs_cluster_fault{state="dead"}
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Chunkservers are dead. See `rackfs status --servers`.
+          summary: Chunkserver {{ $labels.server }} is dead.
 
       - alert: RackfsWritesRefused
         expr: |
@@ -143,7 +145,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Prometheus cannot scrape this process.
+          summary: Prometheus cannot scrape {{ $labels.instance }}.
 
       - alert: RackfsMastersNotScraped
         expr: absent(rackfs_paxos_is_leader)

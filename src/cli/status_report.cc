@@ -4,11 +4,13 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 #include <google/protobuf/reflection.h>
 #include <nlohmann/json.hpp>
 
 #include "common/constants.h"
 #include "common/units.h"
+#include "protocol/cluster_status.h"
 
 namespace rackfs {
 namespace {
@@ -16,16 +18,7 @@ namespace {
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
-// The number of further racks that can fail before some readable chunk has no replica.
-int CountToleratedRackFailures(const proto::ClusterStatus::Chunks& chunks) {
-  if (chunks.lost() > 0 || chunks.single_replica() > 0) return 0;
-  return chunks.under_replicated() > 0 ? 1 : 2;
-}
-
-int CountToleratedMasterFailures(const proto::ClusterStatus& status) {
-  const int majority = status.masters_size() / 2 + 1;
-  return std::max<int>(0, std::ranges::count_if(status.masters(), IsVoting) - majority);
-}
+constexpr size_t kMaxListedNameCount = 8;
 
 std::string FormatSeconds(uint64_t seconds) {
   return FormatDuration(std::chrono::seconds(seconds));
@@ -49,11 +42,30 @@ std::string FormatChunkservers(const proto::ClusterStatus& status) {
   std::string text =
       absl::StrFormat("%d live, %d suspect, %d dead; %s", counts.live(), counts.suspect(),
                       counts.dead(), FormatCount(status.writable_racks(), "writable rack"));
-  if (status.writable_racks() < kReplicaCount) text += " (WRITES ARE REFUSED below 3)";
+  std::vector<std::string> down_racks;
   for (const auto& rack : status.racks()) {
-    if (rack.chunkservers().live() == 0) absl::StrAppend(&text, "; ", rack.name(), " is down");
+    if (rack.chunkservers().live() == 0) down_racks.push_back(rack.name() + " is down");
   }
+  if (!down_racks.empty()) absl::StrAppend(&text, "; ", FormatNames(std::move(down_racks)));
   return text;
+}
+
+std::string FormatNonvotingMasterNames(const proto::ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const auto& master : status.masters()) {
+    if (!IsVoting(master)) names.push_back(master.name());
+  }
+  return FormatNames(std::move(names));
+}
+
+// Returns an empty string if no server is in maintenance.
+std::string FormatMaintenance(const proto::ClusterStatus& status) {
+  std::vector<std::string> racks;
+  for (const auto& rack : status.racks()) {
+    if (rack.servers_in_maintenance() == 0) continue;
+    racks.push_back(FormatCount(rack.servers_in_maintenance(), "server") + " in " + rack.name());
+  }
+  return FormatNames(std::move(racks));
 }
 
 // An unset rate is the full rate.
@@ -76,9 +88,11 @@ std::string FormatRepair(const proto::ClusterStatus& status) {
            " remaining";
   }
   if (repair.remaining_bytes() == 0 && repair.running_tasks() == 0) {
-    return status.chunks().under_replicated() > 0 && status.chunkservers().suspect() > 0
+    if (status.chunks().under_replicated() == 0) return "idle";
+    if (status.chunkservers().suspect() == 0) return "waiting for faulty disks or dead servers";
+    return FormatMaintenance(status).empty()
                ? "starts if the suspect servers do not return within liveness.dead_timeout"
-               : "idle";
+               : "starts after liveness.dead_timeout, but not before a server's maintenance ends";
   }
   if (repair.running_tasks() == 0) {
     return FormatSize(repair.remaining_bytes()) +
@@ -147,16 +161,42 @@ Json ConvertMessageToJson(const Message& message) {
 
 }  // namespace
 
-bool IsVoting(const proto::ClusterStatus::Master& master) {
-  return master.is_reachable() && master.is_recovered();
+std::string FormatNames(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  if (names.size() > kMaxListedNameCount) {
+    names.resize(kMaxListedNameCount);
+    names.emplace_back("...");
+  }
+  return absl::StrJoin(names, ", ");
+}
+
+std::string FormatServerNames(const proto::ClusterStatus& status, std::string_view state) {
+  std::vector<std::string> names;
+  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
+    if (fault.disk_path().empty() && fault.state() == state) names.push_back(fault.server());
+  }
+  return FormatNames(std::move(names));
+}
+
+std::string FormatFaultyDiskNames(const proto::ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
+    if (!fault.disk_path().empty()) names.push_back(fault.server() + ":" + fault.disk_path());
+  }
+  return FormatNames(std::move(names));
 }
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  if (chunks.lost() > 0) {
+  if (CountKnownMissingRacks(chunks) == kReplicaCount) {
     return absl::StrFormat(
         "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
-        FormatCount(chunks.lost(), "chunk"));
+        FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"));
+  }
+  if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
+    return absl::StrFormat(
+        "DATA MAY BE %s: several racks have faults, and their chunks are still being counted.",
+        CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK");
   }
   if (chunks.single_replica() > 0) {
     return absl::StrFormat(
@@ -178,9 +218,29 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
     warnings.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
                                     ". See `rackfs accept-restore`."));
   }
+  if (status.writable_racks() < kReplicaCount) {
+    warnings.push_back(absl::StrFormat("WRITES ARE REFUSED: they need %d writable racks, found %d.",
+                                       kReplicaCount, status.writable_racks()));
+  }
+  if (const std::string names = FormatNonvotingMasterNames(status); !names.empty()) {
+    warnings.push_back(absl::StrCat(
+        CountToleratedMasterFailures(status) == 0 ? "ONE MORE MASTER FAILURE STOPS SERVICE. " : "",
+        "Unreachable or recovering masters: ", names, "."));
+  }
+  for (const auto& [state, count] : {std::pair{"dead", status.chunkservers().dead()},
+                                     {"suspect", status.chunkservers().suspect()}}) {
+    if (count == 0) continue;
+    warnings.push_back(absl::StrFormat("%s: %s.",
+                                       FormatCount(count, absl::StrCat(state, " chunkserver")),
+                                       FormatServerNames(status, state)));
+  }
   if (status.faulty_disks() > 0) {
-    warnings.push_back(absl::StrFormat("Failed or unhealthy: %s. See `rackfs status --servers`.",
-                                       FormatCount(status.faulty_disks(), "disk")));
+    warnings.push_back(absl::StrFormat("Failed or unhealthy: %s (%s).",
+                                       FormatCount(status.faulty_disks(), "disk"),
+                                       FormatFaultyDiskNames(status)));
+  }
+  if (const std::string racks = FormatMaintenance(status); !racks.empty()) {
+    warnings.push_back(absl::StrCat("Maintenance postpones repair for ", racks, "."));
   }
   if (status.scrub().oldest_unverified_age_seconds() > status.scrub().period_seconds()) {
     warnings.emplace_back("The scrub is overdue: some data was not verified within scrub.period.");
@@ -196,16 +256,16 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   };
   add_line("Masters", FormatMasters(status));
   add_line("Chunkservers", FormatChunkservers(status));
-  add_line("Chunks",
-           absl::StrFormat("%d total, %d under-replicated, %d lost", status.chunks().total(),
-                           status.chunks().under_replicated(), status.chunks().lost()));
+  add_line("Chunks", absl::StrFormat("%d total, %d under-replicated, %d unavailable, %d lost",
+                                     status.chunks().total(), status.chunks().under_replicated(),
+                                     status.chunks().unavailable(), status.chunks().lost()));
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   add_line("Background", FormatBackgroundPolicy(status.background_policy()));
   add_line("Capacity", absl::StrFormat("%s free of %s raw, enough for %s of files",
                                        FormatSize(status.available_bytes()),
                                        FormatSize(status.capacity_bytes()),
-                                       FormatSize(status.available_bytes() / kReplicaCount)));
+                                       FormatSize(status.available_file_bytes())));
   add_line("Clients", absl::StrFormat("read %s, write %s over all replicas",
                                       FormatRate(status.traffic().client_read()),
                                       FormatRate(status.traffic().client_write())));
@@ -226,9 +286,10 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
+  const uint32_t rack_count = CountAssuredRacks(status.chunks());
   Json report = {{"safety",
-                  {{"is_all_data_readable", status.chunks().lost() == 0},
-                   {"tolerated_rack_failures", CountToleratedRackFailures(status.chunks())},
+                  {{"is_all_data_readable", rack_count > 0},
+                   {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
                    {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -9,8 +10,12 @@
 
 namespace rackfs {
 
-// Returns true if `master` is reachable and has recovered.
-bool IsVoting(const proto::ClusterStatus::Master& master);
+// Returns the first few of `names` in sorted order, separated by commas.
+std::string FormatNames(std::vector<std::string> names);
+
+// These apply FormatNames() to the chunkservers in `state`, and to the faulty disks.
+std::string FormatServerNames(const proto::ClusterStatus& status, std::string_view state);
+std::string FormatFaultyDiskNames(const proto::ClusterStatus& status);
 
 // Returns the sentence that states whether the data is safe.
 std::string FormatSafety(const proto::ClusterStatus& status);

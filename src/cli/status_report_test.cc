@@ -1,6 +1,7 @@
 #include "cli/status_report.h"
 
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 #include <nlohmann/json.hpp>
 
 namespace rackfs {
@@ -19,8 +20,38 @@ TEST(StatusReportTest, FirstLineStatesWorstRedundancy) {
   EXPECT_THAT(FormatStatus(status).front(), HasSubstr("UNAVAILABLE"));
 }
 
+TEST(StatusReportTest, UnavailableAndUncountedChunksAreNotSafe) {
+  proto::ClusterStatus status;
+  status.mutable_chunks()->set_under_replicated(5);
+  status.mutable_chunks()->set_max_missing_racks(3);
+  EXPECT_THAT(FormatSafety(status), HasSubstr("MAY BE UNAVAILABLE"));
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("is_all_data_readable"), false);
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("tolerated_rack_failures"), 0);
+  status.mutable_chunks()->set_unavailable(5);
+  EXPECT_THAT(FormatSafety(status), HasSubstr("IS UNAVAILABLE"));
+}
+
+TEST(StatusReportTest, WarningsNameServersDisksMastersAndMaintenance) {
+  proto::ClusterStatus status;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(R"(
+      writable_racks: 2 chunkservers { dead: 1 } faulty_disks: 1
+      masters { name: "master1" is_reachable: true is_recovered: true }
+      masters { name: "master2" is_reachable: true is_recovered: true }
+      masters { name: "master3" }
+      faults { server: "store1" state: "dead" }
+      faults { server: "store2" disk_path: "/mnt/disk1" state: "failed" }
+      racks { name: "rack7" servers_in_maintenance: 2 })",
+                                                            &status));
+  EXPECT_THAT(
+      ListStatusWarnings(status),
+      testing::ElementsAre(HasSubstr("WRITES ARE REFUSED"),
+                           testing::ContainsRegex("STOPS SERVICE.*master3"), HasSubstr("store1"),
+                           HasSubstr("store2:/mnt/disk1"), HasSubstr("2 servers in rack7")));
+}
+
 TEST(StatusReportTest, WarnsOfFreezeFaultyDisksAndOverdueScrub) {
   proto::ClusterStatus status;
+  status.set_writable_racks(3);
   EXPECT_THAT(ListStatusWarnings(status), testing::IsEmpty());
   status.set_freeze_reason("restored");
   status.set_faulty_disks(2);

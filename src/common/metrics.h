@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include <prometheus/counter.h>
@@ -16,6 +17,10 @@ prometheus::Counter& GetCounter(const std::string& name, const std::string& help
                                 const prometheus::Labels& labels = {});
 prometheus::Gauge& GetGauge(const std::string& name, const std::string& help,
                             const prometheus::Labels& labels = {});
+
+// Makes `label_sets` the only series of the gauge `name`, each with the value 1.
+void SetGaugeSeries(const std::string& name, const std::string& help,
+                    const std::set<prometheus::Labels>& label_sets);
 
 // Observations are in seconds.
 prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::string& help,

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <set>
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
@@ -16,6 +17,7 @@
 #include "common/status.h"
 #include "monitoring/assets.h"
 #include "monitoring/monitoring_server.h"
+#include "protocol/cluster_status.h"
 
 namespace rackfs::monitoring {
 namespace {
@@ -61,9 +63,13 @@ void SendAsset(http::Exchange& exchange, const std::string& request_path) {
 void PublishMasterMetrics(const proto::ClusterStatus& status) {
   GetGauge("rackfs_cluster_masters", "Members of the master group").Set(status.masters_size());
   GetGauge("rackfs_cluster_voting_masters", "Masters that are recovered and reach the leader")
-      .Set(static_cast<double>(std::ranges::count_if(status.masters(), [](const auto& master) {
-        return master.is_reachable() && master.is_recovered();
-      })));
+      .Set(static_cast<double>(std::ranges::count_if(status.masters(), IsVoting)));
+  std::set<prometheus::Labels> label_sets;
+  for (const proto::ClusterStatus::Master& master : status.masters()) {
+    if (!IsVoting(master)) label_sets.insert(prometheus::Labels{{"master", master.name()}});
+  }
+  SetGaugeSeries("rackfs_cluster_nonvoting_master", "1 for each unreachable or recovering master",
+                 label_sets);
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ void Leader::HandleReply(const std::string& name, const RequestTag& tag,
   Peer& peer = position->second;
   peer.is_status_stale = reply == nullptr || !reply->is_granted();
   if (reply != nullptr) {
+    peer.configured_rack = reply->rack();
     is_election_requested_ |= !reply->is_granted() || reply->requests_election();
     if (reply->is_granted()) UpdateProgress(peer, *reply);
   }
@@ -84,6 +85,11 @@ bool Leader::ShouldStepDown() const {
   });
   return tick_ - support_tick >= kQuorumTimeoutTicks ||
          (!GetMembership().HasMember(self_.name) && IsMembershipChosen());
+}
+
+std::string Leader::GetConfiguredRack(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() ? "" : peer->second.configured_rack;
 }
 
 void Leader::SetLearner(std::optional<Member> learner) {

@@ -58,6 +58,9 @@ class Leader {
 
   MemberStatus GetMemberStatus(const Member& member) const;
 
+  // The rack that the peer `name` has reported, or an empty string.
+  std::string GetConfiguredRack(const std::string& name) const;
+
   // True if a reachable peer still needs entries at or before `index`.
   bool HasPeerBehind(LogIndex index) const;
 
@@ -65,6 +68,7 @@ class Leader {
   struct Peer {
     Member member;
     uint64_t boot_id = 0;
+    std::string configured_rack;
     bool is_recovered = false;
     // The latest call failed or was refused, so the peer may have restarted since its last reply.
     bool is_status_stale = false;

@@ -54,6 +54,13 @@ Task<absl::Status> ReplaceMember(CoreDriver& driver, std::string old_name, Membe
     if (members != core.GetMembership().members) {
       // The learner stays after a timeout, so that a retry continues its transfer.
       leader->SetLearner(new_member.name.empty() ? std::nullopt : std::optional(new_member));
+      if (const std::string rack = leader->GetConfiguredRack(new_member.name);
+          !rack.empty() && rack != new_member.rack) {
+        leader->SetLearner(std::nullopt);
+        co_return absl::InvalidArgumentError(absl::StrFormat(
+            "the new master is configured in another rack: name=%s rack=%s configured_rack=%s",
+            new_member.name, new_member.rack, rack));
+      }
       if (leader->TryChangeMembers(members)) {
         leader->SetLearner(std::nullopt);
         driver.NotifyChange();

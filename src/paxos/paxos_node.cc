@@ -152,6 +152,7 @@ Task<absl::StatusOr<Message<wire::ConsensusReply>>> PaxosNode::HandleConsensus(
   Message<wire::ConsensusReply> reply;
   CO_ASSIGN_OR_RETURN(reply.header, co_await components_->driver.HandleRequest(
                                         std::move(request.header), context.deadline));
+  reply.header.set_rack(options_.rack);
   co_return reply;
 }
 

@@ -16,6 +16,8 @@ struct PaxosOptions {
   // whose `name` is absent is a learner until ReplaceMember() adds it.
   std::vector<Member> initial_members;
   PaxosSettings settings;
+  // If not empty, ReplaceMember() adds this master only with this rack.
+  std::string rack;
 };
 
 }  // namespace rackfs

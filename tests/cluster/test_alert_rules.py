@@ -8,6 +8,10 @@ import pytest
 
 from monitoring import ALERT_RULES
 
+FAILED_DISK = 'rackfs_cluster_fault{server="store2",disk="/mnt/disk1",state="failed"}'
+DEAD_SERVER = 'rackfs_cluster_fault{server="store1",state="dead"}'
+NONVOTING_MASTER = 'rackfs_cluster_nonvoting_master{master="master3"}'
+# "_" is an absent series.
 HEALTHY_LEADER = {
     "up": 1, "rackfs_paxos_is_leader": 1, "rackfs_paxos_is_voting": 1,
     "rackfs_paxos_state_divergences_total": 0, "rackfs_paxos_digest_conflict": 0,
@@ -15,7 +19,7 @@ HEALTHY_LEADER = {
     "rackfs_cluster_under_replicated_chunks": 0, "rackfs_cluster_repair_held": 0,
     "rackfs_cluster_scrub_age_seconds": 100, "rackfs_cluster_scrub_period_seconds": 100,
     "rackfs_cluster_frozen": 0, "rackfs_cluster_masters": 5, "rackfs_cluster_voting_masters": 5,
-    "rackfs_cluster_faulty_disks": 0, "rackfs_cluster_chunkservers": 0,
+    "rackfs_cluster_assured_racks": 3, FAILED_DISK: "_", DEAD_SERVER: "_", NONVOTING_MASTER: "_",
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100,
 }
@@ -29,17 +33,22 @@ FAULTS = [
     ({"rackfs_cluster_lost_chunks": 1}, ["RackfsChunksUnavailable"]),
     ({"rackfs_cluster_single_replica_chunks": 1}, ["RackfsChunksInOneRack"]),
     ({"rackfs_cluster_under_replicated_chunks": 1}, ["RackfsChunksUnderReplicated"]),
+    ({"rackfs_cluster_assured_racks": 0}, ["RackfsChunksUnavailable"]),
+    ({"rackfs_cluster_assured_racks": 1}, ["RackfsChunksInOneRack"]),
     ({"rackfs_cluster_repair_held": 1}, ["RackfsRepairRestricted"]),
     ({"rackfs_cluster_scrub_age_seconds": 101}, ["RackfsScrubOverdue"]),
     ({"rackfs_cluster_frozen": 1}, ["RackfsClusterFrozen"]),
     ({"rackfs_paxos_is_leader": 0}, ["RackfsNoLeader"]),
-    ({"rackfs_cluster_voting_masters": 4}, ["RackfsMasterUnavailable"]),
-    ({"rackfs_cluster_voting_masters": 3}, ["RackfsMasterUnavailable", "RackfsQuorumAtRisk"]),
+    ({"rackfs_cluster_voting_masters": 4, NONVOTING_MASTER: 1}, ["RackfsMasterUnavailable"]),
+    ({"rackfs_cluster_voting_masters": 3, NONVOTING_MASTER: 1},
+     ["RackfsMasterUnavailable", "RackfsQuorumAtRisk"]),
     ({"rackfs_paxos_is_voting": 0}, ["RackfsMasterNotVoting"]),
     ({"rackfs_paxos_state_divergences_total": "0x120 1"}, ["RackfsMasterDiverged"]),
     ({"rackfs_paxos_digest_conflict": 1}, ["RackfsMasterDigestConflict"]),
-    ({"rackfs_cluster_faulty_disks": 1}, ["RackfsDiskFailed"]),
-    ({"rackfs_cluster_chunkservers": 1}, ["RackfsChunkserverDead"]),
+    # The repair of a full disk takes hours.
+    ({FAILED_DISK: 1, "rackfs_cluster_assured_racks": 2,
+      "rackfs_cluster_under_replicated_chunks": "37000-150"}, ["RackfsDiskFailed"]),
+    ({DEAD_SERVER: 1}, ["RackfsChunkserverDead"]),
     ({"rackfs_cluster_writable_racks": 2}, ["RackfsWritesRefused"]),
     ({"rackfs_cluster_available_bytes": 14}, ["RackfsCapacityLow"]),
     ({"up": 0}, ["RackfsProcessDown"]),
@@ -51,13 +60,22 @@ def check_firing_alerts(directory, input_series, expected_alerts):
         "expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "150m",
         "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1}
                         for name in expected_alerts]}]}
+    run_rule_test(directory, test)
+
+
+def run_rule_test(directory, test):
     path = directory / "test.json"
     path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
     subprocess.run(["promtool", "test", "rules", path], check=True)
 
 
+def add_target_labels(metric, instance):
+    name, _, labels = metric.rstrip("}").partition("{")
+    return f'{name}{{job="rackfs",instance="{instance}",{labels}}}'
+
+
 def build_series(instance, initial_values, changed_values):
-    return [{"series": f'{name}{{job="rackfs",instance="{instance}",state="dead"}}',
+    return [{"series": add_target_labels(name, instance),
              "values": f"{value} {changed_values.get(name, value)}x150"}
             for name, value in initial_values.items()]
 
@@ -71,6 +89,21 @@ def test_fault_fires_exactly_its_alerts(tmp_path, changed_values, expected_alert
     series = (build_series("leader", HEALTHY_LEADER, changed_values)
               + build_series("follower", FOLLOWER, {}))
     check_firing_alerts(tmp_path, series, expected_alerts)
+
+
+@pytest.mark.parametrize("metric, alert, labels, summary", [
+    (FAILED_DISK, "RackfsDiskFailed", {"server": "store2", "disk": "/mnt/disk1"},
+     "Disk store2:/mnt/disk1 is failed or unhealthy."),
+    (DEAD_SERVER, "RackfsChunkserverDead", {"server": "store1"}, "Chunkserver store1 is dead."),
+    (NONVOTING_MASTER, "RackfsMasterUnavailable", {"master": "master3"},
+     "Master master3 is unreachable or recovering.")])
+def test_alert_names_what_is_faulty(tmp_path, metric, alert, labels, summary):
+    expected_alert = {"exp_labels": {"job": "rackfs", "severity": "warning", **labels},
+                      "exp_annotations": {"summary": summary}}
+    run_rule_test(tmp_path, {
+        "interval": "1m", "input_series": build_series("leader", HEALTHY_LEADER, {metric: 1}),
+        "alert_rule_test": [
+            {"eval_time": "20m", "alertname": alert, "exp_alerts": [expected_alert]}]})
 
 
 def test_absence_of_all_masters_fires_an_alert(tmp_path):

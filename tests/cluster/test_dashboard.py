@@ -68,6 +68,7 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     page.open_dashboard(cluster, follower)
     page.wait_for_text("#headline", "every chunk is in three racks")
     wait_until(lambda: len(page.get_texts(".rack.live")) == 5)
+    page.driver.find_element(By.CSS_SELECTOR, f'.rack[title^="{leader.rack}:"]').click()
 
     # The page polls, so it can miss a repair at the full rate, which takes a few seconds.
     cluster.run_command("background", "--set", "repair=5%")
@@ -75,6 +76,8 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
 
     page.wait_for_text("#headline", "degraded")
     page.wait_for_text(".rack.down", leader.rack)
+    page.wait_for_text("#rack-description", "2 dead")
+    page.wait_for_text("#warnings", "2 dead chunkservers: chunkserver")
     wait_until(lambda: page.get_texts("#traffic .legend .orange") != ["repair 0 B/s"])
     page.save_screenshot("rack_loss")
     cluster.run_command("background", "--set", "repair=100%")

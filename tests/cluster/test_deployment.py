@@ -43,7 +43,6 @@ def test_replaced_disks_are_refilled_after_format(deployed_cluster):
         cluster.run_command("format", "--config", node.config_file, "--allow-root-file-system")
         cluster.start_node(node.name)
 
-    # The default of --for exceeds the time for which the stopped server still counts as live.
     cluster.run_command("wait-healthy")
     assert cluster.find_underreplicated_chunks(["/file"]) == []
     assert cluster.read_file("/file") == CONTENT
@@ -55,12 +54,13 @@ def test_destroyed_server_is_drained_and_removed(deployed_cluster):
     [name] = cluster.racks["rack4"]
     cluster.remove_node(name)
     wait_until(lambda: cluster.get_report("status")["chunkservers"]["suspect"] == 1)
-    assert "suspect" in cluster.get_error("wait-healthy", "--timeout=5s")
+    assert f"suspect chunkserver: {name}" in cluster.get_error("wait-healthy", "--timeout=5s")
 
     cluster.run_command("drain", name)
     cluster.run_command("remove-server", name)
 
-    cluster.wait_until_healthy()
+    cluster.run_command("wait-healthy", "--for=300ms", "--allow-write-outage")
+    assert "would stop writes" in cluster.get_error("wait-healthy", "--timeout=2s")
     assert cluster.find_underreplicated_chunks(["/file"]) == []
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 

@@ -52,18 +52,18 @@ absl::Status WaitForDrain(Client& client, proto::DrainRequest request, Duration 
     }
     if (now - progress_time > timeout) {
       return absl::FailedPreconditionError(absl::StrFormat(
-          "no replica left %s for %s, so it is not safe to remove; the drain stays in effect. "
-          "Check in `rackfs status` that three other racks have space and that rebalancing is not "
-          "paused, then repeat the command",
-          request.target(), FormatDuration(timeout)));
+          "no replica left %s for %s, so it is not safe to remove: %s. The drain stays in effect; "
+          "repeat the command to wait for it",
+          request.target(), FormatDuration(timeout), progress.wait_cause()));
     }
     std::this_thread::sleep_for(kDrainPollInterval);
   }
 }
 
 void AddDrainCommand(Command& root) {
-  Command& command = root.AddCommand("drain", "Move all replicas off a rack, server or disk");
-  const auto& target = command.AddArgument("NAME", "Rack, server, or SERVER:PATH for one disk");
+  Command& command = root.AddCommand("drain", "Move all replicas off a rack, host, server or disk");
+  const auto& target =
+      command.AddArgument("NAME", "Rack, host, server, or SERVER:PATH for one disk");
   const auto& is_cancellation = command.AddFlag("--cancel", "Return NAME to service");
   SetClientConfigAction(command, [&](const ClientConfig& config) -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
@@ -77,8 +77,8 @@ void AddDrainCommand(Command& root) {
 
 void AddMaintenanceCommand(Command& root) {
   Command& command =
-      root.AddCommand("maintenance", "Postpone repair while a rack or server is restarted");
-  const auto& target = command.AddArgument("NAME", "Rack or server");
+      root.AddCommand("maintenance", "Postpone repair while a rack, host or server restarts");
+  const auto& target = command.AddArgument("NAME", "Rack, host or server");
   const auto& duration = command.AddDurationOption("--for", "Time from now; 0 ends it");
   command.RequireOption("--for");
   SetAdministrationAction(command, [&](proto::AdministrationRequest& request) {

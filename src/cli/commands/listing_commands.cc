@@ -65,7 +65,7 @@ void AddStatCommand(Command& root) {
     ASSIGN_OR_RETURN(const FileInfo file,
                      client.GetFileInfo(path, {.include_verification_time = true}).Get());
     Json report = ConvertEntryToJson(path, file);
-    report["file_id"] = file.file_id;
+    report["file_id"] = std::to_string(file.file_id);
     if (file.is_directory) {
       report["file_count"] = file.file_count;
     } else {

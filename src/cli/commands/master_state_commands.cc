@@ -64,7 +64,7 @@ class MasterStateTool {
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     ASSIGN_OR_RETURN(const MasterDirectoryInfo state,
                      runtime_.RunUntilComplete(InspectMasterDirectory(runtime_, *disk, options_)));
-    const Json report = {{"ballot_round", state.last_ballot.round},
+    const Json report = {{"ballot_round", std::to_string(state.last_ballot.round)},
                          {"ballot_boot_id", FormatIdentifier(state.last_ballot.boot_id)},
                          {"last_log_index", state.last_log_index},
                          {"is_damaged", state.is_damaged}};

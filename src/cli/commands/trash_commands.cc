@@ -39,7 +39,7 @@ absl::Status ListTrash(Client& client, const std::string& path, bool is_json) {
     for (const TrashEntry& entry : page.entries) {
       const std::string deletion_time = FormatUnixTime(entry.deletion_time_unix_ms);
       if (is_json) {
-        json_printer.PrintElement({{"id", entry.trash_id},
+        json_printer.PrintElement({{"id", std::to_string(entry.trash_id)},
                                    {"path", entry.path},
                                    {"type", entry.file.is_directory ? "directory" : "file"},
                                    {"size", entry.file.size},

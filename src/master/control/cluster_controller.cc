@@ -39,7 +39,7 @@ absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest&
 
 Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  co_return co_await DrainTarget(term->GetContext(), std::move(request));
+  co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), std::move(request));
 }
 
 Task<absl::Status> ClusterController::SetMaintenance(

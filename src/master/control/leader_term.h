@@ -23,6 +23,7 @@ class LeaderTerm final : public ClusterObserver {
   LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership);
 
   LeaderContext& GetContext() { return context_; }
+  const ServerMonitor& GetMonitor() const { return monitor_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }

@@ -4,28 +4,34 @@
 
 #include <absl/container/btree_set.h>
 
+#include "master/control/drain_diagnosis.h"
+
 namespace rackfs {
 namespace {
 
 constexpr uint64_t kMaxMaintenanceMs = uint64_t{366} * 24 * 60 * 60 * 1000;
 
+// The first chunkserver of a host has the host's name, which selects all servers of that host.
 absl::StatusOr<std::vector<ServerIndex>> ResolveServers(const ServerTable& servers,
                                                         const std::string& target) {
   std::vector<ServerIndex> rack_servers;
+  std::vector<ServerIndex> named_servers;
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
-    if (!server.is_removed && server.rack == target) rack_servers.push_back(index);
+    if (server.is_removed) continue;
+    if (server.rack == target) rack_servers.push_back(index);
+    if (server.name == target || server.host == target || server.address == target) {
+      named_servers.push_back(index);
+    }
   }
-  const std::optional<ServerIndex> server = servers.FindServer(target);
-  if (server && rack_servers.empty()) return std::vector{*server};
-  if (server && rack_servers != std::vector{*server}) {
-    return absl::InvalidArgumentError("target names both a rack and a chunkserver: target=" +
-                                      target);
+  if (rack_servers.empty() && named_servers.empty()) {
+    return absl::NotFoundError("no rack, host, chunkserver or disk has this name: target=" +
+                               target);
   }
-  if (rack_servers.empty()) {
-    return absl::NotFoundError("no rack, chunkserver or disk has this name: target=" + target);
-  }
-  return rack_servers;
+  if (rack_servers.empty()) return named_servers;
+  if (named_servers.empty() || named_servers == rack_servers) return rack_servers;
+  return absl::InvalidArgumentError("target names both a rack and a host or chunkserver: target=" +
+                                    target);
 }
 
 absl::StatusOr<absl::btree_set<DiskIndex>> ResolveDisks(const ServerTable& servers,
@@ -65,6 +71,7 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
 }  // namespace
 
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
+                                                       const ServerMonitor& monitor,
                                                        proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const absl::btree_set<DiskIndex> disks,
                       ResolveDisks(context.GetServers(), request.target()));
@@ -95,11 +102,15 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
     const DiskInventory& inventory = context.GetChunks().GetInventory(disk);
     response.set_remaining_replicas(response.remaining_replicas() + inventory.slots.size());
     response.set_remaining_bytes(response.remaining_bytes() + inventory.sealed_bytes);
+    if (inventory.slots.empty() || !response.wait_cause().empty()) continue;
+    response.set_wait_cause(DescribeDrainWait(
+        context, monitor, context.GetChunks().GetChunkId(*inventory.slots.begin())));
   }
   // A copy that started before the drain can still add replicas.
   for (const auto& [task_id, task] : context.GetState().GetRepairTasks()) {
     if (!disks.contains(*context.GetServers().FindDisk(task.disk_id()))) continue;
     response.set_remaining_replicas(response.remaining_replicas() + task.chunk_ids_size());
+    if (response.wait_cause().empty()) response.set_wait_cause("a copy to the target is running");
   }
   co_return response;
 }

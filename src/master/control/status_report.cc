@@ -1,11 +1,17 @@
 #include "master/control/status_report.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "common/metrics.h"
+#include "master/control/placement/file_capacity.h"
+#include "protocol/cluster_status.h"
 
 namespace rackfs {
 namespace {
+
+constexpr size_t kMaxFaultsPerState = 1000;
 
 void CountServer(bool is_dead, bool is_live, proto::ServerCounts& counts) {
   if (is_dead) {
@@ -49,6 +55,11 @@ const char* GetDiskStateName(const DiskRecord& disk, const DiskView& view) {
   return view.condition == DiskCondition::kHealthy ? "online" : "unhealthy";
 }
 
+const char* GetServerStateName(bool is_dead, bool is_live) {
+  if (is_dead) return "dead";
+  return is_live ? "live" : "suspect";
+}
+
 void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, ServerIndex index,
                     proto::ClusterStatus::Server& entry) {
   const ServerRecord& server = context.GetServers().GetServer(index);
@@ -56,8 +67,7 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
   entry.set_rack(server.rack);
   entry.set_host(server.host);
   entry.set_address(server.address);
-  entry.set_state(monitor.IsLive(index) ? "live" : "suspect");
-  if (server.is_dead) entry.set_state("dead");
+  entry.set_state(GetServerStateName(server.is_dead, monitor.IsLive(index)));
   entry.set_is_in_maintenance(monitor.IsInMaintenance(server));
   for (const DiskIndex disk_index : server.disks) {
     const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
@@ -73,6 +83,52 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
   }
 }
 
+void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
+                proto::ClusterStatus& status) {
+  const ServerTable& servers = context.GetServers();
+  std::map<std::string_view, size_t> counts_by_state;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    const auto add_fault = [&](const std::string& disk_path, const char* state) {
+      if (++counts_by_state[state] > kMaxFaultsPerState) return;
+      proto::ClusterStatus::Fault& fault = *status.add_faults();
+      fault.set_server(server.name);
+      fault.set_disk_path(disk_path);
+      fault.set_state(state);
+    };
+    if (server.is_dead || !monitor.IsLive(index)) {
+      add_fault("", GetServerStateName(server.is_dead, /*is_live=*/false));
+      continue;
+    }
+    for (const DiskIndex disk : server.disks) {
+      const DiskView view = GetDiskView(context, disk);
+      if (!IsDiskFaulty(servers, disk, view)) continue;
+      status.set_faulty_disks(status.faulty_disks() + 1);
+      add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
+    }
+  }
+}
+
+uint64_t ComputeAvailableFileBytes(const LeaderContext& context) {
+  std::vector<uint64_t> rack_bytes(context.GetServers().GetRackCount());
+  for (const DiskIndex disk : context.GetCatalog().GetWritableDisks()) {
+    const DiskView& view = context.GetCatalog().GetDisk(disk);
+    rack_bytes[view.rack] += view.available_bytes;
+  }
+  return ComputeFileCapacity(std::move(rack_bytes));
+}
+
+void PublishFaultMetrics(const proto::ClusterStatus& status) {
+  std::set<prometheus::Labels> label_sets;
+  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
+    label_sets.insert(prometheus::Labels{
+        {"server", fault.server()}, {"disk", fault.disk_path()}, {"state", fault.state()}});
+  }
+  SetGaugeSeries("rackfs_cluster_fault", "1 for each suspect or dead server and each faulty disk",
+                 label_sets);
+}
+
 }  // namespace
 
 void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
@@ -85,16 +141,24 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
     proto::ClusterStatus::Rack*& rack = racks[server.rack_index];
-    if (rack == nullptr) (rack = status.add_racks())->set_name(server.rack);
+    if (rack == nullptr) {
+      rack = status.add_racks();
+      rack->set_name(server.rack);
+      rack->set_is_draining(true);
+    }
+    if (monitor.IsInMaintenance(server)) {
+      rack->set_servers_in_maintenance(rack->servers_in_maintenance() + 1);
+    }
     CountServer(server.is_dead, monitor.IsLive(index), *status.mutable_chunkservers());
     CountServer(server.is_dead, monitor.IsLive(index), *rack->mutable_chunkservers());
     for (const DiskIndex disk : server.disks) {
       pending_deletion_count += context.GetState().GetPendingDeletions(disk).size();
+      if (!servers.GetDisk(disk).is_draining) rack->set_is_draining(false);
       if (!monitor.IsLive(index)) continue;
       const DiskView view = GetDiskView(context, disk);
       AddSpace(view, status);
       AddSpace(view, *rack);
-      if (IsDiskFaulty(servers, disk, view)) status.set_faulty_disks(status.faulty_disks() + 1);
+      if (view.IsWritable() && view.capacity_bytes > 0) rack->set_is_writable(true);
     }
     if (includes_servers) DescribeServer(context, monitor, index, *status.add_servers());
   }
@@ -107,6 +171,10 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
             has_lower_name);
   status.mutable_chunks()->set_pending_deletions(pending_deletion_count);
   status.set_writable_racks(context.GetCatalog().GetWritableRacks().size());
+  status.set_available_file_bytes(ComputeAvailableFileBytes(context));
+  status.set_observation_age_ms(ToMilliseconds(context.liveness.GetObservationAge(
+      [&](ServerIndex index) { return monitor.IsLive(index); })));
+  ListFaults(context, monitor, status);
 }
 
 void PublishStatusMetrics(const proto::ClusterStatus& status) {
@@ -126,6 +194,10 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             chunks.under_replicated());
   set_gauge("single_replica_chunks", "Chunks with good replicas in one live rack",
             chunks.single_replica());
+  set_gauge("unavailable_chunks", "Chunks with no good replica in a live rack",
+            chunks.unavailable());
+  set_gauge("assured_racks", "Live racks, up to 3, in which every chunk is known to be good",
+            status.has_chunks() ? CountAssuredRacks(chunks) : 0);
   set_gauge("lost_chunks", "Chunks that cannot be restored", chunks.lost());
   set_gauge("repair_remaining_bytes", "Bytes that repair and drain still have to copy",
             status.repair().remaining_bytes());
@@ -141,6 +213,9 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   set_gauge("writable_racks", "Racks that accept new chunks", status.writable_racks());
   set_gauge("capacity_bytes", "Raw space of the live chunkservers", status.capacity_bytes());
   set_gauge("available_bytes", "Free raw space of the live chunkservers", status.available_bytes());
+  set_gauge("available_file_bytes", "Size of the files that fit on the writable disks",
+            status.available_file_bytes());
+  PublishFaultMetrics(status);
 }
 
 }  // namespace rackfs

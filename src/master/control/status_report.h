@@ -5,8 +5,8 @@
 
 namespace rackfs {
 
-// Sets the server counts, racks, capacities and pending deletions of `status`, and lists the
-// servers if `includes_servers` is set.
+// Sets the server counts, racks, faults, capacities and pending deletions of `status`, and lists
+// the servers if `includes_servers` is set.
 void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
                       bool includes_servers, proto::ClusterStatus& status);
 

@@ -24,7 +24,7 @@ const PLOTS = {
     series: [
       { key: "under_replicated", color: "orange", label: "total" },
       { key: "single_replica", color: "red", label: "in one rack" },
-      { key: "lost", color: "purple", label: "unavailable" },
+      { key: "unavailable", color: "purple", label: "unavailable" },
     ],
   },
   scrub: {
@@ -39,8 +39,8 @@ const PLOTS = {
 
 let samples = [];
 
-function getSeverityClass({ safety, freeze_reason, warnings }) {
-  if (safety.tolerated_rack_failures === 0 || freeze_reason) return "down";
+function getSeverityClass({ safety, freeze_reason, writable_racks, warnings }) {
+  if (safety.tolerated_rack_failures === 0 || freeze_reason || writable_racks < 3) return "down";
   return safety.tolerated_rack_failures === 1 || warnings.length > 0 ? "suspect" : "live";
 }
 

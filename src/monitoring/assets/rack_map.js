@@ -8,6 +8,7 @@ const STATE_SYMBOLS = { down: "×", partial: "!", suspect: "?", live: "" };
 const map = document.getElementById("rack-map");
 const description = document.getElementById("rack-description");
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
+let selectedCell = null;
 
 function getRackState({ chunkservers: { live, suspect, dead } }) {
   if (live === 0) return "down";
@@ -49,6 +50,7 @@ export function renderRackMap(unsortedRacks) {
     description.textContent = isCompact ? `${racks.length} racks. Point at one for its details.` : "";
   }
   racks.forEach((rack, index) => renderCell(map.children[index], rack, isCompact));
+  if (selectedCell?.isConnected) description.textContent = selectedCell.title;
 
   const faultyRacks = ["down", "partial", "suspect"].flatMap(
     (state) => racks.filter((rack) => getRackState(rack) === state));
@@ -59,6 +61,8 @@ export function renderRackMap(unsortedRacks) {
 for (const eventName of ["mouseover", "focusin"]) {
   map.addEventListener(eventName, ({ target }) => {
     const cell = target.closest(".rack");
-    if (cell) description.textContent = cell.title;
+    if (!cell) return;
+    selectedCell = cell;
+    description.textContent = cell.title;
   });
 }

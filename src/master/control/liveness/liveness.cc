@@ -86,6 +86,21 @@ Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
   return GetSilence(majority_silences_, server_index);
 }
 
+Duration LivenessMonitor::GetObservationAge(
+    absl::FunctionRef<bool(ServerIndex)> is_selected) const {
+  Duration max_silence{};
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (is_selected(index)) max_silence = std::max(max_silence, GetLocalSilence(index));
+  }
+  // The listening time advances in steps.
+  TimePoint oldest_time = collection_time_ - max_silence - kRefreshInterval;
+  for (const MemberStatus& status : context_.GetLog().GetMemberStatuses()) {
+    const auto view = peer_views_.find(status.member.name);
+    if (view != peer_views_.end()) oldest_time = std::min(oldest_time, view->second.request_time);
+  }
+  return runtime_.GetTime() - std::max(oldest_time, TimePoint());
+}
+
 int64_t LivenessMonitor::GetMonotonicMs() const {
   return ToMilliseconds(runtime_.GetTime().time_since_epoch());
 }
@@ -106,6 +121,7 @@ Task<> LivenessMonitor::RefreshPeriodically() {
 
 Task<> LivenessMonitor::CollectArrivals() {
   const Semaphore::Permit lock = co_await collection_mutex_.Acquire();
+  const TimePoint start_time = runtime_.GetTime();
   HeartbeatReceiver::Arrivals arrivals = receiver_.TakeArrivals();
   // The silence of a server starts when this master learns of it.
   arrivals_.resize(context_.GetClusterState().GetServers().GetServerCount(),
@@ -119,6 +135,7 @@ Task<> LivenessMonitor::CollectArrivals() {
   }
   // Advancing the time earlier would make the servers of later slices appear silent.
   listening_time_ = arrivals.listening_time;
+  collection_time_ = start_time;
 }
 
 void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "master/control/cluster_clock.h"
 #include "master/control/liveness/heartbeat_receiver.h"
@@ -54,6 +55,10 @@ class LivenessMonitor {
   // zero.
   Duration GetMajoritySilence(ServerIndex server_index) const;
 
+  // Returns a time within which this master has heard every other master, and every server for
+  // which `is_selected` holds.
+  Duration GetObservationAge(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
+
   // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
   ClusterTime GetClusterTime() const { return clock_offsets_ + GetMonotonicMs(); }
   int64_t GetClusterTimeMs() const { return GetClusterTime().median_ms; }
@@ -94,6 +99,8 @@ class LivenessMonitor {
 
   Semaphore collection_mutex_;
   Duration listening_time_{};
+  // When `listening_time_` was read.
+  TimePoint collection_time_;
   // Both are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
   std::vector<Duration> majority_silences_;

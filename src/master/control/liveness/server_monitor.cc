@@ -196,6 +196,9 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.host_server_count = std::max(1U, host_server_counts_[record.host_index]);
   }
   view.is_reachable = server.is_reachable && health != nullptr && !disk.is_failed;
+  view.is_source_only =
+      server.is_reachable &&
+      std::ranges::count(server.heartbeat->source_only_disk_ids(), disk.disk_id) > 0;
   const bool is_working = view.is_reachable && server.is_live && !health->is_unhealthy();
   view.condition = GetCondition(disk_index, is_working);
 
@@ -208,7 +211,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   view.is_draining = disk.is_draining || is_evacuated;
   view.stored_bytes = context_.GetChunks().GetInventory(disk_index).sealed_bytes;
   if (health != nullptr) {
-    view.is_full = !health->accepts_writes();
+    view.is_full = !health->accepts_writes() && !health->is_unhealthy();
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
     view.load = health->queue_length() + open_chunk_count;

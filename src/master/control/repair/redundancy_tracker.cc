@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/cluster_status.h"
+
 namespace rackfs {
 namespace {
 
@@ -134,9 +136,13 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_surplus(get_count(Redundancy::kSurplus));
   counts.set_single_replica(get_count(Redundancy::kOneRack));
   counts.set_lost(get_count(Redundancy::kLost));
+  counts.set_unavailable(get_count(Redundancy::kNoLiveRack) + counts.lost());
 
-  uint64_t count = get_count(Redundancy::kTwoRacks) + counts.single_replica() +
-                   get_count(Redundancy::kNoLiveRack) + counts.lost();
+  uint64_t count =
+      get_count(Redundancy::kTwoRacks) + counts.single_replica() + counts.unavailable();
+  counts.set_under_replicated(count);
+  counts.set_max_missing_racks(
+      std::min<uint32_t>(CountKnownMissingRacks(counts) + CountUnassessedRacks(), kReplicaCount));
   for (const auto& [is_deferred, disk] : waiting_walks_) count += CountPossiblyDegradedChunks(disk);
   if (walk_) count += CountPossiblyDegradedChunks(walk_->disk);
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
@@ -193,9 +199,10 @@ void RedundancyTracker::ScheduleWalk(DiskIndex disk) {
 void RedundancyTracker::StartNextWalk() {
   const auto [is_deferred, disk] = waiting_walks_.extract(waiting_walks_.begin()).value();
   const DiskView& view = context_.GetCatalog().GetDisk(disk);
+  const bool may_lower_redundancy = MayLowerRedundancy(disk);
   if (unassessed_disks_.erase(disk) == 0 && assessed_disks_[disk].HasSameState(view)) return;
+  walk_ = {.disk = disk, .is_deferred = is_deferred, .may_lower_redundancy = may_lower_redundancy};
   assessed_disks_[disk] = view;
-  walk_ = {.disk = disk, .is_deferred = is_deferred};
 }
 
 size_t RedundancyTracker::ContinueWalk(size_t max_count) {
@@ -319,6 +326,20 @@ RedundancyTracker::ChunkDisks RedundancyTracker::ListChunkDisks(ChunkId chunk_id
     if (assessed_disks_[disk].IsReadable()) disks.readable_disks.push_back(disk);
   }
   return disks;
+}
+
+bool RedundancyTracker::MayLowerRedundancy(DiskIndex disk) const {
+  return assessed_disks_[disk].condition == DiskCondition::kHealthy &&
+         CountPossiblyDegradedChunks(disk) > 0;
+}
+
+uint32_t RedundancyTracker::CountUnassessedRacks() const {
+  absl::btree_set<RackIndex> racks;
+  if (walk_ && walk_->may_lower_redundancy) racks.insert(assessed_disks_[walk_->disk].rack);
+  for (const auto& [is_deferred, disk] : waiting_walks_) {
+    if (MayLowerRedundancy(disk)) racks.insert(assessed_disks_[disk].rack);
+  }
+  return racks.size();
 }
 
 uint64_t RedundancyTracker::CountPossiblyDegradedChunks(DiskIndex disk) const {

@@ -51,8 +51,8 @@ class RedundancyTracker {
   // True if `chunk_id` has three good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
 
-  // Sets the redundancy counts. `under_replicated` includes an upper bound for the chunks that are
-  // still to be assessed, so it is never zero by ignorance.
+  // Sets the redundancy counts. `under_replicated` and `max_missing_racks` include upper bounds for
+  // the chunks that are still to be assessed, so they are never zero by ignorance.
   void FillCounts(proto::ClusterStatus::Chunks& counts) const;
 
  private:
@@ -80,6 +80,8 @@ class RedundancyTracker {
     ChunkSlot next_slot = 0;
     std::optional<ChunkId> next_deletion;
     bool is_deferred = false;
+    // The value of MayLowerRedundancy() before the walk.
+    bool may_lower_redundancy = false;
   };
 
   Task<> AssessContinuously();
@@ -97,6 +99,9 @@ class RedundancyTracker {
   void ForgetBackoff(ChunkId chunk_id);
   ChunkDisks ListChunkDisks(ChunkId chunk_id) const;
   uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;
+  // True if the counts may still include replicas of `disk` that its next walk will discount.
+  bool MayLowerRedundancy(DiskIndex disk) const;
+  uint32_t CountUnassessedRacks() const;
 
   LeaderContext& context_;
   RepairQueue& queue_;

@@ -1,0 +1,64 @@
+#include "master/control/drain_diagnosis.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+
+#include "master/control/repair/chunk_assessment.h"
+
+namespace rackfs {
+namespace {
+
+std::string DescribeSuspectReplicas(const LeaderContext& context, ChunkId chunk_id) {
+  std::string text =
+      absl::StrFormat("chunk %016x waits for its replicas on suspect disks:", chunk_id);
+  for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
+    const DiskIndex disk = replica.disk_index;
+    const DiskView& view = context.GetCatalog().GetDisk(disk);
+    if (!view.IsMember() || view.IsInService()) continue;
+    absl::StrAppend(&text, " ", context.GetServers().GetServerOfDisk(disk).name, ":",
+                    context.GetServers().GetDisk(disk).path);
+  }
+  return text;
+}
+
+bool HasDestination(const DiskCatalog& catalog, const RepairRequest& request) {
+  return std::ranges::any_of(catalog.GetWritableRacks(), [&](RackIndex rack) {
+    return std::ranges::none_of(request.kept_disks,
+                                [&](DiskIndex disk) { return catalog.GetDisk(disk).rack == rack; });
+  });
+}
+
+}  // namespace
+
+std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor& monitor,
+                              ChunkId chunk_id) {
+  if (context.IsFrozen()) return "the cluster is frozen";
+  const auto [redundancy, request] =
+      AssessChunk(context.GetChunks().GetReplicas(chunk_id),
+                  {&context.GetCatalog().GetDisk(0), context.GetCatalog().GetDiskCount()});
+  if (redundancy >= Redundancy::kNoLiveRack) {
+    return absl::StrFormat("chunk %016x has no good replica on a live server; run `rackfs fsck`",
+                           chunk_id);
+  }
+  if (!request) return DescribeSuspectReplicas(context, chunk_id);
+  if (monitor.IsRepairHeld() && request->priority != RepairPriority::kLastReplica) {
+    return "only last replicas are copied, because many servers are silent";
+  }
+  const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();
+  const bool is_repair = request->priority <= RepairPriority::kRepair;
+  const char* work_name = is_repair ? "repair" : "rebalance";
+  const double rate = is_repair
+                          ? GetRateFraction(policy.has_repair_rate(), policy.repair_rate())
+                          : GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
+  if (rate == 0) return absl::StrFormat("%s is paused; see `rackfs background`", work_name);
+  if (request->priority != RepairPriority::kTrim &&
+      !HasDestination(context.GetCatalog(), *request)) {
+    return absl::StrFormat("no rack without a replica of chunk %016x has a healthy disk with space",
+                           chunk_id);
+  }
+  return absl::StrFormat("its copies are queued or running, at a %s rate of %g%%", work_name,
+                         rate * 100);
+}
+
+}  // namespace rackfs

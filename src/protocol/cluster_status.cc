@@ -1,0 +1,28 @@
+#include "protocol/cluster_status.h"
+
+#include <algorithm>
+
+#include "common/constants.h"
+
+namespace rackfs {
+
+uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks) {
+  if (chunks.unavailable() > 0 || chunks.lost() > 0) return kReplicaCount;
+  if (chunks.single_replica() > 0) return kReplicaCount - 1;
+  return chunks.under_replicated() > 0 ? 1 : 0;
+}
+
+uint32_t CountAssuredRacks(const proto::ClusterStatus::Chunks& chunks) {
+  return kReplicaCount - std::max(CountKnownMissingRacks(chunks), chunks.max_missing_racks());
+}
+
+bool IsVoting(const proto::ClusterStatus::Master& master) {
+  return master.is_reachable() && master.is_recovered();
+}
+
+int CountToleratedMasterFailures(const proto::ClusterStatus& status) {
+  const int majority = status.masters_size() / 2 + 1;
+  return std::max<int>(0, std::ranges::count_if(status.masters(), IsVoting) - majority);
+}
+
+}  // namespace rackfs
