@@ -8,6 +8,7 @@
 #include "client/retry.h"
 #include "client/write/chunk_pool.h"
 #include "client/write/send_window.h"
+#include "client/write/write_tuning.h"
 #include "common/constants.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
@@ -37,8 +38,11 @@ inline RpcClientOptions MakeRpcOptions(const ClientConfig& config) {
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 struct ClientContext {
   ClientContext(Runtime& client_runtime, ClientConfig client_config,
-                FetchWorkers* workers = nullptr)
-      : runtime(client_runtime), config(std::move(client_config)), fetch_workers(workers) {}
+                FetchWorkers* workers = nullptr, WriteTuning tuning = {})
+      : runtime(client_runtime),
+        config(std::move(client_config)),
+        fetch_workers(workers),
+        write_tuning(tuning) {}
 
   // The time at which an operation fails unless it makes progress from now on.
   TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
@@ -47,6 +51,7 @@ struct ClientContext {
   const ClientConfig config;
   // May be null.
   FetchWorkers* const fetch_workers;
+  const WriteTuning write_tuning;
   RpcClient rpc{runtime, MakeRpcOptions(config)};
   RequestBudget retry_budget{runtime,
                              {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2}};

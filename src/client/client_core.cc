@@ -37,8 +37,10 @@ Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> write
 
 }  // namespace
 
-ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers)
-    : context_(std::make_unique<ClientContext>(runtime, std::move(config), fetch_workers)),
+ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers,
+                       WriteTuning write_tuning)
+    : context_(
+          std::make_unique<ClientContext>(runtime, std::move(config), fetch_workers, write_tuning)),
       record_appender_(std::make_unique<RecordAppender>(*context_)),
       small_file_writer_(std::make_unique<SmallFileWriter>(*context_)) {}
 

@@ -8,6 +8,7 @@
 #include <absl/status/statusor.h>
 
 #include "client/file_gaps.h"
+#include "client/write/write_tuning.h"
 #include "proto/administration.pb.h"
 #include "rackfs/buffer.h"
 #include "rackfs/client_config.h"
@@ -55,7 +56,8 @@ class ClientCore {
  public:
   // `config` must have at least one master. Without `fetch_workers`, which must outlive the core,
   // all work runs on `runtime`.
-  ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers = nullptr);
+  ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers = nullptr,
+             WriteTuning write_tuning = {});
   ~ClientCore();
 
   Runtime& GetRuntime() const;

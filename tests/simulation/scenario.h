@@ -29,6 +29,7 @@ struct Scenario {
   size_t namespace_weight = 1;
   size_t record_weight = 1;
   size_t append_weight = 1;
+  size_t transfer_weight = 0;
   // Requires a single worker and no faults.
   size_t sequential_weight = 0;
 

@@ -84,7 +84,9 @@ ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration 
                             .secret_key = key.secret,
                             .encryption = options_.use_encryption,
                             .timeout = timeout};
-  return {&world_, &process, &process.CreateComponent<ClientCore>(process.GetRuntime(), config)};
+  return {&world_, &process,
+          &process.CreateComponent<ClientCore>(process.GetRuntime(), config, nullptr,
+                                               options_.write_tuning)};
 }
 
 std::vector<ServerNode*> SimulatedCluster::GetRunningMasters() {

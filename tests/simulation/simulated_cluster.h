@@ -34,6 +34,7 @@ struct SimulatedClusterOptions {
                                        .deletion_delay = 2s,
                                        .scrub_period = 30s}};
   ChunkserverSettings chunkserver;
+  WriteTuning write_tuning;
 
   const BandwidthSettings& GetBandwidths(const std::string& node_name) const {
     return node_bandwidths.contains(node_name) ? node_bandwidths.at(node_name) : bandwidth;

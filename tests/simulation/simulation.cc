@@ -44,6 +44,7 @@ class Simulation {
       small_file_workload_ = workloads_.emplace_back(CreateSmallFileWorkload(context_)).get();
     }
     AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
+    AddWorkload(CreateTransferWorkload(context_), scenario.transfer_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
   }
 

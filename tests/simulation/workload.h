@@ -101,4 +101,8 @@ std::unique_ptr<Workload> CreateSmallFileWorkload(WorkloadContext& context);
 // Streaming appends by one writer for each file, and concurrent reads of the growing files.
 std::unique_ptr<Workload> CreateAppendWorkload(WorkloadContext& context);
 
+// Uploads and downloads of a few shared paths with random thresholds, which are paused, stopped,
+// aborted and repeated concurrently while their sources change.
+std::unique_ptr<Workload> CreateTransferWorkload(WorkloadContext& context);
+
 }  // namespace rackfs

@@ -5,16 +5,15 @@
 
 #include "client/proto_conversion.h"
 #include "client/write/write_pipeline.h"
-#include "common/client_buffer_limits.h"
+#include "common/coverage_probe.h"
 
 namespace rackfs {
 namespace {
 
 constexpr size_t kMaxChainCount = 3;
 
-// Without a flush, a commit waits for this many bytes or for this long. The delay also bounds the
-// time for which an idle writer holds memory.
-constexpr uint64_t kCommitBytes = 8 * kMiB;
+// Without a flush, a commit waits at most this long. That also bounds the time for which an idle
+// writer holds memory.
 constexpr Duration kCommitDelay = 500ms;
 
 // Bytes that take longer to write are committed in parts, before their chunk is sealed as idle.
@@ -89,8 +88,10 @@ class FileStreamWriter : public StreamWriter,
 
   // Returns null if the writer has failed.
   Task<Semaphore::Permit> ReserveMemory(uint64_t byte_count) {
-    co_await state_change_.WaitUntil(
-        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < kWriteWindowBytes; });
+    co_await state_change_.WaitUntil([this] {
+      return !status_.ok() ||
+             written_bytes_ - committed_bytes_ < context_.write_tuning.window_bytes;
+    });
     if (!status_.ok()) co_return nullptr;
     if (Semaphore::Permit permit = context_.memory.writes.TryAcquireBytes(byte_count))
       co_return permit;
@@ -139,6 +140,7 @@ class FileStreamWriter : public StreamWriter,
                           co_await pipeline_->CommitPrefix(std::move(commit), written_bytes_));
       co_return DecodeFileInfo(result.response.file());
     }
+    RACKFS_COVERAGE_PROBE("write.staged_stream_published");
     if (const absl::Status status = co_await CheckNoStagedRangeIsLost(context_, {file_.file_id});
         !status.ok()) {
       co_return absl::IsDataLoss(status) ? MakeInterruptedUploadError(status) : status;
@@ -169,13 +171,14 @@ class FileStreamWriter : public StreamWriter,
 
   bool IsCommitDue() const {
     return is_flushing_ || is_waiting_for_memory_ || !status_.ok() ||
-           written_bytes_ - committed_bytes_ >= kCommitBytes;
+           written_bytes_ - committed_bytes_ >= context_.write_tuning.commit_bytes;
   }
 
   Task<> RunCommitter([[maybe_unused]] std::shared_ptr<FileStreamWriter> self) {
     while (status_.ok() && written_bytes_ > committed_bytes_) {
       co_await state_change_.WaitUntil([this] { return IsCommitDue(); }, commit_time_);
-      uint64_t minimum_bytes = std::min(kCommitBytes, written_bytes_ - committed_bytes_);
+      uint64_t minimum_bytes =
+          std::min(context_.write_tuning.commit_bytes, written_bytes_ - committed_bytes_);
       if (!co_await pipeline_->WaitUntilDurable(minimum_bytes, GetTime() + kMaxCoalescingTime)) {
         minimum_bytes = 1;
       } else if (is_publishing_ && !has_staging_file_ && minimum_bytes == written_bytes_) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/coverage_probe.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -13,11 +14,6 @@ constexpr uint64_t kMinUncopiedBytes = 256 * kKiB;
 
 // A replica forwards only whole frames, so an atomic write needs several to overlap its hops.
 constexpr uint64_t kMinFrameCount = 4;
-
-// A chunk is left for another one only after this many bytes, which bounds the number of extents,
-// and only while its chain has this backlog.
-constexpr uint64_t kMinStripeBytes = 32 * kMiB;
-constexpr uint64_t kMinStripeBacklogBytes = 16 * kMiB;
 
 // Failures without progress in between that are retried without a delay.
 constexpr int kImmediateRetryCount = 3;
@@ -157,16 +153,17 @@ std::shared_ptr<ChunkLease> WritePipeline::ChooseChunk(const Frame& frame) {
       least_loaded = lease;
     }
   }
-  const auto has_backlog = [](const ChunkLease& lease) {
-    return lease.writer->GetPendingBytes() >= kMinStripeBacklogBytes;
+  const auto has_backlog = [this](const ChunkLease& lease) {
+    return lease.writer->GetPendingBytes() >= context_.write_tuning.min_stripe_backlog_bytes;
   };
-  if (!most_recent || stripe_bytes_ < kMinStripeBytes || !has_backlog(*most_recent) ||
-      max_chain_count_ == 1) {
+  if (!most_recent || stripe_bytes_ < context_.write_tuning.min_stripe_bytes ||
+      !has_backlog(*most_recent) || max_chain_count_ == 1) {
     return most_recent;
   }
   // Another chain would add to the seeks of congested disks.
   if (has_backlog(*least_loaded) && leases_.size() < max_chain_count_ &&
       !least_loaded->writer->IsCongested()) {
+    RACKFS_COVERAGE_PROBE("write.striped");
     return nullptr;
   }
   return least_loaded;

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/clock.h"
+#include "common/feature_level.h"
 #include "common/settings.h"
 
 namespace rackfs {
@@ -20,6 +21,8 @@ struct ControlSettings {
   Duration scrub_period = 7 * 24h;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
+  // Of a new cluster. Not a setting: simulations lower it to model an upgraded cluster.
+  FeatureLevel initial_feature_level = kMaxFeatureLevel;
 
   void Register(SettingsRegistry& registry);
 
