@@ -62,6 +62,12 @@ def create_record():
     add_event("fsck", "fsck", exit_status=0, report={"under_replicated_files": 0, "lost_files": 0})
     add_event("disks", "disk_audit", extents=[{"chunk_id": "1", "end_offset": 100}],
               **create_replicas())
+    add_event("upload", "upload", path="/large", tokens=["l1", "l2"], later_tokens=["l3", "l4"],
+              results=[{"exit_status": 0}], paused_result={"exit_status": 75})
+    add_event("failed download", "download", path="/large", is_final=False,
+              results=[{"exit_status": 75}])
+    add_event("download", "download", path="/large", is_final=True, tokens=["l1", "l2"],
+              results=[{"exit_status": 0}])
     return events
 
 
@@ -73,6 +79,12 @@ def create_replicas(**third_replica_fields):
 
 # The check that must fail, the name of an event, and the fields that are replaced in it.
 ALTERATIONS = [
+    ("transfers", "download", {"tokens": ["l1", "l4"]}),
+    ("transfers", "download", {"tokens": ["l3", "l4"]}),
+    ("transfers", "download", {"corrupt_offset": 200}),
+    ("transfers", "failed download", {"is_final": True}),
+    ("transfers", "upload", {"results": [{"exit_status": 75}]}),
+    ("transfers", "upload", {"paused_result": {"exit_status": None}}),
     ("durability", "final /object", {"outcome": "not_found"}),
     ("durability", "final /copy", {"outcome": "unknown"}),
     ("durability", "final /log", {"tokens": ["r1"]}),

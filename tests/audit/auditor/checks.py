@@ -14,6 +14,7 @@ FAILOVER_LIMIT_SECONDS = 15
 LATENCY_LIMIT_SECONDS = 4 * CLIENT_TIMEOUT_SECONDS
 # Time that the masters get to notice that a server has returned.
 RETURN_LIMIT_SECONDS = 15
+RETRYABLE_EXIT_STATUS = 75
 READS = ("read", "reread")
 APPENDS = ("append", "append_record")
 LOGS = ("records", "stream")
@@ -133,6 +134,28 @@ def check_refusal_has_no_effect(events):
     for path, outcome, is_listed in get_directory_entries(events):
         if outcome in NO_EFFECT_OUTCOMES:
             yield require(not is_listed, "refused entry is listed:", path)
+
+
+def check_transfers(events):
+    for upload in select_events(events, "upload"):
+        downloads = select_events(events, "download", path=upload["path"])
+        attempts = [upload["paused_result"], *upload["results"]]
+        exit_statuses = [result["exit_status"] for result in attempts]
+        for result in attempts + [result for item in downloads for result in item["results"]]:
+            yield require(result["exit_status"] in (0, 1, RETRYABLE_EXIT_STATUS),
+                          "transfer hung or crashed:", upload["path"], result)
+        permitted = [] if set(exit_statuses) == {RETRYABLE_EXIT_STATUS} else [upload["tokens"]]
+        if exit_statuses[0] != RETRYABLE_EXIT_STATUS and exit_statuses[-1] != 0:
+            permitted.append(upload["later_tokens"])
+        for download in downloads:
+            if "tokens" in download:
+                is_intact = download.keys().isdisjoint(("partial_token", "corrupt_offset"))
+                yield require(is_intact and download["tokens"] in permitted,
+                              "downloaded file differs from the uploaded one:", download)
+            else:
+                is_required = download["is_final"] and 0 in exit_statuses
+                yield require(not is_required and download["results"][-1]["exit_status"] != 0,
+                              "acknowledged transfer left no file:", download)
 
 
 def check_failover_time(events):
@@ -255,5 +278,5 @@ CHECKS = {
         check_linearizability, check_refusal_has_no_effect, check_failover_time, check_repair,
         check_three_racks, check_scrub, check_no_false_death, check_no_hang,
         check_documented_errors, check_no_crash, check_team_isolation, check_retention,
-        check_quota, check_trash)
+        check_quota, check_trash, check_transfers)
 }

@@ -9,13 +9,13 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import interfaces, workloads
+from . import interfaces, transfers, workloads
 from .client import Client
 from .history import HistoryWriter, load_events, select_events
 
 DIRECTORIES = (
     "namespace", "register", "records", "snapshot", "object", "stream", "trash", "probe", "burst",
-    "isolation", "retention", "temporary",
+    "isolation", "retention", "temporary", "transfer",
 )
 HEALTH_TIMEOUT_SECONDS = 180
 # Of stopping a library client in the middle of an operation.
@@ -144,6 +144,7 @@ def record_workloads(environment, duration_seconds):
         ] + [
             (workloads.run_failover_probe, Client(environment, "probe")),
             (workloads.run_bursts, Client(environment, "burst")),
+            (transfers.run_transfers, environment, Client(environment, "transfer")),
             (workloads.run_status_monitor, environment,
              HistoryWriter(environment.output_directory, "status")),
             (workloads.run_load_monitor, HistoryWriter(environment.output_directory, "load")),
@@ -175,8 +176,9 @@ def record_final_state(environment):
         lambda: is_healthy(workloads.get_status(environment)), HEALTH_TIMEOUT_SECONDS)
     history.write_event("repair", start=start, is_complete=is_complete, cause="end of the run")
 
+    events = load_events(environment.output_directory)
     reads = {}
-    for event in select_events(load_events(environment.output_directory)):
+    for event in select_events(events):
         workload = event["workload"]
         if event["kind"] == "snapshot" and workload == "records":
             reads[event["destination"]] = ("snapshot", None)
@@ -197,6 +199,7 @@ def record_final_state(environment):
         list(pool.map(read_partition, range(workloads.CLIENT_COUNT)))
     client = Client(environment, "final")
     client.execute_until_answered("probe", "list", f"{client.root}/probe")
+    transfers.record_final_downloads(environment, client, events)
     process = environment.run_as_administrator(
         "fsck", client.root, "--deep", "--json", hang_timeout_seconds=600)
     history.write_event(
