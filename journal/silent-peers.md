@@ -25,3 +25,28 @@ harms no call. While the peer stays dead, later calls fail during connection set
 My first design let the closing frame mean that no pending call had been executed. That would have made safety depend on
 clocks, because a server drops a reply that has expired by its own clock while the client may still wait for it. The frame
 carries the last accepted call id instead, as HTTP/2's GOAWAY does.
+
+## Reads and forwarded writes: a ping after all
+
+At 0.1.0 a read's failover delay and timeout were multiples of a latency estimate. On saturated links the reader's own
+read-ahead raised that estimate to seconds, so a read waited out its 60 s on a silent server beside two live replicas. The same
+timeouts failed a read on a 3 Mbit/s link that was delivering data all the time.
+
+| Option | Result |
+|---|---|
+| Cap the failover delay at a few seconds | Not built: under load every read would be sent three times |
+| Probe on the control lane, as writers do | Not built: it needs a handshake through the congested link, and says nothing about a stale data connection |
+| Ping on the data connection, and count every received byte as an answer (chosen) | 32 readers, 400 ms queues, one rack stopped: no failed read, longest gap 6.5 s (one run on a busy machine) |
+
+My objection in the first table was half wrong. A ping does wait behind payload, but payload that arrives is itself the answer.
+`TCP_INFO` supplies the byte counters, so the data path counts nothing. Acknowledged bytes count only while the ping is behind
+unsent data, because the kernel of a stopped process keeps acknowledging small requests. The ping is a call of method 0, which
+0.1.0 answers too.
+
+A read outlives its deadline while its connection delivers payloads. On the 3 Mbit/s link a 10 MiB read now succeeds, but hedges
+made the link carry 30.7 MB for it.
+
+A server that only other chunkservers cannot reach made writes stall for a 3 s timeout that blamed the whole chain. With the
+ping on forwarded frames, the longest of 100 writes took 1.6 s. My first test still failed (7.6 s): with a partition in both
+directions, that server as the head of a chain blames its healthy successors one after another. The client now also avoids the
+rest of such a chain briefly, and the leader acts only on reports from two racks.

@@ -30,6 +30,9 @@ void PublishStatus(ServerContext& server) {
     health.set_disk_id(disk->id);
     health.set_bandwidth(disk->bandwidth);
   }
+  for (const DiskId disk_id : server.peer_monitor.GetUnreachableDiskIds()) {
+    heartbeat.add_unreachable_disk_ids(disk_id);
+  }
   heartbeat.set_has_findings(server.findings.HasFindings());
   if (server.fence.GetState().has_highest_stamp()) {
     *heartbeat.mutable_highest_stamp() = server.fence.GetState().highest_stamp();

@@ -10,6 +10,7 @@
 #include "chunkserver/client_traffic_limiter.h"
 #include "chunkserver/heartbeat_exchange.h"
 #include "chunkserver/served_disk.h"
+#include "chunkserver/service/peer_monitor.h"
 #include "rpc/credentials.h"
 #include "rpc/rpc_client.h"
 
@@ -58,6 +59,7 @@ struct ServerContext {
   TrafficCounter repair_writes{"repair"};
   TrafficCounter scrub_reads{"scrub"};
   RpcClient rpc_client;
+  PeerMonitor peer_monitor{runtime, rpc_client};
   std::vector<std::unique_ptr<ServedDisk>> disks;
 };
 

@@ -10,9 +10,6 @@ namespace {
 
 using ProbeMethod = Method<google::protobuf::Empty, google::protobuf::Empty>;
 
-// No server has this method, so its RPC layer answers without admission control.
-constexpr ProbeMethod kProbeMethod{0, "Probe", MethodAccess::kClient};
-
 constexpr Duration kCallTimeout = 5s;
 
 // The longest wait for any answer, and the lead over the first replica that indicates a queue.
@@ -30,7 +27,7 @@ Task<bool> SendProbe(ClientContext& context, ProbeMethod method, Address address
 
 Task<bool> ProbeServer(ClientContext& context, Address address) {
   const TimePoint start_time = context.runtime.GetTime();
-  if (!co_await SendProbe(context, kProbeMethod, std::move(address), kControlLane)) co_return false;
+  if (!co_await SendProbe(context, kPingMethod, std::move(address), kControlLane)) co_return false;
   context.write_health.RecordProbe(context.runtime.GetTime() - start_time);
   co_return true;
 }

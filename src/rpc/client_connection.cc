@@ -17,9 +17,6 @@ constexpr Duration kIdleTimeout = 60s;
 // A call that expires after the server has been silent this long retires the connection.
 constexpr Duration kSilenceTimeout = 1s;
 
-// No server has this method, so its RPC layer refuses it at once, without admission control.
-constexpr uint16_t kPingMethodId = 0;
-
 constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
 // Calls that wait in socket buffers are invisible to admission control. This bounds their delay
 // when the server's loop is saturated, with a refusal that costs the server nothing.
@@ -157,7 +154,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
   }
   // Call ids must increase.
   if (unsent_calls_.empty() && std::exchange(is_ping_due_, false)) {
-    batch.AppendFrame({.method_id = kPingMethodId, .call_id = ++last_call_id_}, nullptr, {});
+    batch.AppendFrame({.method_id = kPingMethod.id, .call_id = ++last_call_id_}, nullptr, {});
   }
   return batch.TakeParts();
 }

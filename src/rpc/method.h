@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include <google/protobuf/empty.pb.h>
+
 #include "rackfs/buffer.h"
 
 namespace rackfs {
@@ -28,6 +30,10 @@ struct Method {
   const char* name;
   MethodAccess access;
 };
+
+// No server has this method, so its RPC layer answers Unimplemented without admission control.
+inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kPingMethod{
+    0, "Ping", MethodAccess::kClient};
 
 // A Protobuf header and the bulk data that travels beside it. The frame checksum covers the header;
 // a method that sends a payload must carry the payload's checksums in the header.

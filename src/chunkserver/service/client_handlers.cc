@@ -112,6 +112,11 @@ Task<WriteResult> ForwardFrame(ServerContext& server, proto::ReplicaLocation nex
   WriteResult result = co_await server.rpc_client.Call(kWriteChunkMethod, next_replica.address(),
                                                        std::move(header), std::move(options));
   if (result.ok()) co_return result;
+  // An error that the next server has sent names a disk or is a refusal.
+  if (absl::IsUnavailable(result.status()) && !GetDetail(result.status(), ErrorDetail::kDiskId) &&
+      GetReason(result.status()) != ErrorReason::kOverloaded) {
+    server.peer_monitor.RecordFailure(next_replica);
+  }
   co_return WithFailedDisk(result.status(), next_replica.disk_id());
 }
 

@@ -77,18 +77,22 @@ TEST_P(ReplicaFailureTest, PersistentlySlowDiskIsLeft) {
 INSTANTIATE_TEST_SUITE_P(ChainIndex, ReplicaFailureTest,
                          ::testing::Range<size_t>(0, kReplicaCount));
 
-TEST_F(WritePipelineTest, ServerThatOnlyOtherChunkserversCannotReachIsLeftQuickly) {
+TEST_F(WritePipelineTest, ServerThatOnlyOtherChunkserversCannotReachStopsGettingChunks) {
   const std::string& server_name = chain_.back().server_name;
   for (const ServerNode& node : cluster_.GetNodes()) {
     if (!node.is_master) world_.GetNetwork().Partition({node.host->GetName()}, {server_name});
   }
-  for (int index = 0; index < 20; ++index) {
+  int slow_write_count = 0;
+  for (int index = 0; index < 60; ++index) {
+    world_.RunFor(5s);
     const ClientNode client = cluster_.StartClient(absl::StrFormat("client%d", index));
     const TimePoint start_time = world_.GetTime();
     EXPECT_OK(client.RunTask(
         client.core->WriteFile({.path = absl::StrFormat("/%d", index)}, GenerateData(kMiB))));
     EXPECT_LT(GetSecondsSince(start_time), 2);
+    if (GetSecondsSince(start_time) > 0.5) ++slow_write_count;
   }
+  EXPECT_LE(slow_write_count, 6);
 }
 
 TEST_F(WritePipelineTest, OnlyALoneSmallFrameIsFannedOut) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "master/control/liveness/peer_reports.h"
 #include "master/control/status_report.h"
 
 namespace rackfs {
@@ -70,6 +71,7 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
   const TimePoint now = context_.GetTime();
   slow_until_.resize(context_.GetServers().GetDiskCount(), TimePoint::min());
   for (const DiskIndex disk : avoided_disks) slow_until_[disk] = now + kSlowDiskDuration;
+  avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
   ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
                    placement_.ChoosePlacement(
                        avoided_disks, [&](DiskIndex disk) { return now < slow_until_[disk]; }));
@@ -115,6 +117,7 @@ Task<> LeaderTerm::Run() {
   context_.Spawn(rebalancer_.Run());
   is_ready_ = true;
   while (context_.IsActive()) {
+    unreachable_disks_ = FindDisksUnreachableByPeers(context_, kMaxAvoidedDiskCount);
     proto::ClusterStatus status;
     FillStatus(/*includes_servers=*/false, status);
     PublishStatusMetrics(status);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "master/control/leader_context.h"
+
+namespace rackfs {
+
+// Returns up to `max_count` writable disks that live chunkservers in two racks cannot reach.
+// Reports from one rack can be that rack's own fault.
+DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count);
+
+}  // namespace rackfs
