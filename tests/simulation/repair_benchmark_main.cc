@@ -10,6 +10,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 
+#include "runtime/synchronization.h"
 #include "simulation/link_observer.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulation_log.h"
@@ -54,6 +55,7 @@ SimulatedClusterOptions BuildOptions(const RepairScenario& scenario) {
                                      .use_encryption = false,
                                      .bandwidth = scenario.bandwidths};
   options.master.chunk_bytes = scenario.chunk_bytes;
+  options.master.control.dead_timeout = 3s;
   options.master.control.scrub_period = 1000h;
   for (size_t rack = 0; rack < scenario.rack_count; ++rack) {
     for (size_t index = 0; index < scenario.half_rate_server_count; ++index) {
@@ -80,6 +82,21 @@ double ComputeBoundSeconds(const RepairScenario& scenario, uint64_t lost_chunk_c
           1.25 * static_cast<double>(lost_chunk_count) / static_cast<double>(total_bandwidth));
 }
 
+void WriteChunks(const RepairScenario& scenario, const ClientNode& client) {
+  constexpr uint64_t kWriterCount = 4;
+  client.world->RunFor(5s);
+  const Buffer content = Buffer::CopyFrom(client.world->GetRandom().GetBytes(scenario.chunk_bytes));
+  for (uint64_t index = 0; index < scenario.chunk_count;) {
+    std::vector<Task<absl::StatusOr<FileInfo>>> writes;
+    while (writes.size() < kWriterCount) {
+      writes.push_back(client.core->WriteFile({.path = absl::StrFormat("/%d", index++)}, content));
+    }
+    const auto files = client.RunTask(WaitForAll(client.process->GetRuntime(), std::move(writes)));
+    for (const auto& file : files) RACKFS_CHECK(file.ok());
+  }
+  client.world->RunFor(2s);
+}
+
 struct Measurement {
   double margin_seconds = 0;
   double peak_utilization = 0;
@@ -93,13 +110,7 @@ Measurement MeasureRepair(const RepairScenario& scenario, uint64_t seed, bool ha
   const auto fetch_status = [&] {
     return client.RunTask(client.core->GetClusterStatus({})).value();
   };
-  world.RunFor(8s);
-  const Buffer content = Buffer::CopyFrom(world.GetRandom().GetBytes(scenario.chunk_bytes));
-  for (uint64_t index = 0; index < scenario.chunk_count; ++index) {
-    const std::string path = absl::StrFormat("/file%d", index);
-    RACKFS_CHECK(client.RunTask(client.core->WriteFile({.path = path}, content)).ok());
-  }
-  world.RunFor(15s);
+  WriteChunks(scenario, client);
 
   world.GetNetwork().GetConditions() = {.min_latency = scenario.network_latency / 2,
                                         .max_latency = scenario.network_latency * 3 / 2};

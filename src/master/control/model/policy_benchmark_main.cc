@@ -37,9 +37,10 @@ void MeasureRepair(RepairScenario scenario) {
   std::ranges::sort(ratios);
   absl::PrintF(
       "%-28s replicas=%-7d seconds=%-7.1f ideal_seconds=%-7.1f min_seconds=%-7.1f peak_tasks=%-5d "
-      "median_ratio=%.3f max_ratio=%.3f\n",
+      "median_ratio=%.3f max_ratio=%.3f misses=%d/%d\n",
       scenario.name, result.replica_count, result.seconds, result.ideal_seconds, result.min_seconds,
-      result.peak_task_count, ratios[ratios.size() / 2], ratios.back());
+      result.peak_task_count, ratios[ratios.size() / 2], ratios.back(),
+      ratios.end() - std::ranges::upper_bound(ratios, 1.25), ratios.size());
 }
 
 void MeasureSmallClusters() {
@@ -64,6 +65,14 @@ void MeasureSmallClusters() {
       .first_host_server_count = 2,
       .task_latency = 75ms};
   MeasureRepair({"12x6 testbed 400x1MiB", testbed, 400, kMiB, 1, 1000});
+  ClusterModel::Options few_copysets = testbed;
+  few_copysets.placement.scatter_width = 12;
+  MeasureRepair({"12x6 width 12 1600x1MiB", few_copysets, 1600, kMiB, 1, 100});
+  ClusterModel::Options reference = {.rack_sizes = std::vector<size_t>(5, 3),
+                                     .bandwidths = {.disk_bandwidth = 122'000'000}};
+  MeasureRepair({"5x3 disk 140x256MiB", reference, 140, 256 * kMiB, 1, 200});
+  reference.bandwidths.rack_bandwidth = 125'000'000;
+  MeasureRepair({"5x3 uplink 100x256MiB", reference, 100, 256 * kMiB, 1, 200});
   MeasureRepair({"12x6 disk 20000x8MiB", {twelve_racks}, 20000, 8 * kMiB});
 }
 
