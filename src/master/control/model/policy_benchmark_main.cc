@@ -68,6 +68,8 @@ void MeasureSmallClusters() {
   ClusterModel::Options few_copysets = testbed;
   few_copysets.placement.scatter_width = 12;
   MeasureRepair({"12x6 width 12 1600x1MiB", few_copysets, 1600, kMiB, 1, 100});
+  few_copysets.rack_sizes.resize(6);
+  MeasureRepair({"6x6 width 12 432x1MiB", few_copysets, 432, kMiB, 1, 100});
   ClusterModel::Options reference = {.rack_sizes = std::vector<size_t>(5, 3),
                                      .bandwidths = {.disk_bandwidth = 122'000'000}};
   MeasureRepair({"5x3 disk 140x256MiB", reference, 140, 256 * kMiB, 1, 200});

@@ -106,11 +106,10 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max
 
 size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const {
   if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) return kMaxUnrestrictedDiskCount;
-  return 1 + byte_count / (GetUsualCopysetBytes(source) / options_.substitute_count + 1);
-}
-
-uint64_t PlacementPolicy::GetUsualCopysetBytes(DiskIndex disk) const {
-  return catalog_.GetDisk(disk).stored_bytes / (GetScatterWidth() / 2);
+  const uint64_t mean_copyset_bytes =
+      catalog_.GetDisk(source).stored_bytes / (GetScatterWidth() / 2);
+  const uint64_t part_bytes = mean_copyset_bytes / options_.substitute_count + 1;
+  return std::min<size_t>(1 + byte_count / part_bytes, options_.substitute_count);
 }
 
 std::optional<DiskList> PlacementPolicy::SampleCopyset() {

@@ -32,6 +32,8 @@ class PlacementPolicy {
     size_t choice_count = 2;
     // The destinations among which the replacements of one copyset's replica are spread.
     size_t substitute_count = 3;
+    // The disks from which a repair chooses those destinations when the first ones are busy.
+    size_t substitute_candidate_count = 32;
   };
 
   PlacementPolicy(const DiskCatalog& catalog, Options options, uint64_t seed)
@@ -51,17 +53,17 @@ class PlacementPolicy {
     return FindSubstitutes(kept_disks, options_.substitute_count);
   }
 
-  // The same, but with up to `max_count` disks.
-  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
+  // The same, followed by further disks.
+  DiskList FindSubstituteCandidates(const DiskList& kept_disks) const {
+    return FindSubstitutes(kept_disks, options_.substitute_candidate_count);
+  }
 
   // Returns how many of the substitutes may share `byte_count` bytes of one copyset of `source`.
   // Each one used is a new copyset, so the parts of a divided copyset are not divided again.
   size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
 
-  // Returns the bytes that an undivided copyset of `disk` holds on average.
-  uint64_t GetUsualCopysetBytes(DiskIndex disk) const;
-
  private:
+  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
   std::optional<DiskList> SampleCopyset();
 
   // Returns the member that `key` selects outside the racks of `disks`, with a probability

@@ -27,10 +27,12 @@ struct RepairGroup {
   // While set, the group is not offered to its sources.
   std::optional<TimePoint> postponed_until;
 
-  // Cached by the scheduler for one version of the disk catalog.
-  DiskList destinations;
+  // The destinations of its tasks so far. Each is a new copyset, so their number is limited.
+  DiskList used_destinations;
+
+  // In order of preference. Cached by the scheduler for one version of the disk catalog.
+  DiskList candidate_destinations;
   uint64_t catalog_version = 0;
-  bool has_tail_destinations = false;
 };
 
 // The chunks that wait for a task, grouped by request and indexed by source. It also maintains the

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+
+#include <absl/algorithm/container.h>
 
 namespace rackfs {
 namespace {
@@ -17,22 +20,6 @@ constexpr double kMaxTaskSeconds = 2;
 // The range of the least rate of a task, as fractions of the capacity of its narrowest resource.
 constexpr double kLowMinRateFraction = 0.125;
 constexpr double kHighMinRateFraction = 0.75;
-
-// A task may last this many times the backlog, which excludes the running tasks, before it counts
-// as delaying the end.
-constexpr double kBacklogToleranceFactor = 1.5;
-
-// With few waiting chunks, a free source rarely has a chunk whose usual substitutes are free. Small
-// copysets then get more substitutes, which can add only as many copysets as they have chunks.
-constexpr size_t kMaxTailChunkCount = 512;
-constexpr uint64_t kMaxTailCopysetChunkCount = 8;
-constexpr size_t kTailSubstituteCount = 32;
-// On fuller disks, a small copyset is part of a divided one. Dividing it again at every repair
-// would multiply the copysets.
-constexpr uint64_t kMaxUsualCopysetChunkCount = 2;
-
-// Unlike an uplink, a host link runs its tasks one after another.
-constexpr double kHostBacklogWeight = 2;
 
 // Among otherwise equal destinations, the emptier one is chosen.
 constexpr double kUsedSpaceWeight = 0.1;
@@ -65,8 +52,12 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
       const RepairQueue::Source& source = queue_.GetSource(disk);
       std::array<double, 3> seconds = queue_.GetBacklogSeconds(disk);
       seconds[0] += incoming_bytes / static_cast<double>(source.resources[0].capacity);
-      rack_seconds = std::max(rack_seconds, std::ranges::max(seconds));
-      priority = std::min(priority, source.groups.begin()->first.first);
+      const RepairPriority source_priority = source.groups.begin()->first.first;
+      // A paused priority counts at the full rate.
+      const double fraction = GetRateFraction(source_priority);
+      rack_seconds =
+          std::max(rack_seconds, std::ranges::max(seconds) / (fraction > 0 ? fraction : 1));
+      priority = std::min(priority, source_priority);
     }
     remaining_seconds_ = std::max(remaining_seconds_, rack_seconds);
     ranking.emplace_back(priority, -rack_seconds, rack);
@@ -105,6 +96,7 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   }
   if (first_group == groups.end()) return;
   const RepairPriority priority = first_group->first.first;
+  if (best.group != nullptr && best.group->request->priority < priority) return;
 
   ResourceList resources = budget_.ListOutgoingResources(source);
   const double min_rate =
@@ -127,26 +119,29 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
     } else if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
     } else if (catalog_.GetDisk(source).IsReadable()) {
-      const double max_capacity = FindMaxCapacity(group);
-      const size_t destination_count = CountUsableDestinations(group, source);
-      for (size_t index = 0; index < destination_count; ++index) {
-        ConsiderTask({.group = &group,
-                      .source = source,
-                      .destination = group.destinations[index],
-                      .max_capacity = max_capacity},
-                     best);
-      }
+      ConsiderCopies(group, source, best);
     }
   }
 }
 
-void RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
+void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candidate& best) const {
+  Candidate candidate = {.group = &group, .source = source, .max_capacity = FindMaxCapacity(group)};
+  size_t unused_count = CountUnusedDestinations(group, source);
+  for (const DiskIndex destination : group.candidate_destinations) {
+    const bool is_used = absl::c_linear_search(group.used_destinations, destination);
+    if (!is_used && unused_count == 0) continue;
+    candidate.destination = destination;
+    // A later candidate only replaces a busy one, so that separate repairs of a copyset agree.
+    if (ConsiderTask(candidate, best) && !is_used) --unused_count;
+  }
+}
+
+bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   const RepairRequest& request = *candidate.group->request;
-  if (best.group != nullptr && best.group->request->priority < request.priority) return;
   candidate.bytes_per_second = ChooseRate(
       candidate,
       budget_.ListResources(GetTaskSources(request, candidate.source), candidate.destination));
-  if (candidate.bytes_per_second == 0) return;
+  if (candidate.bytes_per_second == 0) return false;
 
   // The task shortens the backlog of all sources of the group, and competes with that of the
   // destination's disk.
@@ -161,6 +156,7 @@ void RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
       candidate.score > best.score) {
     best = candidate;
   }
+  return true;
 }
 
 bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
@@ -170,33 +166,27 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
   if (reachable_count < (request.needs_all_sources ? std::ssize(request.sources) : 1)) return false;
   if (request.priority == RepairPriority::kTrim) return true;
 
-  const uint64_t chunk_bytes = group.chunks.begin()->second;
-  const bool is_tail = queue_.GetChunkCount() <= kMaxTailChunkCount &&
-                       group.total_byte_count <= kMaxTailCopysetChunkCount * chunk_bytes &&
-                       placement_.GetUsualCopysetBytes(request.sources.front()) <=
-                           kMaxUsualCopysetChunkCount * chunk_bytes;
-  if (group.catalog_version != catalog_.GetVersion() || group.has_tail_destinations != is_tail) {
-    group.catalog_version = catalog_.GetVersion();
-    group.has_tail_destinations = is_tail;
+  DiskList& candidates = group.candidate_destinations;
+  if (std::exchange(group.catalog_version, catalog_.GetVersion()) != catalog_.GetVersion()) {
     const std::optional<DiskIndex> preferred = request.preferred_destination;
-    DiskList& destinations = group.destinations;
     if (preferred && catalog_.GetDisk(*preferred).IsWritable()) {
-      destinations = {*preferred};
-    } else if (is_tail) {
-      destinations = placement_.FindSubstitutes(request.kept_disks, kTailSubstituteCount);
+      candidates = {*preferred};
     } else {
-      destinations = placement_.FindSubstitutes(request.kept_disks);
+      candidates = placement_.FindSubstituteCandidates(request.kept_disks);
     }
-    const auto* avoided = std::ranges::find(destinations, request.avoided_destination);
-    if (avoided != destinations.end() && destinations.size() > 1) destinations.erase(avoided);
+    const auto* avoided = std::ranges::find(candidates, request.avoided_destination);
+    if (avoided != candidates.end() && candidates.size() > 1) candidates.erase(avoided);
+    const auto unusable = std::ranges::remove_if(group.used_destinations, [&](DiskIndex disk) {
+      return !absl::c_linear_search(candidates, disk);
+    });
+    group.used_destinations.erase(unusable.begin(), unusable.end());
   }
-  return !group.destinations.empty();
+  return !candidates.empty();
 }
 
-size_t RepairScheduler::CountUsableDestinations(const RepairGroup& group, DiskIndex source) const {
-  if (group.has_tail_destinations) return group.destinations.size();
-  return std::min(group.destinations.size(),
-                  placement_.GetSubstituteLimit(source, group.total_byte_count));
+size_t RepairScheduler::CountUnusedDestinations(const RepairGroup& group, DiskIndex source) const {
+  const size_t limit = placement_.GetSubstituteLimit(source, group.total_byte_count);
+  return limit - std::min(limit, group.used_destinations.size());
 }
 
 double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
@@ -205,10 +195,11 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
   for (const DiskIndex source : group.request->sources) {
     if (!catalog_.GetDisk(source).IsReadable()) continue;
     const double source_capacity = GetMinCapacity(budget_.ListOutgoingResources(source));
-    const size_t destination_count = CountUsableDestinations(group, source);
-    for (size_t index = 0; index < destination_count && max_capacity < source_capacity; ++index) {
-      max_capacity = std::max(
-          max_capacity, GetMinCapacity(budget_.ListResources({source}, group.destinations[index])));
+    const bool has_choice = CountUnusedDestinations(group, source) > 0;
+    for (const DiskIndex disk :
+         has_choice ? group.candidate_destinations : group.used_destinations) {
+      if (max_capacity >= source_capacity) break;
+      max_capacity = std::max(max_capacity, GetMinCapacity(budget_.ListResources({source}, disk)));
     }
   }
   return max_capacity;
@@ -221,11 +212,12 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
   const double capacity = GetMinCapacity(resources) * fraction;
   const auto available_rate = static_cast<double>(budget_.GetAvailableRate(resources, fraction));
 
-  // Slow tasks fill the gaps of the budget, but one that outlasts the backlog delays the end. Such
-  // a chunk waits for its fastest source and destination.
-  const double required_rate =
-      group.chunks.begin()->second / std::max(kBacklogToleranceFactor * remaining_seconds_, 1e-3);
+  // Slow tasks fill the gaps of the budget, but must not outlast the rest of the repair: the
+  // backlog, and the running copies, which are half done on average. Otherwise the chunk waits for
+  // its fastest source and destination.
   const double max_capacity = std::max(capacity, candidate.max_capacity * fraction);
+  const double chunk_bytes = group.chunks.begin()->second;
+  const double required_rate = chunk_bytes / (remaining_seconds_ + chunk_bytes / 2 / max_capacity);
   const double min_rate = std::clamp(required_rate, capacity * GetMinRateFraction(),
                                      max_capacity * kHighMinRateFraction);
   return available_rate < min_rate ? 0 : static_cast<uint64_t>(available_rate);
@@ -239,7 +231,7 @@ double RepairScheduler::GetMinRateFraction() const {
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {
   const auto [disk_seconds, host_seconds, rack_seconds] = queue_.GetBacklogSeconds(source);
-  return disk_seconds + kHostBacklogWeight * host_seconds + rack_seconds;
+  return disk_seconds + host_seconds + rack_seconds;
 }
 
 double RepairScheduler::GetRateFraction(RepairPriority priority) const {
@@ -247,7 +239,11 @@ double RepairScheduler::GetRateFraction(RepairPriority priority) const {
 }
 
 RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
-  const RepairGroup& group = *candidate.group;
+  RepairGroup& group = *candidate.group;
+  if (candidate.destination &&
+      !absl::c_linear_search(group.used_destinations, *candidate.destination)) {
+    group.used_destinations.push_back(*candidate.destination);
+  }
   RepairTask task = {.request = *group.request,
                      .sources = GetTaskSources(*group.request, candidate.source),
                      .destination = candidate.destination,

@@ -77,12 +77,15 @@ class RepairScheduler {
 
   // These replace `best` if they find a better task.
   void ConsiderSource(DiskIndex source, std::vector<RepairGroup*>& blocked_groups, Candidate& best);
-  void ConsiderTask(Candidate candidate, Candidate& best) const;
+  void ConsiderCopies(RepairGroup& group, DiskIndex source, Candidate& best) const;
+  // Returns false if too little bandwidth is free for `candidate`.
+  bool ConsiderTask(Candidate candidate, Candidate& best) const;
 
   // Returns false if `group` lacks a reachable source or a destination.
   bool RefreshDestinations(RepairGroup& group) const;
 
-  size_t CountUsableDestinations(const RepairGroup& group, DiskIndex source) const;
+  // Returns how many destinations `group` may use besides those that it has used.
+  size_t CountUnusedDestinations(const RepairGroup& group, DiskIndex source) const;
   double FindMaxCapacity(const RepairGroup& group) const;
 
   // Returns zero if too little bandwidth is free.

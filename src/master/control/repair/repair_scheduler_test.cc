@@ -1,5 +1,7 @@
 #include "master/control/repair/repair_scheduler.h"
 
+#include <algorithm>
+
 #include <gmock/gmock.h>
 
 #include "master/control/model/cluster_model.h"
@@ -112,6 +114,30 @@ TEST_F(RepairSchedulerTest, HeadroomTakesAtMostHalfOfAnUplinkAndNothingOfAHost) 
 
   budget_.ReleaseHeadroom(resources, headroom);
   EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), headroom);
+}
+
+TEST(RepairDestinationTest, CopysetAvoidsBusySubstitutesAndStillUsesOnlyThree) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(12, 6)});
+  BandwidthBudget budget(model.GetCatalog());
+  RepairQueue queue(model.GetCatalog(), budget);
+  RepairScheduler scheduler(model.GetCatalog(), model.GetPlacement(), queue, budget);
+  for (ChunkId id = 1; id <= 100; ++id) {
+    queue.PutChunk(id, 256 * kMiB, {.sources = {0}, .kept_disks = {0, 6}});
+  }
+  const auto occupy_disk = [&](DiskIndex disk) {
+    const ResourceList resources = budget.ListResources({disk}, std::nullopt);
+    budget.ReserveRate(resources, resources.front().capacity);
+  };
+  std::ranges::for_each(model.GetPlacement().FindSubstitutes({0, 6}), occupy_disk);
+
+  size_t destination_count = 0;
+  scheduler.StartPass({}, {1, 1, 1, 1, 1});
+  while (const std::optional<RepairTask> task = scheduler.CreateTask(0)) {
+    budget.ReleaseRate(task->resources, task->bytes_per_second);
+    occupy_disk(*task->destination);
+    ++destination_count;
+  }
+  EXPECT_EQ(destination_count, 3);
 }
 
 TEST(RepairTailTest, FewChunksOnSharedHostsMeetTheBoundDespiteSlowDispatch) {
