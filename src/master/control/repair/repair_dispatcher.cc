@@ -158,6 +158,9 @@ Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, Lo
     location.set_disk_id(context_.GetDiskId(source));
     location.set_address(context_.GetServers().GetServerOfDisk(source).address);
     location.set_rack(context_.GetServers().GetServerOfDisk(source).rack);
+    location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
+      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source);
+    }));
   }
 
   OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
