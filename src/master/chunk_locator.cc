@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kReadAvoidanceSilence = 2s;
 
 constexpr Duration kCapacityCacheLifetime = 1s;
+// Bounds the work of GetVerificationTimeMs().
+constexpr size_t kMaxVerifiedExtentCount = 8192;
 constexpr std::string_view kGoodState = "good";
 
 }  // namespace
@@ -68,7 +70,9 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
 
 int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
   int64_t time_ms = liveness_.GetClusterTimeMs();
+  size_t extent_count = 0;
   state_.VisitExtents(file_id, 0, [&](uint64_t /*file_offset*/, const proto::Extent& extent) {
+    if (++extent_count > kMaxVerifiedExtentCount) return false;
     if (extent.chunk_id() == 0) return true;
     for (const Replica replica :
          state_.GetClusterState().GetChunks().GetReplicas(extent.chunk_id())) {
@@ -81,6 +85,12 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
     }
     return true;
   });
+  if (extent_count <= kMaxVerifiedExtentCount) return time_ms;
+  // The remaining extents can be on any disk.
+  for (DiskIndex disk = 0; disk < GetServers().GetDiskCount(); ++disk) {
+    if (!GetServers().IsDiskAvailable(disk)) continue;
+    time_ms = std::min(time_ms, GetServers().GetDisk(disk).scrub.previous_pass_start_unix_ms);
+  }
   return time_ms;
 }
 

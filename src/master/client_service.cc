@@ -24,6 +24,11 @@ constexpr size_t kMaxMutationBytes = 3 * kMiB;
 // which can therefore claim the share of its team.
 constexpr FairQueue::Limits kQueueLimits = {.base_cost = 256, .target_delay = 50ms};
 
+// A mutation with many extents, sources or ids costs one more operation for this many bytes.
+constexpr size_t kMutationBytesPerCost = 256;
+
+constexpr Duration kQueryTimePerTurn = 1ms;
+
 uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
   if (request.has_get_file_info()) return kKiB;
   return request.has_lookup_extents() ? 8 * kKiB : 128 * kKiB;
@@ -63,7 +68,8 @@ proto::ClientCommand CreateClientCommand(const Principal& principal) {
 
 ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys,
                              CommandLog& log, ClusterController& controller, ChunkLocator& locator,
-                             ExpiryManager& expiry_manager, TeamLoadTracker& team_load)
+                             ExpiryManager& expiry_manager, TeamLoadTracker& team_load,
+                             const metadata::MemoryLimits& memory_limits)
     : keys_(keys),
       log_(log),
       controller_(controller),
@@ -72,7 +78,10 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
       team_load_(team_load),
       delegations_(runtime, rpc_server, log),
       mutation_queue_(runtime, kQueueLimits),
-      query_queue_(runtime, kQueueLimits) {
+      query_queue_(runtime, kQueueLimits),
+      mutation_gate_(runtime, log.GetState(), memory_limits),
+      query_scheduler_(runtime, kQueryTimePerTurn) {
+  runtime.Spawn(mutation_gate_.PublishMetrics());
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
                              EstimateQueryReplyBytes);
@@ -87,16 +96,21 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
 
 Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMutation(
     RequestContext context, Message<proto::MutationRequest> request) {
-  proto::MutationRequest& mutation = request.header;
   const Principal& principal = context.principal;
-  CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
-                      co_await mutation_queue_.Acquire(context.team_id, 1, context.deadline));
+  proto::ClientCommand command = CreateClientCommand(principal);
+  proto::MutationRequest& mutation = *command.mutable_request() = std::move(request.header);
+  CO_ASSIGN_OR_RETURN(
+      FairQueue::Permit permit,
+      co_await mutation_queue_.Acquire(
+          context.team_id, 1 + mutation.ByteSizeLong() / kMutationBytesPerCost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
   }
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
   CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutation, permit));
 
   std::unique_ptr<google::protobuf::Message> audited_operation;
@@ -107,10 +121,10 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   }
   const SessionId session_id = mutation.session_id();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
-  proto::ClientCommand command = CreateClientCommand(principal);
-  *command.mutable_request() = std::move(mutation);
-  absl::StatusOr<proto::MutationResponse> response = co_await log_.ProposeClientCommand(
-      std::move(command), change ? kNoDeadline : context.deadline);
+  // `reservation` and `change` must last for as long as the command can be chosen.
+  absl::StatusOr<proto::MutationResponse> response =
+      co_await log_.ProposeClientCommand(std::move(command), kNoDeadline);
+  reservation.reset();
   change.reset();
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
@@ -133,7 +147,12 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
   Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
-  CO_RETURN_IF_ERROR(AnswerQuery(context.principal, request.header, reply.header, read_bytes));
+  absl::Status status;
+  const auto answer_query = [&] {
+    status = AnswerQuery(context.principal, request.header, reply.header, read_bytes);
+  };
+  co_await query_scheduler_.RunWork(context.team_id, answer_query);
+  CO_RETURN_IF_ERROR(status);
   team_load_.RecordRequests(context.principal.team_id, 1, 0, read_bytes);
   co_return reply;
 }
@@ -141,19 +160,21 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutationBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
-  CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(request.header.requests()));
-  const size_t mutation_count = mutations.size();
-  CO_ASSIGN_OR_RETURN(
-      FairQueue::Permit permit,
-      co_await mutation_queue_.Acquire(context.team_id, mutation_count, context.deadline));
-  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
-  CO_RETURN_IF_ERROR(CheckFeatureLevel(mutations, log_.GetClusterState().GetFeatureLevel()));
-  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutations, permit));
   proto::ClientCommand command = CreateClientCommand(context.principal);
   command.set_batch(std::move(*request.header.mutable_requests()));
+  CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
+  const size_t mutation_count = mutations.size();
+  const size_t cost = std::max(mutation_count, command.batch().size() / kMutationBytesPerCost);
+  CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
+                      co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
+  CO_RETURN_IF_ERROR(CheckFeatureLevel(mutations, log_.GetClusterState().GetFeatureLevel()));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await mutation_gate_.AdmitCommand(
+                                            command, mutation_count, context.deadline));
+  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutations, permit));
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
-                      co_await log_.ProposeClientBatch(std::move(command),
-                                                       change ? kNoDeadline : context.deadline));
+                      co_await log_.ProposeClientBatch(std::move(command), kNoDeadline));
+  reservation.reset();
   change.reset();
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
@@ -168,7 +189,10 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
       const FairQueue::Permit permit,
       co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  co_return Message<proto::BatchResponse>{AnswerQueries(context.principal, queries)};
+  Message<proto::BatchResponse> reply;
+  const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
+  co_await query_scheduler_.RunWork(context.team_id, answer_queries);
+  co_return reply;
 }
 
 Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKeepAlive(

@@ -8,10 +8,12 @@
 #include "master/control/cluster_controller.h"
 #include "master/delegation/delegation_service.h"
 #include "master/expiry_manager.h"
+#include "master/mutation_gate.h"
 #include "master/team_load_tracker.h"
 #include "proto/master.pb.h"
 #include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
+#include "rpc/turn_scheduler.h"
 
 namespace rackfs {
 
@@ -23,7 +25,7 @@ class ClientService {
  public:
   ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
                 ClusterController& controller, ChunkLocator& locator, ExpiryManager& expiry_manager,
-                TeamLoadTracker& team_load);
+                TeamLoadTracker& team_load, const metadata::MemoryLimits& memory_limits);
 
  private:
   Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
@@ -39,6 +41,7 @@ class ClientService {
 
   // Checks that this master may propose mutations of the caller, and renews the session.
   Task<absl::Status> AdmitMutation(RequestContext context, SessionId session_id);
+
   // Requires a read index.
   proto::BatchResponse AnswerQueries(const Principal& principal,
                                      std::span<const std::string_view> queries);
@@ -60,6 +63,8 @@ class ClientService {
   // Separate, so that a slow log does not delay queries.
   FairQueue mutation_queue_;
   FairQueue query_queue_;
+  MutationGate mutation_gate_;
+  TurnScheduler query_scheduler_;
 };
 
 }  // namespace rackfs

@@ -113,7 +113,16 @@ Task<> ExpiryManager::MaintainNamespace() {
   maintenance.set_trash_lifetime_ms(ToMilliseconds(settings_.trash_lifetime));
   maintenance.set_staging_lifetime_ms(ToMilliseconds(settings_.staging_lifetime));
   while (true) {
-    const bool is_needed = log_.GetLog().GetLeadership() &&
+    const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
+    if (is_paused && !maintenance.is_copying_paused()) {
+      spdlog::error(
+          "tree snapshots are paused, because they exceed metadata.budget: purge them at feature "
+          "level 2, or raise the budget");
+    }
+    maintenance.set_is_copying_paused(is_paused);
+    // At level 1 every maintenance command copies.
+    const bool is_allowed = !is_paused || log_.GetClusterState().HasFeatureLevel(kFeatureLevel2);
+    const bool is_needed = log_.GetLog().GetLeadership() && is_allowed &&
                            log_.GetState().NeedsMaintenance(log_.GetCommandTimeMs(), maintenance);
     if (is_needed && (co_await log_.ProposeInternalCommand(command)).ok()) continue;
     co_await runtime_.Sleep(kMaintenancePollInterval);

@@ -16,8 +16,9 @@ namespace rackfs {
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class ExpiryManager {
  public:
-  ExpiryManager(Runtime& runtime, CommandLog& log, const MasterSettings& settings)
-      : runtime_(runtime), log_(log), settings_(settings) {}
+  ExpiryManager(Runtime& runtime, CommandLog& log, const MasterSettings& settings,
+                const metadata::MemoryLimits& memory_limits)
+      : runtime_(runtime), log_(log), settings_(settings), memory_limits_(memory_limits) {}
 
   void Start();
 
@@ -41,6 +42,7 @@ class ExpiryManager {
   Runtime& runtime_;
   CommandLog& log_;
   const MasterSettings& settings_;
+  const metadata::MemoryLimits memory_limits_;
   // The sessions that sent a request since the last tick.
   absl::flat_hash_set<SessionId> renewed_sessions_;
   // The sessions that reported a slow write since the last tick of the chunk timers.

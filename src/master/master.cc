@@ -72,11 +72,11 @@ struct Master::Components {
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
                    options.settings.control),
         locator(runtime, keys, state, liveness, options.settings),
-        expiry_manager(runtime, log, options.settings),
+        expiry_manager(runtime, log, options.settings, options.GetMemoryLimits()),
         compactor(runtime, log, controller, expiry_manager, options.settings),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, keys, log, controller, locator, expiry_manager,
-                       team_load),
+                       team_load, options.GetMemoryLimits()),
         administration_service(rpc_server, log, controller, team_load) {}
 
   MetadataState state;

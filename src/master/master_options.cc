@@ -10,6 +10,10 @@ void MasterSettings::Register(SettingsRegistry& registry) {
   registry.AddSize(
       "quota.overhead_allowance", &overhead_allowance_bytes, kMaxChunkBytes, 1024 * 1024 * kGiB,
       "Space that a team's open chunks and overwritten data may occupy beyond twice its quota");
+  registry.AddSize("metadata.budget", &metadata_budget_bytes, 0, 1024 * 1024 * kGiB,
+                   "Memory for the metadata of all teams; 0 is half of the memory of the master");
+  registry.AddFraction("metadata.team_share", &metadata_team_share,
+                       "Part of metadata.budget, less what other teams use, that one team may use");
   registry.AddDuration("session.timeout", &session_timeout,
                        "Time without a request after which a client session expires");
   registry.AddDuration("security.token_lifetime", &token_lifetime,
@@ -24,6 +28,13 @@ void MasterSettings::Register(SettingsRegistry& registry) {
                        "this long.");
   control.Register(registry);
   paxos.Register(registry);
+}
+
+metadata::MemoryLimits MasterOptions::GetMemoryLimits() const {
+  // The other half holds the log, connections, and the pages that change during a state snapshot.
+  const uint64_t cluster_bytes =
+      settings.metadata_budget_bytes > 0 ? settings.metadata_budget_bytes : memory_bytes / 2;
+  return {static_cast<int64_t>(cluster_bytes), settings.metadata_team_share};
 }
 
 }  // namespace rackfs

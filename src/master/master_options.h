@@ -8,6 +8,7 @@
 #include "common/constants.h"
 #include "common/settings.h"
 #include "master/control/control_settings.h"
+#include "metadata/memory_budget.h"
 #include "paxos/paxos_settings.h"
 #include "paxos/replicated_log.h"
 #include "runtime/network.h"
@@ -19,6 +20,9 @@ struct MasterSettings {
   uint64_t chunk_bytes = 256 * kMiB;
   Duration chunk_idle_timeout = 1min;
   uint64_t overhead_allowance_bytes = 256 * kGiB;
+  // Zero means half of MasterOptions::memory_bytes.
+  uint64_t metadata_budget_bytes = 0;
+  double metadata_team_share = 0.5;
   Duration session_timeout = 1min;
   Duration token_lifetime = 15min;
   Duration trash_lifetime = 3 * 24h;
@@ -31,6 +35,8 @@ struct MasterSettings {
 };
 
 struct MasterOptions {
+  metadata::MemoryLimits GetMemoryLimits() const;
+
   std::string name;
   // Serves RPCs over TCP and heartbeats over UDP.
   Address listen_address;

@@ -18,10 +18,6 @@ std::string EncodeRefusal(const absl::Status& status) {
   return response.SerializeAsString();
 }
 
-TeamId GetCaller(const proto::ClientCommand& command) {
-  return command.is_server() ? kAdministratorTeamId : command.team_id();
-}
-
 absl::Status Authenticate(const Tables& tables, const proto::ClientCommand& command) {
   return tables.teams.Authenticate({command.is_server(), command.team_id(), command.key_id()});
 }
@@ -100,7 +96,7 @@ std::string ApplyRequest(Tables& tables, const proto::ClientCommand& command,
   // The lookup precedes authentication: after a revocation, a retry must still learn that its first
   // attempt took effect.
   Session& session = tables.sessions.GetMutable(request.session_id());
-  session.AdvanceFirstPending(request.first_pending_sequence());
+  tables.sessions.AdvanceFirstPending(session, request.first_pending_sequence());
   if (const auto result = session.results.find(request.sequence());
       result != session.results.end()) {
     return result->second;
@@ -111,7 +107,7 @@ std::string ApplyRequest(Tables& tables, const proto::ClientCommand& command,
   if (status.ok()) committed_bytes += CountCommittedBytes(request);
   std::string result = status.ok() ? response.SerializeAsString() : EncodeRefusal(status);
   const bool is_closed = status.ok() && request.has_close_session();
-  if (!is_closed) session.AddResult(request.sequence(), result);
+  if (!is_closed) tables.sessions.AddResult(session, request.sequence(), result);
   return result;
 }
 
@@ -146,6 +142,10 @@ std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int6
 }
 
 }  // namespace
+
+TeamId GetCaller(const proto::ClientCommand& command) {
+  return command.is_server() ? kAdministratorTeamId : command.team_id();
+}
 
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
                                int64_t time_unix_ms, google::protobuf::Arena& arena) {

@@ -10,6 +10,9 @@
 
 namespace rackfs::metadata {
 
+// Returns the team with whose rights `command` is applied.
+TeamId GetCaller(const proto::ClientCommand& command);
+
 // Applies each request of `command` unless its session already has a result for it. Returns a
 // serialized MutationResponse, or a BatchResponse for a batch. `arena` holds temporary messages.
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,

@@ -80,6 +80,7 @@ absl::Status Mutation::CommitToNewFile(const proto::PublishOptions& options,
   ASSIGN_OR_RETURN(const Publication publication, PlanPublication(options));
   RETURN_IF_ERROR(CheckQuota(publication.destination, MakeFileUsage(GetTotalLength(extents))));
   ExtentList list;
+  tables_.extents.SetOwner(publication.destination.path.team_id);
   tables_.extents.WriteExtents(list, 0, extents);
   PublishFile(tree_.CreateFile(std::move(list)), publication);
   return absl::OkStatus();
@@ -144,9 +145,9 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
   for (const Extent& extent : old_extents) {
     if (!extent.IsHole()) tables_.cluster.HoldChunkForBackup(extent.GetChunkId());
   }
-  // The bytes stay the same, so a pending tree snapshot needs no copy.
-  tables_.extents.WriteExtents(tables_.inodes.GetMutable(file.slot).GetFile().extents,
-                               compact.offset(), extents);
+  tree_.ChangeExtents(file.slot, [&](ExtentList& list) {
+    tables_.extents.WriteExtents(list, compact.offset(), extents);
+  });
   response_.set_offset(compact.offset());
   SetResultFile(file.slot);
   return absl::OkStatus();
@@ -155,7 +156,8 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
 absl::Status Mutation::CheckGrowth(const ResolvedFile& file, uint64_t end_offset,
                                    size_t extent_count) const {
   const ExtentList& list = tables_.inodes[file.slot].GetFile().extents;
-  RETURN_IF_ERROR(CheckSegmentCount(list.segments.size() + extent_count / kMaxSegmentExtents + 2));
+  RETURN_IF_ERROR(
+      CheckSegmentCount(list.segments.GetCount() + extent_count / kMaxSegmentExtents + 2));
   if (end_offset <= list.GetSize()) return absl::OkStatus();
   return tables_.teams.CheckQuota(
       file.team_id, {.byte_count = static_cast<int64_t>(end_offset - list.GetSize())});
@@ -213,6 +215,7 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
     ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
     const Destination& destination = publication.destination;
     RETURN_IF_ERROR(CheckQuota(destination, get_added_usage(destination.path.team_id)));
+    tables_.extents.SetOwner(destination.path.team_id);
     PublishFile(tree_.CreateFile(tables_.extents.BuildList(plan)), publication);
   } else {
     ASSIGN_OR_RETURN(const ResolvedFile file,
@@ -288,8 +291,8 @@ absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
                    EncodeAttributes(request.set_attributes(), inode.attributes,
                                     request.removed_attribute_keys()));
 
+  tree_.SetAttributes(file.slot, std::move(attributes));
   Inode& modified = tree_.ModifyInode(file.slot);
-  modified.attributes = std::move(attributes);
   if (request.has_modification_time_unix_ns()) {
     modified.modification_time_unix_ns = request.modification_time_unix_ns();
   }

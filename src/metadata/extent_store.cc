@@ -13,24 +13,13 @@ constexpr size_t kSmallSegmentExtents = 8;
 
 // Returns the index of the segment that contains `offset`, or the segment count.
 size_t FindSegment(const ExtentList& list, uint64_t offset) {
-  return std::ranges::upper_bound(list.segments, offset, {}, &SegmentReference::end_offset) -
-         list.segments.begin();
+  const std::span<const SegmentReference> references = list.segments.GetReferences();
+  return std::ranges::upper_bound(references, offset, {}, &SegmentReference::end_offset) -
+         references.begin();
 }
 
 uint64_t GetStartOffset(const ExtentList& list, size_t index) {
   return index == 0 ? 0 : list.segments[index - 1].end_offset;
-}
-
-// Returns false if `segment` is full. Increments `extent_count` unless `extent` is merged.
-bool TryExtendSegment(Segment& segment, const Extent& extent, uint32_t& extent_count) {
-  if (segment.extents.back().TryMerge(extent)) return true;
-  if (segment.extents.size() == kMaxSegmentExtents) return false;
-  // Doubling the capacity would leave about a quarter of the memory of all extents unused.
-  segment.extents.reserve(segment.extents.size() + 1);
-  segment.extents.push_back(extent);
-  segment.has_hole |= extent.IsHole();
-  ++extent_count;
-  return true;
 }
 
 }  // namespace
@@ -64,7 +53,7 @@ uint32_t ExtentStore::GetShareCount(const ExtentList& list, uint64_t offset) con
 }
 
 bool ExtentStore::ContainsHole(const ExtentList& list) const {
-  return std::ranges::any_of(list.segments, [&](const SegmentReference& reference) {
+  return std::ranges::any_of(list.segments.GetReferences(), [&](const SegmentReference& reference) {
     return segments_[reference.slot].has_hole;
   });
 }
@@ -122,14 +111,15 @@ ExtentList ExtentStore::BuildList(const ConcatenationPlan& plan) {
 }
 
 ExtentList ExtentStore::CopyList(const ExtentList& list) {
-  for (const SegmentReference& reference : list.segments) {
+  for (const SegmentReference& reference : list.segments.GetReferences()) {
     ++segments_.GetMutable(reference.slot).reference_count;
   }
   return list;
 }
 
 void ExtentStore::ClearList(ExtentList& list) {
-  for (const SegmentReference& reference : list.segments) RemoveSegmentReference(reference.slot);
+  for (const SegmentReference& reference : list.segments.GetReferences())
+    RemoveSegmentReference(reference.slot);
   list = {};
 }
 
@@ -145,6 +135,7 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
       }
     }
     budget -= std::ssize(segment.extents);
+    ChargeOwner(segment.owner, -1, -std::ssize(segment.extents));
     free_slots_.insert(slot);
   }
 }
@@ -152,6 +143,7 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
 void ExtentStore::LoadSegment(std::vector<Extent> extents) {
   Segment& segment = segments_.GetMutable(segments_.AddElement());
   segment.has_hole = std::ranges::any_of(extents, &Extent::IsHole);
+  if (!extents.empty()) ChargeOwner(segment.owner, 1, std::ssize(extents));
   segment.extents = std::move(extents);
 }
 
@@ -168,9 +160,19 @@ void ExtentStore::FinishLoading() {
   }
 }
 
+void ExtentStore::AssignOwner(const ExtentList& list, TeamId owner) {
+  for (const SegmentReference& reference : list.segments.GetReferences()) {
+    Segment& segment = segments_.GetMutable(reference.slot);
+    if (segment.owner != kAdministratorTeamId) continue;
+    ChargeOwner(kAdministratorTeamId, -1, -std::ssize(segment.extents));
+    ChargeOwner(owner, 1, std::ssize(segment.extents));
+    segment.owner = owner;
+  }
+}
+
 void ExtentStore::AppendExtent(ExtentList& list, const Extent& extent) {
-  if (!list.segments.empty()) {
-    SegmentReference& last = list.segments.back();
+  if (list.GetSize() > 0) {
+    SegmentReference& last = list.segments.GetMutableLast();
     if (const Segment& segment = segments_[last.slot];
         segment.reference_count > 1 && segment.extents.size() <= kSmallSegmentExtents) {
       const SegmentSlot copy = CreateSegment(std::vector(segment.extents));
@@ -183,14 +185,14 @@ void ExtentStore::AppendExtent(ExtentList& list, const Extent& extent) {
       return;
     }
   }
-  list.segments.push_back({list.GetSize() + extent.GetLength(), CreateSegment({&extent, 1})});
+  list.segments.AppendReference({list.GetSize() + extent.GetLength(), CreateSegment({&extent, 1})});
   ++list.extent_count;
 }
 
 void ExtentStore::AppendSegment(ExtentList& list, SegmentSlot slot, uint64_t length) {
   Segment& segment = segments_.GetMutable(slot);
   ++segment.reference_count;
-  list.segments.push_back({list.GetSize() + length, slot});
+  list.segments.AppendReference({list.GetSize() + length, slot});
   list.extent_count += segment.extents.size();
 }
 
@@ -199,7 +201,7 @@ void ExtentStore::ReplaceRange(ExtentList& list, uint64_t offset, uint64_t lengt
   // The rebuilt segments include the bytes next to the range, whose extents may merge with it.
   const uint64_t end = std::min(offset + length, list.GetSize());
   const size_t first_index = FindSegment(list, offset == 0 ? 0 : offset - 1);
-  const size_t end_index = std::min(FindSegment(list, end) + 1, list.segments.size());
+  const size_t end_index = std::min(FindSegment(list, end) + 1, list.segments.GetCount());
   uint64_t position = GetStartOffset(list, first_index);
 
   std::vector<Extent> merged;
@@ -227,8 +229,7 @@ void ExtentStore::ReplaceRange(ExtentList& list, uint64_t offset, uint64_t lengt
     RemoveSegmentReference(list.segments[index].slot);
   }
   list.extent_count += merged.size();
-  list.segments.erase(list.segments.begin() + first_index, list.segments.begin() + end_index);
-  list.segments.insert(list.segments.begin() + first_index, references.begin(), references.end());
+  list.segments.ReplaceRange(first_index, end_index, references);
 }
 
 SegmentSlot ExtentStore::CreateSegment(std::span<const Extent> extents) {
@@ -236,8 +237,10 @@ SegmentSlot ExtentStore::CreateSegment(std::span<const Extent> extents) {
                                                : free_slots_.extract(free_slots_.begin()).value();
   segments_.GetMutable(slot) = {.extents = {extents.begin(), extents.end()},
                                 .reference_count = 1,
+                                .owner = owner_,
                                 .has_hole = std::ranges::any_of(extents, &Extent::IsHole)};
   for (const Extent& extent : extents) AddChunkReference(extent);
+  ChargeOwner(owner_, 1, std::ssize(extents));
   return slot;
 }
 
@@ -247,6 +250,23 @@ void ExtentStore::RemoveSegmentReference(SegmentSlot slot) {
 
 void ExtentStore::AddChunkReference(const Extent& extent) {
   if (!extent.IsHole()) cluster_.AddReference(extent.GetChunkId(), extent.GetLength());
+}
+
+bool ExtentStore::TryExtendSegment(Segment& segment, const Extent& extent, uint32_t& extent_count) {
+  if (segment.extents.back().TryMerge(extent)) return true;
+  if (segment.extents.size() == kMaxSegmentExtents) return false;
+  // Doubling the capacity would leave about a quarter of the memory of all extents unused.
+  segment.extents.reserve(segment.extents.size() + 1);
+  segment.extents.push_back(extent);
+  segment.has_hole |= extent.IsHole();
+  ++extent_count;
+  ChargeOwner(segment.owner, 0, 1);
+  return true;
+}
+
+void ExtentStore::ChargeOwner(TeamId owner, int64_t segment_count, int64_t extent_count) {
+  memory_.AddBytes(owner, segment_count * kSegmentBytes + extent_count * int64_t{sizeof(Extent)});
+  stored_extent_count_ += extent_count;
 }
 
 }  // namespace rackfs::metadata

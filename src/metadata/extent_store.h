@@ -6,35 +6,30 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "common/copy_on_write.h"
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/extent.h"
+#include "metadata/memory_ledger.h"
+#include "metadata/segment_list.h"
 
 namespace rackfs::metadata {
-
-using SegmentSlot = uint32_t;
 
 // Up to kMaxSegmentExtents consecutive extents, which files can share. A free slot has none.
 struct Segment {
   std::vector<Extent> extents;
   uint32_t reference_count = 0;
-  bool has_hole = false;
-};
-
-struct SegmentReference {
-  // The file offset after the last byte of the segment.
-  uint64_t end_offset = 0;
-  SegmentSlot slot = 0;
+  // The team that is charged for the segment: that of the first file that used it.
+  TeamId owner : 31 = kAdministratorTeamId;
+  bool has_hole : 1 = false;
 };
 
 // The content of one file. Only ExtentStore changes it.
 struct ExtentList {
-  uint64_t GetSize() const { return segments.empty() ? 0 : segments.back().end_offset; }
+  uint64_t GetSize() const { return segments.GetCount() == 0 ? 0 : segments.GetLast().end_offset; }
 
-  absl::InlinedVector<SegmentReference, 1> segments;
+  SegmentList segments;
   uint32_t extent_count = 0;
 };
 
@@ -64,6 +59,12 @@ class ExtentStore {
 
   explicit ExtentStore(ClusterState& cluster) : cluster_(cluster) {}
 
+  // Selects the team that is charged for the segments that are created from now on.
+  void SetOwner(TeamId owner) { owner_ = owner; }
+  // Includes unreferenced segments.
+  const MemoryLedger& GetMemory() const { return memory_; }
+  int64_t GetStoredExtentCount() const { return stored_extent_count_; }
+
   // Visits the extents of a range, cut at its ends and at the end of the list, until `visitor`
   // returns false. `visitor` must not change the store.
   void VisitExtents(const ExtentList& list, uint64_t offset, uint64_t length,
@@ -71,8 +72,8 @@ class ExtentStore {
 
   // Lets the cache misses of an append overlap with those of its validation.
   void PrefetchLastSegment(const ExtentList& list) const {
-    if (list.segments.empty()) return;
-    __builtin_prefetch(&segments_[list.segments.back().slot].extents.back());
+    if (list.GetSize() == 0) return;
+    __builtin_prefetch(&segments_[list.segments.GetLast().slot].extents.back());
   }
 
   // Returns the number of references to the segment at `offset`, which must lie within `list`.
@@ -108,6 +109,8 @@ class ExtentStore {
   // Returns false if `slot` holds no segment or `list` would exceed kMaxFileBytes.
   bool LoadReference(ExtentList& list, SegmentSlot slot);
   void FinishLoading();
+  // Loaded segments belong to the administrator. This passes those of `list` on to `owner`.
+  void AssignOwner(const ExtentList& list, TeamId owner);
 
  private:
   void AppendExtent(ExtentList& list, const Extent& extent);
@@ -121,11 +124,17 @@ class ExtentStore {
   SegmentSlot CreateSegment(std::span<const Extent> extents);
   void RemoveSegmentReference(SegmentSlot slot);
   void AddChunkReference(const Extent& extent);
+  // Returns false if `segment` is full. Increments `extent_count` unless `extent` is merged.
+  bool TryExtendSegment(Segment& segment, const Extent& extent, uint32_t& extent_count);
+  void ChargeOwner(TeamId owner, int64_t segment_count, int64_t extent_count);
 
   ClusterState& cluster_;
   Segments segments_;
   absl::btree_set<SegmentSlot> free_slots_;
   absl::btree_set<SegmentSlot> unreferenced_slots_;
+  TeamId owner_ = kAdministratorTeamId;
+  MemoryLedger memory_;
+  int64_t stored_extent_count_ = 0;
 };
 
 uint64_t GetTotalLength(std::span<const Extent> extents);

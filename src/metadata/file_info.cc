@@ -13,12 +13,11 @@ namespace {
 
 void FillRootTotals(const Tables& tables, TeamId caller, proto::FileInfo& info) {
   constexpr uint64_t kMaxTotalBytes = std::numeric_limits<int64_t>::max();
-  for (TeamId team_id = 0; team_id < tables.teams.GetTeamCount(); ++team_id) {
-    if (!tables.teams.HasAccess(caller, team_id, proto::ACCESS_LEVEL_READ)) continue;
-    const Usage& usage = tables.teams[team_id].linked_usage;
+  tables.teams.VisitReadableTeams(caller, [&](const Team& team) {
+    const Usage& usage = team.linked_usage;
     info.set_size(std::min(info.size() + usage.byte_count, kMaxTotalBytes));
     info.set_file_count(info.file_count() + usage.file_count);
-  }
+  });
 }
 
 }  // namespace

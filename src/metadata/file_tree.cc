@@ -24,7 +24,8 @@ void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name
   ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
   Inode& inode = RecordChange(slot);
   inode.parent = parent;
-  inode.name = name;
+  // Assignment would keep the buffer of a longer name or staging key.
+  std::string(name).swap(inode.name);
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kLinked);
   tables_.inodes.UpdatePathBounds(parent);
@@ -51,8 +52,10 @@ void FileTree::TrashInode(InodeSlot slot, std::string path) {
 }
 
 void FileTree::ReleaseInode(InodeSlot slot) {
+  const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
-  tables_.inodes.AttachInode(slot, InodeState::kReleased);
+  tables_.inodes.GetMutable(slot).releasing_team_id = team_id;
+  AttachInode(slot, InodeState::kReleased);
 }
 
 Inode& FileTree::ModifyInode(InodeSlot slot) {
@@ -73,27 +76,41 @@ Inode& FileTree::RecordChange(InodeSlot slot) {
   return inode;
 }
 
+void FileTree::SetAttributes(InodeSlot slot, std::shared_ptr<const std::string> attributes) {
+  Inode& inode = ModifyInode(slot);
+  const Usage old_usage = inode.GetUsage();
+  inode.attributes = std::move(attributes);
+  AddUsage(slot, inode.GetUsage() - old_usage);
+}
+
+void FileTree::ChangeExtents(InodeSlot slot, absl::FunctionRef<void(ExtentList&)> change) {
+  tables_.extents.SetOwner(tables_.inodes.LocateInode(slot).team_id);
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  const Usage old_usage = inode.GetUsage();
+  change(inode.GetFile().extents);
+  AddUsage(slot, inode.GetUsage() - old_usage);
+}
+
 void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
                              absl::FunctionRef<void(ExtentList&)> change) {
   Inode& inode = ModifyInode(slot);
   FileContent& file = inode.GetFile();
-  const Usage old_usage = inode.GetUsage();
-  change(file.extents);
+  ChangeExtents(slot, change);
   file.version = tables_.IssueSequence();
   if (is_rewrite) file.rewrite_version = file.version;
   inode.modification_time_unix_ns = GetTimeUnixNs();
-  AddUsage(slot, inode.GetUsage() - old_usage);
   if (tables_.inodes[slot].state == InodeState::kStaged) TouchStagingFile(slot);
 }
 
 InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
   Detachment detachment = *tables_.inodes[slot].detachment;
+  ExtentList extents;
+  ChangeExtents(slot, [&](ExtentList& list) { std::swap(list, extents); });
   ReleaseInode(slot);
   const InodeSlot new_slot = CreateFile();
-  Inode& old_inode = tables_.inodes.GetMutable(slot);
+  const Inode& old_inode = tables_.inodes[slot];
   std::string key = old_inode.name;
   auto attributes = old_inode.attributes;
-  ExtentList extents = std::exchange(old_inode.GetFile().extents, {});
   Inode& new_inode = tables_.inodes.GetMutable(new_slot);
   new_inode.attributes = std::move(attributes);
   new_inode.GetFile().extents = std::move(extents);
@@ -137,7 +154,9 @@ void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
     inodes.GetMutable(slot).GetDirectory().usage += change;
   }
   const InodeLocation location = inodes.LocateInode(slot);
+  if (location.state == InodeState::kDetached) return;
   tables_.teams.AddUsage(location.team_id, location.state, change);
+  tables_.inode_memory.AddBytes(location.team_id, change.memory_bytes);
 }
 
 void FileTree::PropagateRetention(InodeSlot slot) {

@@ -31,8 +31,13 @@ class FileTree {
   void TrashInode(InodeSlot slot, std::string path);
   void ReleaseInode(InodeSlot slot);
 
-  // Returns the inode for a change of its attributes or modification time.
+  // Returns the inode for a change that does not affect its usage.
   Inode& ModifyInode(InodeSlot slot);
+  void SetAttributes(InodeSlot slot, std::shared_ptr<const std::string> attributes);
+
+  // Lets `change` alter the extents of a file. Pending tree snapshots see the result, so unless
+  // ModifyContent() is the caller, the bytes of the file must stay the same.
+  void ChangeExtents(InodeSlot slot, absl::FunctionRef<void(ExtentList&)> change);
 
   // Lets `change` alter the extents of a linked or staged file, and advances its version and
   // modification time. `is_rewrite` tells whether existing bytes are replaced or removed.

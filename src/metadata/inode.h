@@ -85,13 +85,24 @@ struct Inode {
 
   // Includes the inode itself.
   Usage GetUsage() const {
-    if (IsDirectory()) return GetDirectory().usage + Usage{.directory_count = 1};
-    return {.byte_count = static_cast<int64_t>(GetFile().extents.GetSize()), .file_count = 1};
+    if (IsDirectory())
+      return GetDirectory().usage + Usage{.directory_count = 1, .memory_bytes = GetMemoryBytes()};
+    return {.byte_count = static_cast<int64_t>(GetFile().extents.GetSize()),
+            .file_count = 1,
+            .memory_bytes = GetMemoryBytes()};
+  }
+  // Excludes entries and segments. Includes what copies share, because any change can unshare it.
+  int64_t GetMemoryBytes() const {
+    size_t byte_count = name.size() + (attributes ? attributes->size() : 0);
+    // The indexes of the trash and of staging hold another copy of the path or key.
+    if (detachment) byte_count += kInodeBytes + name.size() + 2 * detachment->path.size();
+    if (!IsDirectory()) byte_count += GetFile().extents.segments.GetReferences().size_bytes();
+    return kInodeBytes + static_cast<int64_t>(byte_count);
   }
 
   // The units of a work budget that copying or freeing the inode takes.
   int64_t GetProcessingCost() const {
-    return IsDirectory() ? 1 : 1 + std::ssize(GetFile().extents.segments) / 8;
+    return IsDirectory() ? 1 : 1 + std::ssize(GetFile().extents.segments.GetReferences()) / 8;
   }
 
   // For a staging file, its key.
@@ -99,6 +110,8 @@ struct Inode {
   InodeSlot parent = kRootSlot;
   uint32_t generation = 0;
   InodeState state = InodeState::kFree;
+  // The team that is charged for the memory of a released inode. Not stored.
+  TeamId releasing_team_id = kAdministratorTeamId;
   // Orders the linking or deletion of the inode against tree snapshots and other deletions.
   uint64_t link_sequence = 0;
   int64_t modification_time_unix_ns = 0;

@@ -91,6 +91,7 @@ absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock
   }
   size_t& lock_count = lock_counts_[session.team_id];
   lock_count = lock_count + locks.size() - old_locks.size();
+  sessions_.ChargeLocks(session, std::ssize(locks) - std::ssize(old_locks));
   if (locks.empty()) {
     session.locks.erase(file_id);
     locking_sessions_.erase({file_id, session_id});
@@ -105,6 +106,7 @@ void LockTable::ReleaseSessionLocks(SessionId session_id) {
   Session& session = sessions_.GetMutable(session_id);
   for (const auto& [file_id, locks] : std::exchange(session.locks, {})) {
     lock_counts_[session.team_id] -= locks.size();
+    sessions_.ChargeLocks(session, -std::ssize(locks));
     locking_sessions_.erase({file_id, session_id});
   }
 }

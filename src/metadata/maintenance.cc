@@ -30,7 +30,8 @@ std::optional<ChunkId> FindEndedBackupHold(const Tables& tables, int64_t time_un
 }
 
 // `slot` must be a file or an empty directory.
-void FreeInode(Tables& tables, InodeSlot slot) {
+void FreeInode(Tables& tables, InodeSlot slot, TeamId team_id) {
+  tables.inode_memory.AddBytes(team_id, -tables.inodes[slot].GetUsage().memory_bytes);
   tables.inodes.DetachInode(slot);
   if (Inode& inode = tables.inodes.GetMutable(slot); !inode.IsDirectory()) {
     tables.extents.ClearList(inode.GetFile().extents);
@@ -50,12 +51,16 @@ bool ClearDirectory(Tables& tables, InodeSlot directory, int64_t& budget) {
     budget -= tables.inodes[entry].GetProcessingCost();
     return true;
   });
+  const TeamId team_id = tables.inodes[directory].releasing_team_id;
   for (const InodeSlot entry : entries) {
+    tables.inodes.GetMutable(directory).GetDirectory().usage.memory_bytes -=
+        tables.inodes[entry].GetUsage().memory_bytes;
     if (tables.inodes[entry].IsDirectory()) {
       tables.inodes.DetachInode(entry);
+      tables.inodes.GetMutable(entry).releasing_team_id = team_id;
       tables.inodes.AttachInode(entry, InodeState::kReleased);
     } else {
-      FreeInode(tables, entry);
+      FreeInode(tables, entry, team_id);
     }
   }
   return is_cleared;
@@ -69,12 +74,22 @@ void FreeReleasedInodes(Tables& tables, int64_t budget) {
     if (!tables.inodes[slot].IsDirectory() ||
         (!tables.copier.IsCopyPending(slot) && ClearDirectory(tables, slot, budget))) {
       budget -= tables.inodes[slot].GetProcessingCost();
-      FreeInode(tables, slot);
+      FreeInode(tables, slot, tables.inodes[slot].releasing_team_id);
     } else {
       --budget;
     }
     entry = released_slots.upper_bound(slot);
   }
+}
+
+void AdvanceCopies(Tables& tables, const proto::MaintainNamespace& command) {
+  int64_t budget = kCopyBudget;
+  if (!tables.cluster.HasFeatureLevel(kFeatureLevel2)) {
+    tables.copier.AdvanceSnapshots(budget);
+    return;
+  }
+  tables.copier.CancelPurgedCopies(budget);
+  if (!command.is_copying_paused()) tables.copier.AdvanceSnapshotsEqually(budget);
 }
 
 }  // namespace
@@ -99,8 +114,7 @@ void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
     if (!chunk_id) break;
     tables.cluster.ReleaseBackupHold(*chunk_id);
   }
-  int64_t copy_budget = kCopyBudget;
-  tables.copier.AdvanceSnapshots(copy_budget);
+  AdvanceCopies(tables, command);
   CollectGarbage(tables, kReleaseBudget);
 }
 

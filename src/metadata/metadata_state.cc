@@ -90,6 +90,7 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   Tables& tables = *tables_;
   const int64_t time_unix_ms = ClampTime(parsed.time_unix_ms());
   const size_t garbage_count = metadata::GetGarbageCount(tables);
+  const int64_t extent_count = tables.extents.GetStoredExtentCount();
   tables.cluster.BeginCommand(log_index, time_unix_ms,
                               std::min<uint64_t>(parsed.time_uncertainty_ms(), kMaxTimeMs));
   std::string result =
@@ -99,6 +100,15 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
   if (metadata::GetGarbageCount(tables) > garbage_count) {
     metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
+  }
+  // A command that stores many extents frees at least as many, so no loop of them outruns
+  // maintenance.
+  if (const int64_t added_count = tables.extents.GetStoredExtentCount() - extent_count;
+      added_count > metadata::kInlineReleaseBudget &&
+      tables.cluster.HasFeatureLevel(kFeatureLevel2)) {
+    metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
+    int64_t budget = added_count;
+    tables.extents.ReleaseSegments(budget);
   }
   tables.cluster.EndCommand();
   return result;

@@ -14,6 +14,7 @@
 
 #include "common/identifiers.h"
 #include "metadata/cluster/cluster_state.h"
+#include "metadata/memory_budget.h"
 #include "paxos/state_machine.h"
 #include "proto/command.pb.h"
 #include "proto/master.pb.h"
@@ -66,6 +67,10 @@ class MetadataState : public StateMachine {
 
   // `observer` may be null. It stays registered when a snapshot is installed.
   void SetClusterObserver(ClusterObserver* observer);
+
+  metadata::MemoryBudget GetMemoryBudget(const metadata::MemoryLimits& limits) const {
+    return {*tables_, limits};
+  }
 
   bool HasSession(SessionId session_id) const { return FindSessionTeam(session_id).has_value(); }
   std::optional<TeamId> FindSessionTeam(SessionId session_id) const;

@@ -223,8 +223,8 @@ void Mutation::LinkInode(InodeSlot slot, const Destination& destination) {
 }
 
 void Mutation::PublishFile(InodeSlot slot, const Publication& publication) {
+  tree_.SetAttributes(slot, publication.attributes);
   Inode& inode = tree_.ModifyInode(slot);
-  inode.attributes = publication.attributes;
   inode.GetFile().rewrite_version = 0;
   inode.modification_time_unix_ns = publication.modification_time_unix_ns;
   LinkInode(slot, publication.destination);

@@ -195,13 +195,11 @@ class Query {
   void VisitReadableDirectories(const std::string& first_key,
                                 absl::FunctionRef<bool(InodeSlot)> visitor) const {
     absl::btree_map<std::string, InodeSlot> directories;
-    for (TeamId team_id = 0; team_id < tables_.teams.GetTeamCount(); ++team_id) {
-      if (!tables_.teams.HasAccess(caller_, team_id, proto::ACCESS_LEVEL_READ)) continue;
-      const std::string& name = tables_.teams[team_id].name;
-      if (const auto slot = tables_.inodes.GetEntries().FindChild(kRootSlot, name)) {
-        directories[name + "/"] = *slot;
+    tables_.teams.VisitReadableTeams(caller_, [&](const Team& team) {
+      if (const auto slot = tables_.inodes.GetEntries().FindChild(kRootSlot, team.name)) {
+        directories[team.name + "/"] = *slot;
       }
-    }
+    });
     auto entry = directories.lower_bound(first_key);
     while (entry != directories.end() && visitor(entry->second)) ++entry;
   }

@@ -4,15 +4,19 @@
 
 namespace rackfs::metadata {
 
-void Session::AddResult(uint64_t sequence, std::string result) {
-  result_bytes += result.size();
-  results.emplace_hint(results.end(), sequence, std::move(result));
+void SessionTable::AddResult(Session& session, uint64_t sequence, std::string result) {
+  session.result_bytes += result.size();
+  memory_.AddBytes(session.team_id, kSessionResultBytes + std::ssize(result));
+  session.results.emplace_hint(session.results.end(), sequence, std::move(result));
 }
 
-void Session::AdvanceFirstPending(uint64_t sequence) {
-  first_pending_sequence = std::max(first_pending_sequence, sequence);
-  while (!results.empty() && results.begin()->first < first_pending_sequence) {
-    result_bytes -= results.begin()->second.size();
+void SessionTable::AdvanceFirstPending(Session& session, uint64_t sequence) {
+  session.first_pending_sequence = std::max(session.first_pending_sequence, sequence);
+  auto& results = session.results;
+  while (!results.empty() && results.begin()->first < session.first_pending_sequence) {
+    const std::string& result = results.begin()->second;
+    session.result_bytes -= result.size();
+    memory_.AddBytes(session.team_id, -kSessionResultBytes - std::ssize(result));
     results.erase(results.begin());
   }
 }
@@ -45,11 +49,16 @@ std::vector<SessionId> SessionTable::ListSessionIds() const {
 
 Session& SessionTable::AddSession(SessionId session_id, TeamId team_id) {
   ++session_counts_[team_id];
+  memory_.AddBytes(team_id, kSessionBytes);
   return shards_.GetMutablePage(session_id % kShardCount)[session_id] = {.team_id = team_id};
 }
 
 void SessionTable::RemoveSession(SessionId session_id) {
-  --session_counts_[GetMutable(session_id).team_id];
+  const Session& session = GetMutable(session_id);
+  --session_counts_[session.team_id];
+  memory_.AddBytes(session.team_id, -kSessionBytes -
+                                        kSessionResultBytes * std::ssize(session.results) -
+                                        static_cast<int64_t>(session.result_bytes));
   shards_.GetMutablePage(session_id % kShardCount).erase(session_id);
 }
 

@@ -8,17 +8,13 @@
 
 #include "common/copy_on_write.h"
 #include "common/identifiers.h"
+#include "metadata/memory_ledger.h"
 #include "proto/master.pb.h"
 
 namespace rackfs::metadata {
 
 // The results of one client's mutations, which make retries exactly-once.
 struct Session {
-  void AddResult(uint64_t sequence, std::string result);
-
-  // Discards the results below `sequence`, unless `first_pending_sequence` is already higher.
-  void AdvanceFirstPending(uint64_t sequence);
-
   TeamId team_id = kAdministratorTeamId;
   uint64_t first_pending_sequence = 0;
   // Serialized MutationResponse messages by sequence.
@@ -49,6 +45,16 @@ class SessionTable {
   // The session must exist.
   void RemoveSession(SessionId session_id);
 
+  // `session` must be in this table.
+  void AddResult(Session& session, uint64_t sequence, std::string result);
+  // Discards the results below `sequence`, unless `first_pending_sequence` is already higher.
+  void AdvanceFirstPending(Session& session, uint64_t sequence);
+
+  void ChargeLocks(const Session& session, int64_t lock_count) {
+    memory_.AddBytes(session.team_id, lock_count * kLockBytes);
+  }
+  const MemoryLedger& GetMemory() const { return memory_; }
+
   Shards::Capture CaptureShards() { return shards_.CapturePages(); }
 
  private:
@@ -56,6 +62,7 @@ class SessionTable {
 
   Shards shards_{kShardCount};
   absl::btree_map<TeamId, size_t> session_counts_;
+  MemoryLedger memory_;
 };
 
 }  // namespace rackfs::metadata

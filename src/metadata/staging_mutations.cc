@@ -35,7 +35,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {.file_count = 1}));
 
   const InodeSlot slot = tree_.CreateFile();
-  tree_.ModifyInode(slot).attributes = std::move(attributes);
+  tree_.SetAttributes(slot, std::move(attributes));
   tree_.StageFile(slot, request.key(),
                   {.team_id = team_id,
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",

@@ -116,7 +116,7 @@ class Loader : public SnapshotLoader {
       if (session.results.contains(result.sequence())) {
         return MakeSnapshotError("the sequence of a result is repeated");
       }
-      session.AddResult(result.sequence(), result.response());
+      tables_->sessions.AddResult(session, result.sequence(), result.response());
     }
     for (const proto::StoredSession::Lock& lock : stored.locks()) {
       if (!ValidateLock(lock.lock()).ok() ||
@@ -206,7 +206,7 @@ class Loader : public SnapshotLoader {
 
   absl::StatusOr<FileContent> LoadFile(const proto::StoredInode::File& stored) {
     FileContent file{.version = stored.version(), .rewrite_version = stored.rewrite_version()};
-    file.extents.segments.reserve(stored.segment_slots_size());
+
     for (const SegmentSlot slot : stored.segment_slots()) {
       if (!tables_->extents.LoadReference(file.extents, slot)) {
         return MakeSnapshotError("a file has an unknown segment or exceeds the size limit");

@@ -44,7 +44,7 @@ void EncodeSession(SessionId session_id, const Session& session, proto::StoredSe
 }
 
 void EncodeFile(const FileContent& file, proto::StoredInode::File& stored) {
-  for (const SegmentReference& reference : file.extents.segments) {
+  for (const SegmentReference& reference : file.extents.segments.GetReferences()) {
     stored.add_segment_slots(reference.slot);
   }
   stored.set_version(file.version);

@@ -7,6 +7,7 @@
 
 #include "common/parallel_ranges.h"
 #include "common/status.h"
+#include "metadata/loaded_charges.h"
 #include "metadata/metadata_limits.h"
 
 namespace rackfs::metadata {
@@ -58,11 +59,12 @@ absl::Status ValidateLinks(const InodeTable& inodes) {
   return absl::OkStatus();
 }
 
-// Released directories keep stale totals, and incomplete ones count entries that they lack.
+// Purged directories keep stale totals, and incomplete ones count entries that they lack.
 absl::Status ValidateTotals(const InodeTable& inodes) {
   for (InodeSlot slot = kRootSlot + 1; slot < inodes.GetSlotCount(); ++slot) {
     const Inode& inode = inodes[slot];
-    if (!inode.IsDirectory() || inode.IsIncomplete() || inode.state == InodeState::kReleased) {
+    if (!inode.IsDirectory() || inode.IsIncomplete() ||
+        inodes.LocateInode(slot).state == InodeState::kReleased) {
       continue;
     }
     Usage total;
@@ -70,6 +72,8 @@ absl::Status ValidateTotals(const InodeTable& inodes) {
       total += inodes[entry].GetUsage();
       return IsWithinLimits(total);
     });
+    // ChargeLoadedInodes() derives this part later.
+    total.memory_bytes = 0;
     if (total != inode.GetDirectory().usage ||
         inodes.GetPathBounds().GetBounds(slot) != inode.GetDirectory().path_bounds) {
       return MakeSnapshotError("the totals of a directory must be those of its entries");
@@ -118,6 +122,7 @@ absl::Status FinishNamespace(Tables& tables) {
   tables.extents.FinishLoading();
   if (!tables.inodes.RebuildIndexes()) return MakeSnapshotError("names and keys must be unique");
   RETURN_IF_ERROR(ValidateTotals(tables.inodes));
+  ChargeLoadedInodes(tables);
   return RebuildTeamUsage(tables);
 }
 

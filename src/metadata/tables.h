@@ -29,6 +29,8 @@ struct Tables {
   absl::btree_set<uint32_t> delegation_groups;
   ExtentStore extents{cluster};
   InodeTable inodes;
+  // Includes released inodes, and those that tree snapshots have yet to copy.
+  MemoryLedger inode_memory;
   TreeCopier copier{inodes, extents, cluster};
   uint64_t last_sequence = kInitialAdministratorKeyId;
 };

@@ -68,12 +68,7 @@ absl::Status Mutation::SetGrant(const proto::SetGrant& request) {
     return absl::InvalidArgumentError(
         "a grant needs two different teams, neither of which is the administrator");
   }
-  auto& grants = tables_.teams.GetMutable(team_id).grants;
-  if (request.level() == proto::ACCESS_LEVEL_NONE) {
-    grants.erase(grantee_id);
-  } else {
-    grants[grantee_id] = request.level();
-  }
+  tables_.teams.SetGrant(team_id, grantee_id, request.level());
   return absl::OkStatus();
 }
 

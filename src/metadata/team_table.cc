@@ -115,9 +115,32 @@ absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
       limit));
 }
 
+void TeamTable::VisitReadableTeams(TeamId caller,
+                                   absl::FunctionRef<void(const Team&)> visitor) const {
+  if (caller == kAdministratorTeamId) {
+    for (TeamId team_id = 0; team_id < teams_.GetSize(); ++team_id) visitor(teams_[team_id]);
+    return;
+  }
+  visitor(teams_[caller]);
+  for (const TeamId team_id : GetGrantors(caller)) visitor(teams_[team_id]);
+}
+
+void TeamTable::SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level) {
+  auto& grants = teams_.GetMutable(team_id).grants;
+  if (level == proto::ACCESS_LEVEL_NONE) {
+    grants.erase(grantee_id);
+    grantors_[grantee_id].erase(team_id);
+  } else {
+    grants[grantee_id] = level;
+    grantors_[grantee_id].insert(team_id);
+  }
+}
+
 TeamId TeamTable::AddTeam(Team team) {
   const auto team_id = static_cast<TeamId>(teams_.AddElement());
   ids_by_name_.emplace(team.name, team_id);
+  grantors_.try_emplace(team_id);
+  for (const auto& [grantee_id, level] : team.grants) grantors_[grantee_id].insert(team_id);
   teams_.GetMutable(team_id) = std::move(team);
   return team_id;
 }

@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "common/copy_on_write.h"
@@ -45,7 +46,7 @@ class TeamTable {
   size_t GetTeamCount() const { return teams_.GetSize(); }
   const Team& operator[](TeamId team_id) const { return teams_[team_id]; }
 
-  // The name and the usage must not be changed.
+  // The name, the grants and the usage must not be changed.
   Team& GetMutable(TeamId team_id) { return teams_.GetMutable(team_id); }
 
   const absl::btree_map<std::string, TeamId>& GetIdsByName() const { return ids_by_name_; }
@@ -70,6 +71,14 @@ class TeamTable {
   absl::StatusOr<int64_t> CountAllocatableChunks(TeamId team_id, const ChunkOverhead& overhead,
                                                  const proto::AllocateChunks& request) const;
 
+  // Returns the teams that have given `grantee_id` any access.
+  const absl::btree_set<TeamId>& GetGrantors(TeamId grantee_id) const {
+    return grantors_.at(grantee_id);
+  }
+  // Visits the teams whose files `caller` may read.
+  void VisitReadableTeams(TeamId caller, absl::FunctionRef<void(const Team&)> visitor) const;
+  void SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level);
+
   // `team.name` must be new.
   TeamId AddTeam(Team team);
 
@@ -81,6 +90,7 @@ class TeamTable {
  private:
   Teams teams_;
   absl::btree_map<std::string, TeamId> ids_by_name_;
+  absl::btree_map<TeamId, absl::btree_set<TeamId>> grantors_;
   int64_t entry_count_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "metadata/tree_copier.h"
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace rackfs::metadata {
@@ -61,6 +63,40 @@ void TreeCopier::AdvanceSnapshots(int64_t& budget) {
   }
 }
 
+void TreeCopier::AdvanceSnapshotsEqually(int64_t& budget) {
+  std::vector<uint64_t> sequences;
+  for (const auto& [sequence, directories] : incomplete_directories_) sequences.push_back(sequence);
+  const int64_t part = budget / std::max<int64_t>(std::ssize(sequences), 1);
+  for (const uint64_t sequence : sequences) {
+    int64_t remainder = part;
+    AdvanceSnapshot(sequence, remainder);
+    budget -= part - remainder;
+  }
+  AdvanceSnapshots(budget);
+}
+
+void TreeCopier::CancelPurgedCopies(int64_t& budget) {
+  // Newest first, because a snapshot keeps the older ones that it reads from being cancelled.
+  for (auto end = incomplete_directories_.end();
+       budget > 0 && end != incomplete_directories_.begin();) {
+    const auto snapshot = std::prev(end);
+    const uint64_t sequence = snapshot->first;
+    if (const InodeSlot directory = *snapshot->second.begin(); IsCancellable(directory)) {
+      RemovePendingCopy(directory);
+      --budget;
+      end = incomplete_directories_.upper_bound(sequence);
+    } else {
+      end = snapshot;
+    }
+  }
+}
+
+size_t TreeCopier::CountPendingSnapshots(TeamId team_id) const {
+  return std::ranges::count_if(incomplete_directories_, [&](const auto& snapshot) {
+    return inodes_.LocateInode(*snapshot.second.begin()).team_id == team_id;
+  });
+}
+
 bool TreeCopier::IsCopyPending(InodeSlot directory) const {
   const auto copy = copies_by_source_.lower_bound({directory, 0});
   return inodes_[directory].IsIncomplete() ||
@@ -105,7 +141,26 @@ void TreeCopier::AdvanceDirectory(InodeSlot directory, int64_t& budget) {
         std::make_shared<PendingCopy>(std::move(copy));
     return;
   }
-  inodes_.GetMutable(directory).GetDirectory().pending_copy = nullptr;
+  RemovePendingCopy(directory);
+}
+
+bool TreeCopier::IsCancellable(InodeSlot directory) const {
+  if (inodes_.LocateInode(directory).state != InodeState::kReleased) return false;
+  const auto get_sequence = [&](InodeSlot slot) {
+    return inodes_[slot].GetDirectory().pending_copy->sequence;
+  };
+  for (InodeSlot source = directory; source != kRootSlot; source = inodes_[source].parent) {
+    for (auto copy = copies_by_source_.lower_bound({source, 0});
+         copy != copies_by_source_.end() && copy->first == source; ++copy) {
+      if (get_sequence(copy->second) > get_sequence(directory)) return false;
+    }
+  }
+  return true;
+}
+
+void TreeCopier::RemovePendingCopy(InodeSlot directory) {
+  const PendingCopy copy =
+      *std::exchange(inodes_.GetMutable(directory).GetDirectory().pending_copy, nullptr);
   copies_by_source_.erase({copy.source, directory});
   const auto snapshot = incomplete_directories_.find(copy.sequence);
   snapshot->second.erase(directory);

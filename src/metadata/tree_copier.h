@@ -36,6 +36,15 @@ class TreeCopier {
   // Copies entries of one snapshot, or of the oldest ones, while `budget` is positive.
   void AdvanceSnapshot(uint64_t sequence, int64_t& budget);
   void AdvanceSnapshots(int64_t& budget);
+  // As AdvanceSnapshots(), but every snapshot first gets an equal part of `budget`.
+  void AdvanceSnapshotsEqually(int64_t& budget);
+
+  // Ends the copying into purged directories that no later snapshot reads, while `budget` is
+  // positive. Their totals become stale.
+  void CancelPurgedCopies(int64_t& budget);
+
+  // Returns the number of incomplete snapshots whose destination is charged to `team_id`.
+  size_t CountPendingSnapshots(TeamId team_id) const;
 
   size_t GetPendingSnapshotCount() const { return incomplete_directories_.size(); }
 
@@ -49,6 +58,8 @@ class TreeCopier {
   // Copies `entry` of the source of `directory` if the snapshot needs it.
   void CopyEntry(InodeSlot directory, InodeSlot entry);
   void AdvanceDirectory(InodeSlot directory, int64_t& budget);
+  bool IsCancellable(InodeSlot directory) const;
+  void RemovePendingCopy(InodeSlot directory);
 
   InodeTable& inodes_;
   ExtentStore& extents_;

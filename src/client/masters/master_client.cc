@@ -51,6 +51,7 @@ bool IsRefusal(const absl::Status& error) {
     case ErrorReason::kOverloaded:
     case ErrorReason::kTooFewRacks:
     case ErrorReason::kNoSpace:
+    case ErrorReason::kQuotaExceeded:
       return true;
     default:
       return absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error) ||

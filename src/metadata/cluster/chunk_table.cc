@@ -19,7 +19,8 @@ uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
 ChunkOverhead ComputeOverhead(const ChunkRecord& record) {
   if (record.IsFree()) return {};
   const uint64_t length = record.length;
-  return {.open_chunk_count = record.is_sealed ? 0 : 1,
+  return {.chunk_count = 1,
+          .open_chunk_count = record.is_sealed ? 0 : 1,
           .unreferenced_bytes =
               static_cast<int64_t>(length - std::min(length, record.referenced_bytes))};
 }
@@ -211,6 +212,7 @@ void ChunkTable::ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record) {
   const ChunkOverhead after = ComputeOverhead(records_[slot]);
   if (before == after) return;
   ChunkOverhead& total = overheads_[owners_[slot]];
+  total.chunk_count += after.chunk_count - before.chunk_count;
   total.open_chunk_count += after.open_chunk_count - before.open_chunk_count;
   total.unreferenced_bytes += after.unreferenced_bytes - before.unreferenced_bytes;
 }

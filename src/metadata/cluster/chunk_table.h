@@ -62,10 +62,12 @@ struct DiskInventory {
   uint64_t sealed_bytes = 0;
 };
 
-// The space in the chunks that one team has allocated which the size of no file accounts for.
+// The chunks that one team has allocated, and the space in them that the size of no file accounts
+// for.
 struct ChunkOverhead {
   bool operator==(const ChunkOverhead&) const = default;
 
+  int64_t chunk_count = 0;
   int64_t open_chunk_count = 0;
   // Committed bytes that exceed the referenced bytes of their chunk.
   int64_t unreferenced_bytes = 0;

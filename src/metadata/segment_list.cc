@@ -1,0 +1,33 @@
+#include "metadata/segment_list.h"
+
+namespace rackfs::metadata {
+
+SegmentReference& SegmentList::GetMutableLast() {
+  return references_ ? UnshareReferences().back() : only_reference_;
+}
+
+void SegmentList::ReplaceRange(size_t first_index, size_t end_index,
+                               std::span<const SegmentReference> references) {
+  if (end_index - first_index == GetCount() && references.size() <= 1) {
+    only_reference_ = references.empty() ? SegmentReference() : references.front();
+    references_ = nullptr;
+    return;
+  }
+  std::vector<SegmentReference>& list = UnshareReferences();
+  const auto position = list.erase(list.begin() + static_cast<ptrdiff_t>(first_index),
+                                   list.begin() + static_cast<ptrdiff_t>(end_index));
+  list.insert(position, references.begin(), references.end());
+  // A team is charged for the size, so a truncated list must not keep its capacity.
+  if (list.size() < list.capacity() / 4) list.shrink_to_fit();
+}
+
+std::vector<SegmentReference>& SegmentList::UnshareReferences() {
+  // Releasing the temporary owner orders the change after the reads of former owners.
+  if (std::shared_ptr(references_).use_count() != 2) {
+    const std::span<const SegmentReference> current = GetReferences();
+    references_ = std::make_shared<std::vector<SegmentReference>>(current.begin(), current.end());
+  }
+  return *references_;
+}
+
+}  // namespace rackfs::metadata
