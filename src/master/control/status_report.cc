@@ -11,6 +11,8 @@
 namespace rackfs {
 namespace {
 
+constexpr const char* kReleaseWithoutVersionReport = "0.1.0";
+
 constexpr size_t kMaxFaultsPerState = 1000;
 
 void CountServer(bool is_dead, bool is_live, proto::ServerCounts& counts) {
@@ -69,6 +71,10 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
   entry.set_address(server.address);
   entry.set_state(GetServerStateName(server.is_dead, monitor.IsLive(index)));
   entry.set_is_in_maintenance(monitor.IsInMaintenance(server));
+  if (const auto heartbeat = context.liveness.GetHeartbeat(index)) {
+    const std::string& version = heartbeat->release_version();
+    entry.set_release_version(version.empty() ? kReleaseWithoutVersionReport : version);
+  }
   for (const DiskIndex disk_index : server.disks) {
     const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
     const DiskView view = GetDiskView(context, disk_index);
@@ -80,6 +86,11 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
     disk_entry.set_is_draining(disk.is_draining || view.is_draining);
     disk_entry.set_replica_count(replica_count);
     AddSpace(view, disk_entry);
+    if (disk_index >= context.GetCatalog().GetDiskCount() || !view.is_reachable) continue;
+    const BandwidthSettings bandwidths = context.GetCatalog().GetBandwidths(disk_index);
+    entry.set_host_bandwidth(bandwidths.host_bandwidth);
+    entry.set_rack_bandwidth(bandwidths.rack_bandwidth);
+    disk_entry.set_bandwidth(bandwidths.disk_bandwidth);
   }
 }
 
