@@ -49,10 +49,8 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       disk_(disk),
       request_(std::move(request)),
       deadline_(deadline),
-      request_limiter_(
-          server.runtime,
-          GetRepairRateLimit(server.options.settings,
-                             request_.bytes_per_second() + request_.headroom_bytes_per_second())),
+      request_limiter_(server.runtime,
+                       GetRepairRateLimit(server.options.settings, request_.bytes_per_second())),
       // A slow request gets small records, so that it holds little of the buffer budget.
       record_bytes_(std::min(
           disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
@@ -62,6 +60,7 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       chunk_slots_(server.runtime, kChunkSlotCount),
       fetch_mutex_(server.runtime, 1),
       state_change_(server.runtime) {
+  for (const proto::ChunkSummary& chunk : request_.chunks()) remaining_bytes_ += chunk.length();
   for (const proto::ReplicaLocation& location : request_.sources()) {
     remote_sources_.push_back({location});
   }
@@ -127,6 +126,8 @@ Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(uint64_t length)
   CO_ASSIGN_OR_RETURN(RateLimiter::Permit permit,
                       co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_));
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
+  remaining_bytes_ -= std::min(remaining_bytes_, length);
+  state_change_.NotifyAll();
   co_return permit;
 }
 
@@ -149,12 +150,16 @@ void RepairJob::SetOutcomes(proto::ReplicaOutcomes outcomes) {
 
 Task<absl::StatusOr<proto::ReplicaOutcomes>> RepairJob::WaitForReply(
     const proto::RepairReplicasRequest& request) {
-  while (!outcomes_ &&
-         (!request.replies_after_transfer() || transferred_chunk_count_ < request_.chunks_size())) {
+  const bool is_early = request.max_remaining_bytes() > 0;
+  const auto is_reply_due = [&] {
+    if (is_early) return remaining_bytes_ <= request.max_remaining_bytes();
+    return request.has_max_remaining_bytes() && transferred_chunk_count_ == request_.chunks_size();
+  };
+  while (!outcomes_ && !is_reply_due()) {
     CO_RETURN_IF_ERROR(server_.fence.CheckStamp(request.stamp()));
     co_await state_change_.Wait();
   }
-  co_await request_limiter_.WaitUntilIdle(deadline_);
+  if (outcomes_ || !is_early) co_await request_limiter_.WaitUntilIdle(deadline_);
   proto::ReplicaOutcomes reply = outcomes_.value_or(proto::ReplicaOutcomes());
   reply.set_is_running(!outcomes_);
   co_return reply;

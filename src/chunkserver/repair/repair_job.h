@@ -35,9 +35,10 @@ class RepairJob {
   // Ends the job, with one outcome for each chunk of the request.
   void SetOutcomes(proto::ReplicaOutcomes outcomes);
 
-  // Waits for the state that `request` asks for, and until the copied bytes have had their time at
-  // the rate of the job, so that consecutive jobs do not exceed that rate either. Returns
-  // FailedPrecondition once a newer ballot than that of `request` has paused or resumed the job.
+  // Waits for the state that `request` asks for. The transfer ends only when its bytes have had
+  // their time at the rate of the job, so that consecutive jobs do not exceed that rate either.
+  // Returns FailedPrecondition once a newer ballot than that of `request` has paused or resumed the
+  // job.
   Task<absl::StatusOr<proto::ReplicaOutcomes>> WaitForReply(
       const proto::RepairReplicasRequest& request);
 
@@ -74,6 +75,8 @@ class RepairJob {
   Semaphore chunk_slots_;
   // Held while the fetches of one chunk are started.
   Semaphore fetch_mutex_;
+  // The bytes whose first fetch has not started.
+  uint64_t remaining_bytes_ = 0;
   // The chunks whose data is written and verified, but perhaps not synced.
   int transferred_chunk_count_ = 0;
   absl::btree_set<ChunkId> partial_chunk_ids_;

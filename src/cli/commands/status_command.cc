@@ -11,6 +11,11 @@
 namespace rackfs {
 namespace {
 
+// The bandwidths of an unreachable server or disk are zero.
+std::string FormatBandwidth(uint64_t bytes_per_second) {
+  return bytes_per_second == 0 ? "-" : FormatRate(bytes_per_second);
+}
+
 void PrintServers(const proto::ClusterStatus& status) {
   std::vector<std::vector<std::string>> rows = {{"SERVER", "RACK", "ADDRESS", "STATE", "VERSION",
                                                  "LINK", "UPLINK", "DISK STATE", "REPLICAS", "FREE",
@@ -19,11 +24,12 @@ void PrintServers(const proto::ClusterStatus& status) {
     for (const auto& disk : server.disks()) {
       rows.push_back({server.name(), server.rack(), server.address(),
                       server.state() + (server.is_in_maintenance() ? ",maintenance" : ""),
-                      server.release_version().empty() ? "unknown" : server.release_version(),
-                      FormatRate(server.host_bandwidth()), FormatRate(server.rack_bandwidth()),
+                      server.release_version().empty() ? "-" : server.release_version(),
+                      FormatBandwidth(server.host_bandwidth()),
+                      FormatBandwidth(server.rack_bandwidth()),
                       disk.state() + (disk.is_draining() ? ",draining" : ""),
                       absl::StrCat(disk.replica_count()), FormatSize(disk.available_bytes()),
-                      FormatRate(disk.bandwidth()), disk.path()});
+                      FormatBandwidth(disk.bandwidth()), disk.path()});
     }
   }
   PrintLine("");

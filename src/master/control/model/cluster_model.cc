@@ -159,7 +159,7 @@ void ClusterModel::RunTasks(RepairResult& result) {
       const auto& [end_time, task] = *running_tasks.begin();
       result.seconds = ToSeconds(end_time.time_since_epoch());
       ChangeRates(task, -1);
-      budget_.ReleaseRate(task.resources, task.bytes_per_second);
+      budget_.GetPlannedRates().ReleaseRate(task.resources, task.bytes_per_second);
       running_tasks.erase(running_tasks.begin());
     }
   }

@@ -152,11 +152,12 @@ void DurabilityModel::RunRepairPass() {
     }
   }
   // Postponed groups resume only in a pass.
-  is_pass_requested_ = budget_.GetReservationCount() == 0 && queue_.GetChunkCount() > 0;
+  is_pass_requested_ =
+      budget_.GetPlannedRates().GetReservationCount() == 0 && queue_.GetChunkCount() > 0;
 }
 
 void DurabilityModel::FinishTask(const RepairTask& task) {
-  budget_.ReleaseRate(task.resources, task.bytes_per_second);
+  budget_.GetPlannedRates().ReleaseRate(task.resources, task.bytes_per_second);
   const DiskIndex destination = *task.destination;
   const auto is_alive = [&](DiskIndex disk) { return layout_.IsAlive(disk); };
   for (const ChunkId chunk_id : task.chunk_ids) {

@@ -5,6 +5,30 @@
 
 namespace rackfs {
 
+uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double fraction) const {
+  uint64_t available_rate = std::numeric_limits<uint64_t>::max();
+  for (const Resource& resource : resources) {
+    const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
+    const uint64_t reserved_rate =
+        resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
+    available_rate = std::min(available_rate, limit - std::min(limit, reserved_rate));
+  }
+  return available_rate;
+}
+
+void RateLedger::ReserveRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  ++reservation_count_;
+  for (const Resource& resource : resources) {
+    if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
+    reserved_rates_[resource.id] += bytes_per_second;
+  }
+}
+
+void RateLedger::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  --reservation_count_;
+  for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
+}
+
 ResourceList BandwidthBudget::ListResources(const DiskList& sources,
                                             std::optional<DiskIndex> destination) const {
   ResourceList resources;
@@ -31,49 +55,18 @@ ResourceList BandwidthBudget::ListOutgoingResources(DiskIndex source) const {
 }
 
 uint64_t BandwidthBudget::GetAvailableRate(const ResourceList& resources, double fraction) const {
-  uint64_t available_rate = std::numeric_limits<uint64_t>::max();
-  for (const Resource& resource : resources) {
-    const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
-    const uint64_t reserved_rate =
-        resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
-    available_rate = std::min(available_rate, limit - std::min(limit, reserved_rate));
-  }
-  return available_rate;
+  return std::min(planned_rates_.GetAvailableRate(resources, fraction),
+                  active_rates_.GetAvailableRate(resources, fraction));
 }
 
 void BandwidthBudget::ReserveRate(const ResourceList& resources, uint64_t bytes_per_second) {
-  ++reservation_count_;
-  for (const Resource& resource : resources) {
-    if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
-    reserved_rates_[resource.id] += bytes_per_second;
-  }
+  planned_rates_.ReserveRate(resources, bytes_per_second);
+  active_rates_.ReserveRate(resources, bytes_per_second);
 }
 
 void BandwidthBudget::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
-  --reservation_count_;
-  for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
-}
-
-bool BandwidthBudget::ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
-  const ResourceList uplinks = SelectUplinks(resources);
-  if (GetAvailableRate(uplinks, /*fraction=*/0.5) < bytes_per_second) return false;
-  for (const Resource& uplink : uplinks) reserved_rates_[uplink.id] += bytes_per_second;
-  return true;
-}
-
-void BandwidthBudget::ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second) {
-  for (const Resource& uplink : SelectUplinks(resources)) {
-    reserved_rates_[uplink.id] -= bytes_per_second;
-  }
-}
-
-ResourceList BandwidthBudget::SelectUplinks(ResourceList resources) {
-  const auto others = std::ranges::remove_if(resources, [](const Resource& resource) {
-    const auto kind = static_cast<Kind>(resource.id % static_cast<uint32_t>(Kind::kCount));
-    return kind != Kind::kRackOut && kind != Kind::kRackIn;
-  });
-  resources.erase(others.begin(), others.end());
-  return resources;
+  planned_rates_.ReleaseRate(resources, bytes_per_second);
+  active_rates_.ReleaseRate(resources, bytes_per_second);
 }
 
 Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {

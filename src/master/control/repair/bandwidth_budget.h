@@ -22,7 +22,25 @@ struct Resource {
 
 using ResourceList = absl::InlinedVector<Resource, 6>;
 
-// The rates that running background tasks have reserved on each resource. Performs no I/O.
+// The sum of a set of reservations on each resource.
+class RateLedger {
+ public:
+  // The rate that is free on all `resources` if only `fraction` of each capacity may be used.
+  uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
+
+  // May exceed the capacities, to account for tasks that are already running.
+  void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
+  void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
+
+  size_t GetReservationCount() const { return reservation_count_; }
+
+ private:
+  std::vector<uint64_t> reserved_rates_;
+  size_t reservation_count_ = 0;
+};
+
+// The resources of the cluster, and the rates that background tasks have reserved on them. Performs
+// no I/O.
 //
 // Lifetime: `catalog` must outlive the budget.
 class BandwidthBudget {
@@ -43,30 +61,25 @@ class BandwidthBudget {
   // The disk, the outgoing host link and the outgoing rack uplink of `source`.
   ResourceList ListOutgoingResources(DiskIndex source) const;
 
-  // The rate that is free on all `resources` if only `fraction` of each capacity may be used.
-  uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
+  // A task has a planned rate from its creation until shortly before its end, and an active rate
+  // while it transfers.
+  RateLedger& GetPlannedRates() { return planned_rates_; }
+  RateLedger& GetActiveRates() { return active_rates_; }
 
-  // May exceed the capacities, to account for tasks that are already running.
+  // These apply to both ledgers, for a transfer that starts at once.
+  uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
   void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
   void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
-
-  // Adds `bytes_per_second` to a reservation, only on the uplinks among its `resources`. Returns
-  // false, without effect, if that would take one of them above half of its capacity.
-  bool ReserveHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
-  void ReleaseHeadroom(const ResourceList& resources, uint64_t bytes_per_second);
-
-  size_t GetReservationCount() const { return reservation_count_; }
 
  private:
   enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
 
-  static ResourceList SelectUplinks(ResourceList resources);
   Resource GetResource(Kind kind, DiskIndex disk) const;
 
   const DiskCatalog& catalog_;
   const uint64_t bandwidth_factor_;
-  std::vector<uint64_t> reserved_rates_;
-  size_t reservation_count_ = 0;
+  RateLedger planned_rates_;
+  RateLedger active_rates_;
 };
 
 }  // namespace rackfs

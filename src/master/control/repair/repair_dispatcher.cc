@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "protocol/chunkserver_methods.h"
+#include "master/control/repair/remote_repair_job.h"
 
 namespace rackfs {
 namespace {
@@ -13,25 +13,17 @@ constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
 
-// Longer tasks lose too little time to their log commands and syncs to need headroom.
-constexpr Duration kMaxHeadroomTaskDuration = 2s;
-
-uint64_t ComputeHeadroom(uint64_t bytes_per_second) { return bytes_per_second / 4; }
-
 Duration GetTaskTimeout(const RepairTask& task) {
   return GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second);
-}
-
-OutcomesByChunk FillOutcomes(const RepairTask& task, proto::ReplicaOutcome outcome) {
-  OutcomesByChunk outcomes;
-  for (const ChunkId chunk_id : task.chunk_ids) outcomes[chunk_id] = outcome;
-  return outcomes;
 }
 
 }  // namespace
 
 RepairDispatcher::RepairDispatcher(LeaderContext& context, Dependencies dependencies)
-    : context_(context), dependencies_(dependencies), change_(context.runtime) {}
+    : context_(context),
+      dependencies_(dependencies),
+      handover_(context.runtime, dependencies.budget, {}, [this] { RequestPass(); }),
+      change_(context.runtime) {}
 
 Task<> RepairDispatcher::Run() {
   settled_log_index_ = context_.master.GetLog().GetAppliedIndex();
@@ -91,22 +83,6 @@ void RepairDispatcher::BeginTask(const RepairTask& task) {
   for (const ChunkId chunk_id : task.chunk_ids) dependencies_.tracker.BeginTask(chunk_id);
 }
 
-void RepairDispatcher::ReserveHeadroom(RepairTask& task) {
-  // Chunkservers enforce only the whole cap, not an operator's fraction of it.
-  if (GetRateFractions()[static_cast<size_t>(task.request.priority)] < 1) return;
-  if (task.GetNominalDuration() > kMaxHeadroomTaskDuration) return;
-  const uint64_t headroom = ComputeHeadroom(task.bytes_per_second);
-  if (dependencies_.budget.ReserveHeadroom(task.resources, headroom)) {
-    task.headroom_bytes_per_second = headroom;
-  }
-}
-
-void RepairDispatcher::ReleaseBudget(const RepairTask& task) {
-  dependencies_.budget.ReleaseHeadroom(task.resources, task.headroom_bytes_per_second);
-  dependencies_.budget.ReleaseRate(task.resources, task.bytes_per_second);
-  RequestPass();
-}
-
 void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& outcomes) {
   --running_task_count_;
   running_byte_count_ -= task.byte_count;
@@ -123,62 +99,17 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   const absl::StatusOr<LogIndex> task_id = co_await context_.Propose(BuildStartCommand(task));
   if (!task_id.ok()) {
     co_await context_.Sleep(kRetryInterval);
-    ReleaseBudget(task);
+    handover_.ReleasePlannedRate(task);
     EndTask(task, {});
     co_return;
   }
   owned_task_ids_.insert(*task_id);
-  ReserveHeadroom(task);
-  const OutcomesByChunk outcomes = co_await RequestCopies(task, *task_id);
-  ReleaseBudget(task);
-  co_await LogTaskEnd(*task_id, outcomes);
-  for (const auto& [chunk_id, outcome] : outcomes) {
-    if (outcome == proto::REPLICA_OUTCOME_OK)
-      dependencies_.checker.NoteRepair(*task.destination, chunk_id);
+  OutcomesByChunk outcomes;
+  if (co_await handover_.ActivateRate(task)) {
+    RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
+    outcomes = co_await job.StartJob();
   }
-  EndTask(task, outcomes);
-}
-
-Task<OutcomesByChunk> RepairDispatcher::RequestCopies(const RepairTask& task, LogIndex task_id) {
-  proto::RepairReplicasRequest request;
-  request.set_disk_id(context_.GetDiskId(*task.destination));
-  request.set_placement_log_index(context_.AddEpochToIndex(task_id));
-  request.set_bytes_per_second(task.bytes_per_second);
-  request.set_headroom_bytes_per_second(task.headroom_bytes_per_second);
-  request.set_allows_partial_copy(task.request.allows_partial_copy);
-  const auto& logged_tasks = context_.GetState().GetRepairTasks();
-  if (const auto logged_task = logged_tasks.find(task_id); logged_task != logged_tasks.end()) {
-    for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
-      context_.AddSealedChunk(chunk_id, *request.mutable_chunks());
-    }
-  }
-  for (const DiskIndex source : task.sources) {
-    if (source == task.destination) continue;
-    proto::ReplicaLocation& location = *request.add_sources();
-    location.set_disk_id(context_.GetDiskId(source));
-    location.set_address(context_.GetServers().GetServerOfDisk(source).address);
-    location.set_rack(context_.GetServers().GetServerOfDisk(source).rack);
-    location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
-      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source);
-    }));
-  }
-
-  OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
-  if (request.chunks().empty()) co_return outcomes;
-  const TimePoint nominal_end_time = context_.GetTime() + task.GetNominalDuration();
-  const absl::StatusOr<proto::ReplicaOutcomes> reply = co_await context_.CallServerOfDisk(
-      kRepairReplicasMethod, *task.destination, request, GetTaskTimeout(task));
-  if (!reply.ok()) {
-    // The destination may still be copying at the reserved rate.
-    const bool may_be_running = context_.CheckCallable(*task.destination).ok() &&
-                                GetReason(reply.status()) != ErrorReason::kNotSent;
-    if (may_be_running) co_await context_.Sleep(nominal_end_time - context_.GetTime());
-    co_return outcomes;
-  }
-  for (const auto& [chunk_id, outcome] : MatchOutcomes(request.chunks(), *reply)) {
-    outcomes[chunk_id] = outcome;
-  }
-  co_return outcomes;
+  co_await FinishCopies(task, *task_id, std::move(outcomes));
 }
 
 proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task) const {
@@ -192,7 +123,8 @@ proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task
   return command;
 }
 
-Task<> RepairDispatcher::LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes) {
+Task<> RepairDispatcher::FinishCopies(const RepairTask& task, LogIndex task_id,
+                                      OutcomesByChunk outcomes) {
   proto::ClusterCommand command;
   proto::FinishRepair& finish = *command.mutable_finish_repair();
   finish.set_task_id(task_id);
@@ -208,18 +140,26 @@ Task<> RepairDispatcher::LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes) 
                                    "Replicas created by repair, drain and rebalancing");
   static auto& failures =
       GetCounter("rackfs_master_failed_copies_total", "Attempts to create a replica that failed");
-  copies.Increment(command.finish_repair().repaired_chunk_ids_size());
-  failures.Increment(std::ssize(outcomes) - command.finish_repair().repaired_chunk_ids_size());
+  copies.Increment(finish.repaired_chunk_ids_size());
+  failures.Increment(std::ssize(outcomes) - finish.repaired_chunk_ids_size());
+  for (const ChunkId chunk_id : finish.repaired_chunk_ids()) {
+    dependencies_.checker.NoteRepair(*task.destination, chunk_id);
+  }
+  EndTask(task, outcomes);
 }
 
 Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
+  if (!co_await handover_.ActivateRate(task)) {
+    EndTask(task, {});
+    co_return;
+  }
   std::vector<Task<absl::StatusOr<OutcomesByChunk>>> verifications;
   for (const DiskIndex disk : task.sources) {
     verifications.push_back(
         dependencies_.checker.VerifyReplicas(disk, task.chunk_ids, task.bytes_per_second));
   }
   const auto results = co_await WaitForAll(context_.runtime, std::move(verifications));
-  ReleaseBudget(task);
+  handover_.ReleaseRates(task);
 
   OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
   proto::ClusterCommand command;
@@ -251,34 +191,24 @@ void RepairDispatcher::AdoptLoggedTasks() {
     RepairTask task = {
         .destination = servers.FindDisk(logged_task.disk_id()),
         .chunk_ids = {logged_task.chunk_ids().begin(), logged_task.chunk_ids().end()},
-        // Headroom is not logged, so every task may have it.
-        .bytes_per_second =
-            logged_task.bytes_per_second() + ComputeHeadroom(logged_task.bytes_per_second())};
+        .bytes_per_second = logged_task.bytes_per_second()};
     for (const DiskId disk_id : logged_task.source_disk_ids()) {
       if (const auto source = servers.FindDisk(disk_id)) task.sources.push_back(*source);
     }
     task.resources = dependencies_.budget.ListResources(task.sources, task.destination);
     dependencies_.budget.ReserveRate(task.resources, task.bytes_per_second);
     BeginTask(task);
-    context_.Spawn(EndAdoptedTask(task_id, std::move(task),
-                                  std::chrono::milliseconds(logged_task.timeout_ms())));
+    context_.Spawn(ResumeCopies(task_id, std::move(task),
+                                std::chrono::milliseconds(logged_task.timeout_ms())));
   }
   settled_log_index_ = context_.master.GetLog().GetAppliedIndex();
 }
 
-Task<> RepairDispatcher::EndAdoptedTask(LogIndex task_id, RepairTask task, Duration timeout) {
-  const TimePoint expiry_time = context_.GetTime() + timeout;
+Task<> RepairDispatcher::ResumeCopies(LogIndex task_id, RepairTask task, Duration timeout) {
+  RemoteRepairJob job(context_, handover_, task, task_id, timeout);
   // Spreads the requests of a new leader that inherits thousands of tasks.
-  Duration delay(context_.runtime.GetRandomBelow(running_task_count_) * 100us);
-  while (co_await context_.Sleep(std::exchange(delay, kRetryInterval)) &&
-         context_.GetTime() < expiry_time &&
-         context_.GetServers().IsDiskAvailable(*task.destination)) {
-    // A chunkserver stops the tasks of earlier leaders when it sees this leader's stamp.
-    if ((co_await context_.SendStamp(*task.destination)).ok()) break;
-  }
-  ReleaseBudget(task);
-  co_await LogTaskEnd(task_id, {});
-  EndTask(task, {});
+  co_await context_.Sleep(Duration(context_.runtime.GetRandomBelow(running_task_count_) * 100us));
+  co_await FinishCopies(task, task_id, co_await job.ResumeJob());
 }
 
 }  // namespace rackfs

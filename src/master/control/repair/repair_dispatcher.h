@@ -4,13 +4,14 @@
 
 #include "master/control/inventory/replica_checker.h"
 #include "master/control/liveness/server_monitor.h"
+#include "master/control/repair/rate_handover.h"
 #include "master/control/repair/redundancy_tracker.h"
 #include "master/control/repair/repair_scheduler.h"
 
 namespace rackfs {
 
 // Runs the tasks that the scheduler creates: logged copies, and verifications followed by a trim.
-// It schedules again whenever a task ends or a chunk is queued.
+// It schedules again whenever a task is about to end or a chunk is queued.
 class RepairDispatcher {
  public:
   struct Dependencies {
@@ -38,24 +39,22 @@ class RepairDispatcher {
   Task<> RunPass();
   RepairScheduler::RateFractions GetRateFractions() const;
   void BeginTask(const RepairTask& task);
-  // Lets a short copy recover the time for which its hosts and disks were idle since the last one.
-  void ReserveHeadroom(RepairTask& task);
-  void ReleaseBudget(const RepairTask& task);
   void EndTask(const RepairTask& task, const OutcomesByChunk& outcomes);
 
   Task<> CopyReplicas(RepairTask task);
-  Task<OutcomesByChunk> RequestCopies(const RepairTask& task, LogIndex task_id);
   proto::ClusterCommand BuildStartCommand(const RepairTask& task) const;
-  Task<> LogTaskEnd(LogIndex task_id, OutcomesByChunk outcomes);
+  // Logs the outcomes and ends the task.
+  Task<> FinishCopies(const RepairTask& task, LogIndex task_id, OutcomesByChunk outcomes);
 
   Task<> TrimReplicas(RepairTask task);
 
-  // Charges the logged tasks that no coroutine of this term runs, and ends them.
+  // Charges the logged tasks that no coroutine of this term runs, and resumes them.
   void AdoptLoggedTasks();
-  Task<> EndAdoptedTask(LogIndex task_id, RepairTask task, Duration timeout);
+  Task<> ResumeCopies(LogIndex task_id, RepairTask task, Duration timeout);
 
   LeaderContext& context_;
   const Dependencies dependencies_;
+  RateHandover handover_;
   ConditionVariable change_;
   bool is_pass_requested_ = true;
   size_t running_task_count_ = 0;

@@ -70,7 +70,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
 }
 
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
-  if (budget_.GetReservationCount() >= kMaxTaskCount) return std::nullopt;
+  if (budget_.GetPlannedRates().GetReservationCount() >= kMaxTaskCount) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
   // Postponing a blocked group can expose a less urgent one to the second search.
   for (int search_count = 0; search_count < 2; ++search_count) {
@@ -102,7 +102,8 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   const double min_rate =
       GetMinCapacity(resources) * GetRateFraction(priority) * GetMinRateFraction();
   if (priority == RepairPriority::kTrim) resources.resize(1);
-  const uint64_t available_rate = budget_.GetAvailableRate(resources, GetRateFraction(priority));
+  const uint64_t available_rate =
+      budget_.GetPlannedRates().GetAvailableRate(resources, GetRateFraction(priority));
   if (static_cast<double>(available_rate) < min_rate) return;
 
   auto entry = groups.lower_bound({priority, group_cursors_[source]});
@@ -210,7 +211,8 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
   const RepairGroup& group = *candidate.group;
   const double fraction = GetRateFraction(group.request->priority);
   const double capacity = GetMinCapacity(resources) * fraction;
-  const auto available_rate = static_cast<double>(budget_.GetAvailableRate(resources, fraction));
+  const auto available_rate =
+      static_cast<double>(budget_.GetPlannedRates().GetAvailableRate(resources, fraction));
 
   // Slow tasks fill the gaps of the budget, but must not outlast the rest of the repair: the
   // backlog, and the running copies, which are half done on average. Otherwise the chunk waits for
@@ -225,8 +227,9 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
 
 double RepairScheduler::GetMinRateFraction() const {
   // Reusing gaps splits the budget into ever more tasks, so the gaps must grow with their number.
-  return std::clamp(static_cast<double>(budget_.GetReservationCount()) / kMaxTaskCount,
-                    kLowMinRateFraction, kHighMinRateFraction);
+  return std::clamp(
+      static_cast<double>(budget_.GetPlannedRates().GetReservationCount()) / kMaxTaskCount,
+      kLowMinRateFraction, kHighMinRateFraction);
 }
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {
@@ -247,9 +250,10 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
   RepairTask task = {.request = *group.request,
                      .sources = GetTaskSources(*group.request, candidate.source),
                      .destination = candidate.destination,
-                     .bytes_per_second = candidate.bytes_per_second};
+                     .bytes_per_second = candidate.bytes_per_second,
+                     .rate_fraction = GetRateFraction(group.request->priority)};
   task.resources = budget_.ListResources(task.sources, task.destination);
-  budget_.ReserveRate(task.resources, task.bytes_per_second);
+  budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);
 
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
                            std::clamp(remaining_seconds_ / 4, kMinTaskSeconds, kMaxTaskSeconds);

@@ -20,11 +20,11 @@ struct RepairTask {
   std::optional<DiskIndex> destination;
   std::vector<ChunkId> chunk_ids;
   uint64_t byte_count = 0;
-  // Reserved on each of `resources`. The caller releases it when the task has ended.
+  // Reserved as a planned rate on each of `resources`. The caller releases it.
   uint64_t bytes_per_second = 0;
   ResourceList resources;
-  // Reserved in addition on the uplinks among `resources`.
-  uint64_t headroom_bytes_per_second = 0;
+  // The fraction of each capacity that the priority of the task may use.
+  double rate_fraction = 1;
 
   Duration GetNominalDuration() const {
     return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));

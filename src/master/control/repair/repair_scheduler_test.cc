@@ -46,7 +46,7 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
   EXPECT_THAT(RunPass(), IsEmpty());
 
-  budget_.ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  budget_.GetPlannedRates().ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
   tasks = RunPass();
   ASSERT_THAT(tasks, SizeIs(1));
   EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(1));
@@ -72,7 +72,7 @@ TEST_F(RepairSchedulerTest, ChunkWithoutADestinationWaitsWithoutBlockingOthers) 
   ASSERT_THAT(tasks, SizeIs(1));
   EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(2));
 
-  budget_.ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  budget_.GetPlannedRates().ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
   catalog_.PutDisk(4, {.rack = 4, .server = 4});
   now_ += 1s;
   tasks = RunPass();
@@ -100,20 +100,19 @@ TEST_F(RepairSchedulerTest, BatchesSmallChunksAndSplitsTheLinkOfASharedHost) {
   EXPECT_THAT(tasks[0].chunk_ids, SizeIs(5));
 }
 
-TEST_F(RepairSchedulerTest, HeadroomTakesAtMostHalfOfAnUplinkAndNothingOfAHost) {
-  const ResourceList resources = budget_.ListResources({0}, 1);
-  const ResourceList uplink = {budget_.ListOutgoingResources(0).back()};
-  const uint64_t host_rate = budget_.GetAvailableRate(resources, 1);
-  const uint64_t headroom = uplink[0].capacity / 2 - 1000;
-  budget_.ReserveRate(resources, 1000);
+TEST_F(RepairSchedulerTest, BudgetsByReportedBandwidthsAndTheLowestReportOfARack) {
+  const auto get_rate = [&] { return budget_.GetAvailableRate(budget_.ListResources({0}, 2), 1); };
+  catalog_.PutDisk(0, {.reported_bandwidths = {{.host_bandwidth = 4'000'000}}});
+  EXPECT_NEAR(get_rate(), 900'000, 1);
+  catalog_.PutDisk(0, {.reported_bandwidths = {{.disk_bandwidth = 4'000'000}}});
+  EXPECT_NEAR(get_rate(), 940'000, 1);
 
-  EXPECT_FALSE(budget_.ReserveHeadroom(resources, headroom + 1));
-  EXPECT_TRUE(budget_.ReserveHeadroom(resources, headroom));
-  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), 0);
-  EXPECT_EQ(budget_.GetAvailableRate(resources, 1), host_rate - 1000);
-
-  budget_.ReleaseHeadroom(resources, headroom);
-  EXPECT_EQ(budget_.GetAvailableRate(uplink, 0.5), headroom);
+  DiskView neighbor = {.server = 1, .reported_bandwidths = {{.rack_bandwidth = 1'000'000}}};
+  catalog_.PutDisk(1, neighbor);
+  EXPECT_NEAR(get_rate(), 225'000, 1);
+  neighbor.is_reachable = false;
+  catalog_.PutDisk(1, neighbor);
+  EXPECT_NEAR(get_rate(), 940'000, 1);
 }
 
 TEST(RepairDestinationTest, CopysetAvoidsBusySubstitutesAndStillUsesOnlyThree) {
@@ -133,7 +132,7 @@ TEST(RepairDestinationTest, CopysetAvoidsBusySubstitutesAndStillUsesOnlyThree) {
   size_t destination_count = 0;
   scheduler.StartPass({}, {1, 1, 1, 1, 1});
   while (const std::optional<RepairTask> task = scheduler.CreateTask(0)) {
-    budget.ReleaseRate(task->resources, task->bytes_per_second);
+    budget.GetPlannedRates().ReleaseRate(task->resources, task->bytes_per_second);
     occupy_disk(*task->destination);
     ++destination_count;
   }

@@ -1,0 +1,104 @@
+#include "master/control/repair/remote_repair_job.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kResumeRetryInterval = 100ms;
+
+}  // namespace
+
+OutcomesByChunk FillOutcomes(const RepairTask& task, proto::ReplicaOutcome outcome) {
+  OutcomesByChunk outcomes;
+  for (const ChunkId chunk_id : task.chunk_ids) outcomes[chunk_id] = outcome;
+  return outcomes;
+}
+
+Task<OutcomesByChunk> RemoteRepairJob::StartJob() {
+  proto::RepairReplicasRequest request = BuildRequest(handover_.GetLeadTime());
+  AddChunksAndSources(request);
+  const Reply reply =
+      co_await FinishJob(co_await CallDestination(request, task_.GetNominalDuration()));
+  OutcomesByChunk outcomes;
+  if (reply.ok()) outcomes = MatchOutcomes(request.chunks(), *reply);
+  outcomes.merge(FillOutcomes(task_, proto::REPLICA_OUTCOME_RETRY));
+  co_return outcomes;
+}
+
+Task<OutcomesByChunk> RemoteRepairJob::ResumeJob() {
+  Reply reply;
+  // The job may be running until the destination has replied. One of release 0.1.0 then stops it.
+  do {
+    reply = co_await CallDestination(BuildRequest(handover_.GetLeadTime()), 0s);
+  } while (!reply.ok() && co_await context_.Sleep(kResumeRetryInterval) &&
+           context_.GetTime() < deadline_ &&
+           context_.GetServers().IsDiskAvailable(*task_.destination));
+  reply = co_await FinishJob(std::move(reply));
+  if (!reply.ok()) co_return OutcomesByChunk();
+  google::protobuf::RepeatedPtrField<proto::ChunkSummary> chunks;
+  for (const ChunkId chunk_id : reply->chunk_ids()) chunks.Add()->set_chunk_id(chunk_id);
+  co_return MatchOutcomes(chunks, *reply);
+}
+
+proto::RepairReplicasRequest RemoteRepairJob::BuildRequest(
+    std::optional<Duration> remaining_time) const {
+  proto::RepairReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(*task_.destination));
+  request.set_placement_log_index(context_.AddEpochToIndex(task_id_));
+  request.set_bytes_per_second(task_.bytes_per_second);
+  if (remaining_time) {
+    request.set_max_remaining_bytes(static_cast<uint64_t>(
+        std::ceil(ToSeconds(*remaining_time) * static_cast<double>(task_.bytes_per_second))));
+  }
+  return request;
+}
+
+void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request) const {
+  request.set_allows_partial_copy(task_.request.allows_partial_copy);
+  const auto& logged_tasks = context_.GetState().GetRepairTasks();
+  if (const auto logged_task = logged_tasks.find(task_id_); logged_task != logged_tasks.end()) {
+    for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
+      context_.AddSealedChunk(chunk_id, *request.mutable_chunks());
+    }
+  }
+  for (const DiskIndex source : task_.sources) {
+    if (source == task_.destination) continue;
+    proto::ReplicaLocation& location = *request.add_sources();
+    location.set_disk_id(context_.GetDiskId(source));
+    location.set_address(context_.GetServers().GetServerOfDisk(source).address);
+    location.set_rack(context_.GetServers().GetServerOfDisk(source).rack);
+    location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
+      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source);
+    }));
+  }
+}
+
+Task<RemoteRepairJob::Reply> RemoteRepairJob::CallDestination(proto::RepairReplicasRequest request,
+                                                              Duration transfer_time) {
+  const TimePoint start_time = context_.GetTime();
+  Reply reply = co_await context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination,
+                                                   std::move(request), deadline_ - start_time);
+  const bool may_be_running = !reply.ok() && context_.CheckCallable(*task_.destination).ok() &&
+                              GetReason(reply.status()) != ErrorReason::kNotSent;
+  if (may_be_running) co_await context_.Sleep(start_time + transfer_time - context_.GetTime());
+  co_return reply;
+}
+
+Task<RemoteRepairJob::Reply> RemoteRepairJob::FinishJob(Reply reply) {
+  if (reply.ok() && reply->is_running()) {
+    reply = co_await handover_.ReleaseRatesAfter(
+        task_, CallDestination(BuildRequest(0s), handover_.GetLeadTime()));
+  } else {
+    handover_.ReleaseRates(task_);
+  }
+  if (reply.ok() && reply->is_running()) {
+    reply = co_await CallDestination(BuildRequest(std::nullopt), 0s);
+  }
+  co_return reply;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "master/control/inventory/replica_checker.h"
+#include "master/control/repair/rate_handover.h"
+
+namespace rackfs {
+
+// The leader's side of the job that executes one logged task on its destination.
+//
+// Thread ownership: belongs to the runtime of `context`. Lifetime: the arguments of the constructor
+// must outlive it, and it its calls.
+class RemoteRepairJob {
+ public:
+  RemoteRepairJob(LeaderContext& context, RateHandover& handover, const RepairTask& task,
+                  LogIndex task_id, Duration timeout)
+      : context_(context),
+        handover_(handover),
+        task_(task),
+        task_id_(task_id),
+        deadline_(context.GetTime() + timeout) {}
+
+  // Call one of these once, while the task holds its planned and its active rate. They release
+  // both, and return when the job has ended.
+  Task<OutcomesByChunk> StartJob();
+
+  // Continues a job of an earlier leader. Returns no outcomes if the destination has no such job.
+  Task<OutcomesByChunk> ResumeJob();
+
+ private:
+  using Reply = absl::StatusOr<proto::ReplicaOutcomes>;
+
+  // Builds a request without chunks, whose reply is due at `remaining_time` before the end of the
+  // transfer. Without that, it is due at the end of the job.
+  proto::RepairReplicasRequest BuildRequest(std::optional<Duration> remaining_time) const;
+  void AddChunksAndSources(proto::RepairReplicasRequest& request) const;
+
+  // After a failure that may have left the job running, returns no earlier than `transfer_time`.
+  Task<Reply> CallDestination(proto::RepairReplicasRequest request, Duration transfer_time);
+
+  // Takes the reply to the first request, releases the rates, and returns the final reply.
+  Task<Reply> FinishJob(Reply reply);
+
+  LeaderContext& context_;
+  RateHandover& handover_;
+  const RepairTask& task_;
+  const LogIndex task_id_;
+  const TimePoint deadline_;
+};
+
+// Returns `outcome` for each chunk of `task`.
+OutcomesByChunk FillOutcomes(const RepairTask& task, proto::ReplicaOutcome outcome);
+
+}  // namespace rackfs
