@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from local_cluster import GIB, MIB
+from shaped_cluster import raise_priority
 from storage_system import FILES_PER_TEAM, StorageSystem
 from topology import Host
 
@@ -41,6 +42,16 @@ def summarize_latencies(operations: list[Operation]) -> dict[str, list[int]]:
             for kind, values in latencies.items()}
 
 
+def summarize_operations(operations: list[Operation]) -> dict[str, Any]:
+    byte_count = sum(operation.byte_count for operation in operations)
+    seconds = (max(operation.start_time + operation.latency_seconds for operation in operations)
+               - min(operation.start_time for operation in operations))
+    return {"goodput_mb_per_second": round(byte_count / seconds / 1e6),
+            "operation_count": len(operations),
+            "failed_count": sum(operation.byte_count == 0 for operation in operations),
+            "p50_p99_max_ms": summarize_latencies(operations)}
+
+
 class ClientLoad:
     """Runs from its construction until stop_load(), with the given options on each host."""
 
@@ -59,7 +70,9 @@ class ClientLoad:
                 [*system.network.get_command_prefix(host.get_name()), system.load_program,
                  *system.list_client_configs(host), f"--file-bytes={file_bytes}",
                  f"--files-per-team={FILES_PER_TEAM}", f"--seed={random.getrandbits(63)}",
-                 *host_options], stdin=subprocess.PIPE, stdout=output), output))
+                 *host_options], stdin=subprocess.PIPE, stdout=output, start_new_session=True),
+                output))
+            raise_priority(self.processes[-1][0].pid)
 
     def stop_load(self) -> dict[str, Any]:
         """Waits for the running operations, and returns the summary."""
@@ -74,12 +87,8 @@ class ClientLoad:
                                     for kind, _, start, latency, byte_count
                                     in map(str.split, output)]
         byte_count = sum(operation.byte_count for operation in self.operations)
-        seconds = (max(item.start_time + item.latency_seconds for item in self.operations)
-                   - min(item.start_time for item in self.operations))
         cpu_seconds = get_machine_cpu_seconds() - self.start_cpu_seconds
-        return {"goodput_mb_per_second": round(byte_count / seconds / 1e6),
-                "failed_count": sum(item.byte_count == 0 for item in self.operations),
-                "p50_p99_max_ms": summarize_latencies(self.operations),
+        return {**summarize_operations(self.operations),
                 "machine_cpu_seconds_per_gib": round(cpu_seconds * GIB / max(byte_count, 1), 1),
                 **self.summarize_disks()}
 

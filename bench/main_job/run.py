@@ -20,6 +20,7 @@ TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
 sys.path[:0] = [str(TESTS_DIRECTORY / "cluster"), str(TESTS_DIRECTORY / "testbed")]
 from ceph_system import CephSystem  # noqa: E402
 from client_load import ClientLoad, summarize_latencies  # noqa: E402
+from command_load import CommandLoad  # noqa: E402
 from hardware import SCRUB_FRACTION, EmulatedDisks, Hardware  # noqa: E402
 from local_cluster import MIB  # noqa: E402
 from rackfs_system import RackfsSystem  # noqa: E402
@@ -35,7 +36,7 @@ FILE_COUNT = TEAM_COUNT * FILES_PER_TEAM
 UPLINK_FACTORS = {"A": 10, "B": 1}
 CLIENT_LINK_FACTOR = 10
 WARM_UP_SECONDS = 5
-MAX_REPAIR_SECONDS = 900
+MAX_REPAIR_SECONDS = 1800
 
 Report = dict[str, Any]
 
@@ -78,7 +79,7 @@ class Trial:
             yield {"phase": f"transfers {specification}", **self.run_transfers(specification)}
         for rate in self.arguments.fault_free:
             yield {"phase": "fault-free", **self.run_step(rate, is_degraded=False)}
-        if self.arguments.degraded:
+        if self.arguments.degraded or self.arguments.degraded_commands:
             yield from self.lose_rack(self.arguments.degraded)
 
     def create_files(self) -> Report:
@@ -115,8 +116,14 @@ class Trial:
         lost_host = [host for host in self.hosts if host.get_rack() != leader_rack][-1]
         self.hosts.remove(lost_host)
         rack = lost_host.get_rack()
+        if worker_count := self.arguments.degraded_commands:
+            assert isinstance(self.system, RackfsSystem), "--degraded-commands needs rackfs"
+            load = CommandLoad(self.system, self.file_bytes, self.hosts, worker_count)
+            yield {"phase": "degraded commands", **self.sustain_load_until_repaired(rack, load)}
+            return
         if len(rates) == 1:
-            yield {"phase": "degraded", **self.sustain_load_until_repaired(rack, rates[0])}
+            yield {"phase": "degraded", **self.describe_rate(rates[0], is_degraded=True),
+                   **self.sustain_load_until_repaired(rack, self.start_requests(rates[0]))}
             return
         self.system.cut_rack_power(rack)
         time.sleep(DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS)
@@ -124,10 +131,9 @@ class Trial:
             yield {"phase": "degraded step", **self.run_step(rate, is_degraded=True),
                    "has_repair_ended": self.system.is_repaired(rack)}
 
-    def sustain_load_until_repaired(self, rack: str, rate: int) -> Report:
+    def sustain_load_until_repaired(self, rack: str, load: ClientLoad | CommandLoad) -> Report:
         # The meter recognizes only the repair traffic of rackfs.
         meter = TrafficMeter(self.system.network) if isinstance(self.system, RackfsSystem) else None
-        load = self.start_requests(rate)
         time.sleep(WARM_UP_SECONDS)
         fault_time = time.time()
         self.system.cut_rack_power(rack)
@@ -136,7 +142,7 @@ class Trial:
             assert time.time() < fault_time + MAX_REPAIR_SECONDS, "the repair does not end"
             time.sleep(1)
         repair_seconds = time.time() - fault_time
-        report = self.describe_rate(rate, is_degraded=True) | load.stop_load()
+        report = load.stop_load()
         if meter:
             report["peak_repair_link_share"] = round(
                 meter.stop_sampling().find_peak_repair_share()[0], 3)
@@ -161,6 +167,8 @@ def parse_arguments() -> argparse.Namespace:
         help="phases of reads and appends at these offered loads")
     add("--degraded", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
         help="lose a rack; one load lasts until it is repaired, and several run as steps")
+    add("--degraded-commands", type=int, default=0, metavar="COUNT",
+        help="lose a rack under this many concurrent `put` and `cat` commands")
     add("--step-seconds", type=float, default=30, help="length of a phase or step")
     add("--runs", type=int, default=1, help="runs of each system")
     add("--seed", type=int, default=1, help="seed of the first run")
