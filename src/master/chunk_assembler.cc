@@ -6,6 +6,7 @@
 #include "common/crc32c.h"
 #include "common/error_proto.h"
 #include "common/replica_digest.h"
+#include "master/compaction_planner.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -25,9 +26,11 @@ std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId ch
                                         uint64_t salt) {
   if (context.GetChunks().FindChunk(chunk_id) == nullptr) return std::nullopt;
   const DiskCatalog& catalog = context.GetCatalog();
+  const ReplicaState state =
+      LacksGoodReplica(context.GetState(), chunk_id) ? ReplicaState::kDamaged : ReplicaState::kGood;
   DiskList disks;
   for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
-    if (replica.state == ReplicaState::kGood && replica.disk_index < catalog.GetDiskCount() &&
+    if (replica.state == state && replica.disk_index < catalog.GetDiskCount() &&
         catalog.GetDisk(replica.disk_index).condition == DiskCondition::kHealthy) {
       disks.push_back(DiskIndex{replica.disk_index});
     }

@@ -10,7 +10,8 @@
 
 namespace rackfs {
 
-// Returns the disk of a good replica on a healthy disk. `salt` selects among several.
+// Returns the disk of a good replica on a healthy disk, or of a damaged one if the chunk
+// LacksGoodReplica(). `salt` selects among several.
 std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
                                         uint64_t salt = 0);
 

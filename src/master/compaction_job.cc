@@ -104,7 +104,12 @@ Task<absl::StatusOr<proto::AllocatedChunk>> CompactionJob::AllocateChunk() {
 Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(DiskIndex disk) {
   const uint64_t salt = context_.runtime.GetRandom();
   const auto find_source = [&](const proto::Extent& extent) {
-    return FindSourceDisk(context_, extent.chunk_id(), salt);
+    const std::optional<DiskIndex> disk = FindSourceDisk(context_, extent.chunk_id(), salt);
+    // Only the committed CRC can verify what a damaged replica supplies.
+    return disk && (extent.has_crc32c() ||
+                    !LacksGoodReplica(context_.GetState(), extent.chunk_id()))
+               ? disk
+               : std::nullopt;
   };
   std::erase_if(ranges_, [&](const CompactionRange& range) {
     return std::ranges::any_of(range.extents,

@@ -13,6 +13,13 @@ constexpr uint64_t kMaxSmallExtentBytes = 1 * kMiB;
 
 }  // namespace
 
+bool LacksGoodReplica(const ClusterState& state, ChunkId chunk_id) {
+  return std::ranges::none_of(state.GetChunks().GetReplicas(chunk_id), [&](const Replica& replica) {
+    return replica.state == ReplicaState::kGood &&
+           state.GetServers().IsDiskAvailable(replica.disk_index);
+  });
+}
+
 std::vector<CompactionRange> CompactionPlanner::PlanSlice() {
   if (pending_file_ids_.empty()) ListFiles();
   std::vector<CompactionRange> ranges;
@@ -61,7 +68,11 @@ CompactionPlanner::ExtentKind CompactionPlanner::ClassifyExtent(uint64_t file_of
   const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(extent.chunk_id());
   const bool is_small =
       extent.length() < std::min(kMaxSmallExtentBytes, options_.chunk_bytes / kMinRunLength);
-  if (!chunk.is_sealed || (!is_small && chunk.referenced_bytes > chunk.length / 2)) {
+  const bool is_damaged = LacksGoodReplica(state_.GetClusterState(), extent.chunk_id());
+  if (is_damaged && (!extent.has_crc32c() || extent.length() == chunk.length)) {
+    return ExtentKind::kKept;
+  }
+  if (!chunk.is_sealed || (!is_small && !is_damaged && chunk.referenced_bytes > chunk.length / 2)) {
     return ExtentKind::kKept;
   }
   // Each file that shares an extent gets its own copy, so the copies must fit into the space that
@@ -72,6 +83,7 @@ CompactionPlanner::ExtentKind CompactionPlanner::ClassifyExtent(uint64_t file_of
       !options_.is_chunk_readable(extent.chunk_id())) {
     return ExtentKind::kKept;
   }
+  if (is_damaged) return ExtentKind::kInDamagedChunk;
   if (chunk.referenced_bytes <= max_referenced_bytes / 2) return ExtentKind::kInSparseChunk;
   return is_small ? ExtentKind::kSmall : ExtentKind::kKept;
 }
@@ -80,6 +92,15 @@ void CompactionPlanner::SelectRanges(const std::vector<Candidate>& run,
                                      std::vector<CompactionRange>& ranges) const {
   CompactionRange* range = nullptr;
   for (const auto& [file_offset, extent, kind] : run) {
+    if (kind == ExtentKind::kInDamagedChunk) {
+      ranges.push_back({.file_id = pending_file_ids_.front(),
+                        .file_offset = file_offset,
+                        .length = extent.length(),
+                        .extents = {extent},
+                        .is_in_damaged_chunk = true});
+      range = nullptr;
+      continue;
+    }
     if (kind == ExtentKind::kSmall && run.size() < kMinRunLength) {
       range = nullptr;
       continue;

@@ -15,10 +15,16 @@ struct CompactionRange {
   uint64_t file_offset = 0;
   uint64_t length = 0;
   std::vector<proto::Extent> extents;
+  // The only extent may contain a lost block, so it must not share a job.
+  bool is_in_damaged_chunk = false;
 };
 
+// True if no available disk has a good replica of the chunk, which must exist.
+bool LacksGoodReplica(const ClusterState& state, ChunkId chunk_id);
+
 // Walks all files in bounded slices and selects the ranges to rewrite: runs of small extents, and
-// extents of mostly unreferenced chunks. Performs no I/O. The state may change between two slices.
+// extents of damaged or mostly unreferenced chunks. Performs no I/O. The state may change between
+// two slices.
 //
 // Lifetime: `state` must outlive the planner.
 class CompactionPlanner {
@@ -47,7 +53,7 @@ class CompactionPlanner {
   uint64_t GetHighestVersion() const { return highest_version_; }
 
  private:
-  enum class ExtentKind { kKept, kSmall, kInSparseChunk };
+  enum class ExtentKind { kKept, kSmall, kInSparseChunk, kInDamagedChunk };
 
   struct Candidate {
     uint64_t file_offset = 0;

@@ -46,6 +46,11 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
+      if (range.is_in_damaged_chunk) {
+        Batch single_range = {.ranges = {range}};
+        co_await StartJob(term, std::move(single_range));
+        continue;
+      }
       if (batch.byte_count + range.length > max_job_bytes ||
           batch.extent_count + range.extents.size() > kMaxJobExtentCount) {
         co_await StartJob(term, std::exchange(batch, {}));

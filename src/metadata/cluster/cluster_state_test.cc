@@ -183,6 +183,23 @@ TEST_F(ClusterStateTest, RefusesClonedDiskAndRackChange) {
       Apply("register_server {name: 's1' rack: 'r2' disks {disk_id: 1}}")));
 }
 
+TEST_F(ClusterStateTest, SnapshotKeepsRackChangesAndUnlistedReplicas) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 2}"));
+  ASSERT_OK(Apply("register_server {name: 's1' rack: 'r2' disks {disk_id: 1}}"));
+  ASSERT_OK(Apply(absl::StrFormat("delete_orphans {disk_id: 4 chunk_ids: %d}", chunk_id)));
+  ClusterState copy;
+  for (const std::string& record : ReadAllRecords(*state_.CreateSnapshotReader())) {
+    ASSERT_OK(copy.LoadSnapshotRecord(record));
+  }
+  ASSERT_OK(copy.FinishLoading());
+  EXPECT_TRUE(copy.GetServers().GetDisk(0).has_changed_rack);
+  EXPECT_THAT(copy.FindUnlistedReplicas(chunk_id), ElementsAre(3));
+
+  FinishRepair(StartRepair(chunk_id, 4), chunk_id);
+  EXPECT_THAT(state_.FindUnlistedReplicas(chunk_id), IsEmpty());
+}
+
 TEST_F(ClusterStateTest, SnapshotIsPointInTimeAndCanonical) {
   const ChunkId repaired_chunk_id = CreateSealedChunk();
   FinishRepair(StartRepair(repaired_chunk_id, 4), repaired_chunk_id);

@@ -31,7 +31,7 @@ bool MatchesRegistration(const ServerTable& servers, ServerIndex server_index,
 }
 
 // Pulls the registration of chunkservers and records it in the log. A disk that the log would
-// refuse is omitted, and added once it is acceptable, as when its previous server has given it up.
+// refuse is omitted, and added once its previous server has given it up or it has a new id.
 class ServerRegistrar {
  public:
   ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector);
