@@ -1,5 +1,6 @@
 #include "scale/modelled_chunkserver.h"
 
+#include "common/feature_level.h"
 #include "protocol/chunkserver_methods.h"
 #include "protocol/signed_message.h"
 
@@ -54,6 +55,7 @@ ModelledChunkserver::ModelledChunkserver(FleetContext& context, uint64_t server_
   AddHandler(kRepairReplicasMethod, &ModelledChunkserver::RepairReplicas);
 
   heartbeat_.set_format_version(kHeartbeatFormatVersion);
+  heartbeat_.set_max_feature_level(kMaxFeatureLevel);
   heartbeat_.set_name(FormatServerName(server_index));
   heartbeat_.set_address(context.layout.GetServerAddress(server_index));
   proto::DiskHealth& disk = *heartbeat_.add_disks();

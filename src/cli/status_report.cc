@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/constants.h"
+#include "common/feature_level.h"
 #include "common/units.h"
 #include "protocol/cluster_status.h"
 
@@ -66,6 +67,16 @@ std::string FormatMaintenance(const proto::ClusterStatus& status) {
     racks.push_back(FormatCount(rack.servers_in_maintenance(), "server") + " in " + rack.name());
   }
   return FormatNames(std::move(racks));
+}
+
+FeatureLevel GetFeatureLevel(const proto::ClusterStatus& status) {
+  return std::max(kFeatureLevel1, status.feature_level());
+}
+
+std::string FormatFeatureLevel(FeatureLevel level) {
+  if (level >= kMaxFeatureLevel) return absl::StrCat(level);
+  return absl::StrFormat("%d; once every server is upgraded, run `rackfs raise-feature-level %d`",
+                         level, kMaxFeatureLevel);
 }
 
 // An unset rate is the full rate.
@@ -256,6 +267,7 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   };
   add_line("Masters", FormatMasters(status));
   add_line("Chunkservers", FormatChunkservers(status));
+  add_line("Feature level", FormatFeatureLevel(GetFeatureLevel(status)));
   add_line("Chunks", absl::StrFormat("%d total, %d under-replicated, %d unavailable, %d lost",
                                      status.chunks().total(), status.chunks().under_replicated(),
                                      status.chunks().unavailable(), status.chunks().lost()));
@@ -292,6 +304,7 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status) {
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
                    {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
+  report["feature_level"] = GetFeatureLevel(status);
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
   return report;
 }

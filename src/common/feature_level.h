@@ -17,4 +17,10 @@ inline constexpr FeatureLevel kFeatureLevel2 = 2;
 // The highest level that this binary supports, at which a new cluster starts.
 inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel2;
 
+// `report` is a heartbeat or a liveness view. Release 0.1.0 reports no level.
+template <typename Report>
+bool SupportsFeatureLevel(const Report& report, FeatureLevel level) {
+  return level == kFeatureLevel1 || report.max_feature_level() >= level;
+}
+
 }  // namespace rackfs

@@ -22,8 +22,13 @@ absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
 
 AdministrationService::AdministrationService(RpcServer& rpc_server, CommandLog& log,
                                              ClusterController& controller,
+                                             const LivenessMonitor& liveness,
                                              TeamLoadTracker& team_load)
-    : log_(log), controller_(controller), team_load_(team_load) {
+    : log_(log),
+      controller_(controller),
+      liveness_(liveness),
+      team_load_(team_load),
+      level_checker_(log, liveness) {
   rpc_server.RegisterHandler(kGetClusterStatusMethod,
                              std::bind_front(&AdministrationService::HandleStatusRequest, this));
   rpc_server.RegisterHandler(kDrainMethod,
@@ -38,6 +43,7 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
   proto::ClusterStatus status;
   CO_RETURN_IF_ERROR(controller_.FillStatus(request.header, status));
   status.set_leader(log_.GetLog().GetLeader().value_or(Member()).name);
+  status.set_feature_level(log_.GetClusterState().GetFeatureLevel());
   for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
     proto::ClusterStatus::Master& master = *status.add_masters();
     master.set_name(member.member.name);
@@ -46,6 +52,7 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
     master.set_is_reachable(member.is_reachable);
     master.set_is_recovered(member.is_recovered);
     master.set_durable_log_index(member.durable_log_index);
+    master.set_release_version(liveness_.GetMasterVersion(member.member.name));
   }
   team_load_.AddBusiestTeams(log_.GetState(), status);
   co_return Message<proto::ClusterStatus>{std::move(status)};
@@ -102,10 +109,15 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       co_return co_await controller_.AcceptRestore();
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
-      co_return co_await log_.GetLog().ReplaceMember(
-          change.old_name(), {change.new_name(), change.new_address(), change.new_rack()},
-          deadline);
+      const Member member{change.new_name(), change.new_address(), change.new_rack()};
+      CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(member));
+      co_return co_await log_.GetLog().ReplaceMember(change.old_name(), member, deadline);
     }
+    case proto::AdministrationRequest::kRaiseFeatureLevel:
+      CO_RETURN_IF_ERROR(
+          co_await level_checker_.CheckNewLevel(request.raise_feature_level().feature_level()));
+      *command.mutable_raise_feature_level() = request.raise_feature_level();
+      break;
     case proto::AdministrationRequest::kRemoveServer:
       *command.mutable_remove_server() = request.remove_server();
       break;

@@ -2,6 +2,7 @@
 
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
+#include "master/feature_level_checker.h"
 #include "master/team_load_tracker.h"
 #include "proto/administration.pb.h"
 #include "rpc/rpc_server.h"
@@ -15,7 +16,7 @@ namespace rackfs {
 class AdministrationService {
  public:
   AdministrationService(RpcServer& rpc_server, CommandLog& log, ClusterController& controller,
-                        TeamLoadTracker& team_load);
+                        const LivenessMonitor& liveness, TeamLoadTracker& team_load);
 
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
@@ -34,7 +35,9 @@ class AdministrationService {
 
   CommandLog& log_;
   ClusterController& controller_;
+  const LivenessMonitor& liveness_;
   TeamLoadTracker& team_load_;
+  FeatureLevelChecker level_checker_;
 };
 
 }  // namespace rackfs

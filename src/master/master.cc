@@ -77,7 +77,7 @@ struct Master::Components {
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, keys, log, controller, locator, expiry_manager,
                        team_load, options.GetMemoryLimits()),
-        administration_service(rpc_server, log, controller, team_load) {}
+        administration_service(rpc_server, log, controller, liveness, team_load) {}
 
   MetadataState state;
   RpcClient master_client;

@@ -63,6 +63,20 @@ def test_snapshot_log_and_replicas_open_whole(stored_cluster):
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
+def test_level_is_raised_once_every_server_is_known(stored_cluster):
+    stored_cluster.start_nodes("--except-rack=rack3")
+    assert "master3, chunkserver3" in stored_cluster.get_error("raise-feature-level", 2)
+    stored_cluster.start_nodes()
+    assert stored_cluster.get_report("status")["feature_level"] == 1
+
+    stored_cluster.run_command("raise-feature-level", 2)
+
+    stored_cluster.stop_nodes()
+    stored_cluster.start_nodes()
+    assert stored_cluster.get_report("status")["feature_level"] == 2
+    verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
+
+
 def test_backup_restores_whole(stored_cluster):
     masters = stored_cluster.get_nodes(role="master")
     empty_data_directories(masters)

@@ -133,3 +133,27 @@ def test_versions_agree_and_can_return_to_the_previous_release(mixed_cluster):
 
         cluster.install_binary(cluster.old_binary, racks)
         cluster.verify_digests()
+
+
+def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
+    cluster = mixed_cluster
+    *first_racks, last_rack = cluster.racks
+    [server_name] = cluster.racks[last_rack]
+    with cluster.run_verified_load():
+        cluster.get_error("raise-feature-level", 2)
+        cluster.install_binary(BINARY, first_racks)
+        wait_until(lambda: cluster.get_leader().rack != last_rack or cluster.elect_leader(BINARY))
+        message = cluster.get_error("raise-feature-level", 2)
+        assert ({name for name in cluster.nodes if name in message}
+                == {f"master-{last_rack}", server_name})
+        cluster.install_binary(BINARY, [last_rack])
+        assert cluster.get_report("status")["feature_level"] == 1
+
+        cluster.run_command("raise-feature-level", 2)
+
+        assert cluster.get_report("status")["feature_level"] == 2
+        cluster.verify_digests()
+        cluster.restart_node(server_name, cluster.old_binary)
+        wait_until(lambda: f"server={server_name} cause=its release" in cluster.format_logs(999))
+        assert cluster.get_report("status")["chunkservers"]["live"] == len(first_racks)
+        cluster.install_binary(BINARY, cluster.racks)

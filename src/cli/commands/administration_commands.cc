@@ -1,10 +1,13 @@
 #include <thread>
 
+#include <absl/strings/numbers.h>
+
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/status_report.h"
 #include "client/administration.h"
+#include "common/feature_level.h"
 #include "common/status.h"
 #include "common/units.h"
 
@@ -130,6 +133,26 @@ void AddRemoveServerCommand(Command& root) {
   });
 }
 
+void AddRaiseFeatureLevelCommand(Command& root) {
+  Command& command = root.AddCommand("raise-feature-level",
+                                     "Finish an upgrade; no server can return to an older release");
+  const auto& level_text =
+      command.AddArgument("LEVEL", absl::StrFormat("At most %d in this release", kMaxFeatureLevel));
+  SetClientAction(command, [&](Client& client) {
+    FeatureLevel level = 0;
+    if (!absl::SimpleAtoi(level_text, &level)) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("LEVEL: expected a number, got \"%s\"", level_text));
+    }
+    proto::AdministrationRequest request;
+    request.mutable_raise_feature_level()->set_feature_level(level);
+    const absl::Status status = AdministerCluster(client, request).Get().status();
+    return absl::IsUnimplemented(status)
+               ? absl::FailedPreconditionError("the leading master has release 0.1.0; upgrade it")
+               : status;
+  });
+}
+
 // Without `old_name`, the group grows.
 void SetMembershipAction(Command& command, const std::string* old_name) {
   const auto& new_name = command.AddArgument("NEW", "Name of the new master, which is running");
@@ -160,6 +183,7 @@ void AddAdministrationCommands(Command& root) {
   AddBackgroundCommand(root);
   AddRemoveServerCommand(root);
   AddMembershipCommands(root);
+  AddRaiseFeatureLevelCommand(root);
   SetAdministrationAction(
       root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state"),
       [](proto::AdministrationRequest& request) { request.mutable_accept_restore(); });

@@ -5,6 +5,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/feature_level.h"
+#include "common/release_version.h"
+
 namespace rackfs {
 namespace {
 
@@ -188,23 +191,36 @@ void LivenessMonitor::RequestPeerViews(const std::vector<MemberStatus>& members)
   }
 }
 
+std::string LivenessMonitor::GetMasterVersion(const std::string& name) const {
+  if (name == master_name_) return GetReleaseVersion();
+  const auto view = peer_views_.find(name);
+  return view == peer_views_.end() ? "" : view->second.release_version;
+}
+
+Task<absl::StatusOr<proto::LivenessView>> LivenessMonitor::FetchView(Member member) const {
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await rpc_client_.Call(kGetLivenessViewMethod, member.address, {},
+                                                {.deadline = runtime_.GetTime() + kMaxViewAge}));
+  co_return std::move(reply.header);
+}
+
 Task<> LivenessMonitor::FetchPeerView(Member member) {
   // Dating the view by its request keeps a reply that was delayed from appearing fresh.
   const TimePoint request_time = runtime_.GetTime();
-  const auto reply = co_await rpc_client_.Call(kGetLivenessViewMethod, member.address, {},
-                                               {.deadline = request_time + kMaxViewAge});
+  const auto reply = co_await FetchView(member);
   PeerView& view = peer_views_[member.name];
   view.is_request_pending = false;
-  if (!reply.ok() || reply->header.server_indexes_size() != reply->header.silences_ms_size()) {
+  if (!reply.ok() || reply->server_indexes_size() != reply->silences_ms_size()) {
     co_return;
   }
   view.request_time = request_time;
-  view.clock_offset_ms = reply->header.wall_clock_unix_ms() - GetMonotonicMs();
+  view.release_version = reply->release_version();
+  view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
   view.silences.assign(arrivals_.size(), Duration());
-  for (int index = 0; index < reply->header.server_indexes_size(); ++index) {
-    if (reply->header.server_indexes(index) >= view.silences.size()) continue;
-    view.silences[reply->header.server_indexes(index)] =
-        std::chrono::milliseconds(reply->header.silences_ms(index));
+  for (int index = 0; index < reply->server_indexes_size(); ++index) {
+    if (reply->server_indexes(index) >= view.silences.size()) continue;
+    view.silences[reply->server_indexes(index)] =
+        std::chrono::milliseconds(reply->silences_ms(index));
   }
 }
 
@@ -268,6 +284,8 @@ void LivenessMonitor::UpdateReachability(bool has_answering_peers) {
 
 proto::LivenessView LivenessMonitor::BuildLocalView() const {
   proto::LivenessView view;
+  view.set_release_version(GetReleaseVersion());
+  view.set_max_feature_level(kMaxFeatureLevel);
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
   for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
     if (GetLocalSilence(index) < kMinReportedSilence) continue;

@@ -59,6 +59,12 @@ class LivenessMonitor {
   // which `is_selected` holds.
   Duration GetObservationAge(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
 
+  // The release that a master has last reported, or "".
+  std::string GetMasterVersion(const std::string& name) const;
+
+  // Asks `member`, which need not be in the group yet, for its current view.
+  Task<absl::StatusOr<proto::LivenessView>> FetchView(Member member) const;
+
   // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
   ClusterTime GetClusterTime() const { return clock_offsets_ + GetMonotonicMs(); }
   int64_t GetClusterTimeMs() const { return GetClusterTime().median_ms; }
@@ -75,6 +81,7 @@ class LivenessMonitor {
     int64_t clock_offset_ms = 0;
     // Indexed by ServerIndex. An omitted server is not silent.
     std::vector<Duration> silences;
+    std::string release_version;
     bool is_request_pending = false;
   };
 

@@ -182,7 +182,9 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
     }
   }
   previous = std::move(heartbeat);
-  return is_trusted && !record.is_dead;
+  // A boot can be registered while the command that raises the level is pending.
+  return is_trusted && !record.is_dead &&
+         SupportsFeatureLevel(*previous, context_.GetState().GetFeatureLevel());
 }
 
 void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {

@@ -56,6 +56,12 @@ void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
   if (is_new) examination.is_clone = IsOtherBootReachable(heartbeat);
   examination.heartbeat_time = now;
   if (examination.refusal_time && now < *examination.refusal_time + kRefusalInterval) return;
+  if (const FeatureLevel level = context_.GetState().GetFeatureLevel();
+      !SupportsFeatureLevel(heartbeat, level)) {
+    RecordRefusal(entry->first, /*is_clone=*/false,
+                  absl::StrFormat("its release does not support feature level %d", level));
+    return;
+  }
   if (!examination.request_time) examination.request_time = now;
   senders_[heartbeat.name()] = {heartbeat.address(), heartbeat.boot_id()};
   queue_.Schedule(heartbeat.name());
