@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "rackfs/file_reader.h"
 #include "rackfs/file_writer.h"
 #include "rackfs/future.h"
+#include "rackfs/read_delegation.h"
 #include "rackfs/transfer.h"
 #include "rackfs/types.h"
 
@@ -76,6 +78,16 @@ class Client {
   Future<absl::StatusOr<FileReader>> OpenReader(FileReference file);
   Future<absl::StatusOr<ReadStream>> OpenReadStream(FileReference file, FileRange range = {});
 
+  // Coordination between clients. These need feature level 2.
+
+  // `on_recall` runs on a thread of the client, possibly before the result is ready or after its
+  // destruction. It must not block, and must lead to ConfirmVersion() with the latest version.
+  Future<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
+      uint64_t file_id, std::function<void()> on_recall);
+  // Replaces the locks of `lock.owner` in the range of `lock`. Does not wait for a conflict to end.
+  Future<absl::StatusOr<LockResult>> SetLock(FileReference file, FileLock lock,
+                                             LockOptions options = {});
+
   // Writing. A result of OK is the acknowledgement. `data` must not be modified afterwards.
 
   // Returns the writer of a new file, which Close() publishes.
@@ -87,7 +99,7 @@ class Client {
   Future<absl::StatusOr<FileWriter>> OpenAppender(FileReference file);
   // Returns a writer that replaces the bytes of an existing or staging file from `offset` on, in
   // several steps that are each atomic.
-  FileWriter OpenWriterAt(FileReference file, uint64_t offset);
+  FileWriter OpenWriterAt(FileReference file, uint64_t offset, WriteAtOptions options = {});
   // Appends `record` (1 byte to 64 MiB) atomically and exactly once, and returns its offset. Any
   // number of clients may append to one existing file concurrently.
   Future<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);

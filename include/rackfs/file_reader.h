@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include <absl/status/statusor.h>
 
@@ -27,8 +28,10 @@ class FileReader {
   const FileInfo& GetFileInfo() const;
 
   // Returns the bytes at `offset`, fewer than `length` only at the end of the file. Sees every
-  // write that was acknowledged before this call. Calls may be concurrent.
-  Future<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) const;
+  // write that was acknowledged before this call. Calls may be concurrent. `current_state`, from
+  // ReadDelegation::GetCurrentState(), saves the request to the masters.
+  Future<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length,
+                                      std::optional<ContentState> current_state = {}) const;
 
  private:
   friend class ClientLoop;

@@ -8,11 +8,18 @@
 #include <utility>
 #include <vector>
 
-// The arguments and results of Client. Paths are absolute and valid UTF-8.
+// The arguments and results of Client. Paths are valid UTF-8, and absolute or from
+// MakeRelativePath().
 
 namespace rackfs {
 
 using Attributes = std::map<std::string, std::string>;
+
+// Returns a path that names `relative_path` below the directory `directory_id`, wherever that is
+// when the operation is applied. Needs feature level 2. Does not select trash entries.
+inline std::string MakeRelativePath(uint64_t directory_id, const std::string& relative_path) {
+  return "@" + std::to_string(directory_id) + "/" + relative_path;
+}
 
 // Names a file by path or by id. An id stays valid while the file is renamed or in the trash.
 struct FileReference {
@@ -33,6 +40,10 @@ struct FileReference {
   std::string path;
   // Takes precedence if nonzero.
   uint64_t file_id = 0;
+  // The next two apply to `file_id` and need feature level 2. Allows changes in the trash.
+  bool allows_deleted = false;
+  // A LockResult::session_id. The operation fails with Aborted if those locks have expired.
+  uint64_t lock_session_id = 0;
 };
 
 inline constexpr uint64_t kToEndOfFile = std::numeric_limits<uint64_t>::max();
@@ -63,6 +74,48 @@ struct FileInfo {
   uint64_t extent_count = 0;
   // Every replica has been written or scrubbed since this time. Zero unless requested.
   int64_t verified_since_unix_ms = 0;
+  // The last change of content, name or properties. Zero if that was at feature level 1.
+  int64_t change_time_unix_ns = 0;
+  // The file is in the trash.
+  bool is_deleted = false;
+};
+
+// The fields of FileInfo that identify the content.
+struct ContentState {
+  uint64_t version = 0;
+  uint64_t rewrite_version = 0;
+  uint64_t size = 0;
+};
+
+struct WriteAtOptions {
+  // Fails with ErrorReason::kFileChanged instead of replacing data other than a hole, or leaving a
+  // gap after the end of the file. Needs feature level 2.
+  bool expects_no_data = false;
+};
+
+enum class LockMode { kUnlocked, kShared, kExclusive };
+
+// An advisory lock. It conflicts with the locks of other clients and of other values of `owner`.
+struct FileLock {
+  LockMode mode = LockMode::kUnlocked;
+  uint64_t owner = 0;
+  // Locks conflict only if they agree in this field.
+  bool is_flock = false;
+  uint64_t first_byte = 0;
+  uint64_t last_byte = kToEndOfFile;
+};
+
+struct LockOptions {
+  // Only looks for a conflict.
+  bool is_test = false;
+};
+
+struct LockResult {
+  // If set, nothing has changed.
+  std::optional<FileLock> conflicting_lock;
+  // Locks expire with this session, once the masters have not heard from the client for
+  // session.timeout. See FileReference::lock_session_id.
+  uint64_t session_id = 0;
 };
 
 struct FileInfoOptions {

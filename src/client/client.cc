@@ -97,6 +97,16 @@ Future<absl::StatusOr<ReadStream>> Client::OpenReadStream(FileReference file, Fi
   return loop_->OpenHandle<ReadStream>(loop_->GetCore().OpenReadStream(std::move(file), range));
 }
 
+Future<absl::StatusOr<std::shared_ptr<ReadDelegation>>> Client::AcquireDelegation(
+    uint64_t file_id, std::function<void()> on_recall) {
+  return loop_->StartOperation(loop_->GetCore().AcquireDelegation(file_id, std::move(on_recall)));
+}
+
+Future<absl::StatusOr<LockResult>> Client::SetLock(FileReference file, FileLock lock,
+                                                   LockOptions options) {
+  return loop_->StartOperation(loop_->GetCore().SetLock(std::move(file), lock, options));
+}
+
 FileWriter Client::CreateFile(PublishOptions target) {
   return loop_->CreateHandle<FileWriter>(loop_->GetCore().CreateFile(std::move(target)));
 }
@@ -109,8 +119,9 @@ Future<absl::StatusOr<FileWriter>> Client::OpenAppender(FileReference file) {
   return loop_->OpenHandle<FileWriter>(loop_->GetCore().OpenAppender(std::move(file)));
 }
 
-FileWriter Client::OpenWriterAt(FileReference file, uint64_t offset) {
-  return loop_->CreateHandle<FileWriter>(loop_->GetCore().OpenWriterAt(std::move(file), offset));
+FileWriter Client::OpenWriterAt(FileReference file, uint64_t offset, WriteAtOptions options) {
+  return loop_->CreateHandle<FileWriter>(
+      loop_->GetCore().OpenWriterAt(std::move(file), offset, options));
 }
 
 Future<absl::StatusOr<uint64_t>> Client::AppendRecord(FileReference file, Buffer record) {
@@ -212,8 +223,9 @@ Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
 
 const FileInfo& FileReader::GetFileInfo() const { return reader_->GetFileInfo(); }
 
-Future<absl::StatusOr<Buffer>> FileReader::Read(uint64_t offset, uint64_t length) const {
-  return loop_->StartOperation(reader_->Read(offset, length), reader_);
+Future<absl::StatusOr<Buffer>> FileReader::Read(uint64_t offset, uint64_t length,
+                                                std::optional<ContentState> current_state) const {
+  return loop_->StartOperation(reader_->Read(offset, length, current_state), reader_);
 }
 
 const FileInfo& ReadStream::GetFileInfo() const { return reader_->GetFileInfo(); }

@@ -3,6 +3,7 @@
 #include "client/client_core.h"
 
 #include "client/client_context.h"
+#include "client/masters/delegation_holder.h"
 #include "client/proto_conversion.h"
 #include "client/read/file_range_reader.h"
 #include "client/read/file_stream_reader.h"
@@ -38,11 +39,14 @@ Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> write
 }  // namespace
 
 ClientCore::ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers,
-                       WriteTuning write_tuning)
+                       WriteTuning write_tuning, std::function<TimePoint()> get_boot_time)
     : context_(
           std::make_unique<ClientContext>(runtime, std::move(config), fetch_workers, write_tuning)),
       record_appender_(std::make_unique<RecordAppender>(*context_)),
-      small_file_writer_(std::make_unique<SmallFileWriter>(*context_)) {}
+      small_file_writer_(std::make_unique<SmallFileWriter>(*context_)) {
+  if (!get_boot_time) get_boot_time = [&runtime] { return runtime.GetTime(); };
+  delegation_holder_ = std::make_unique<DelegationHolder>(*context_, std::move(get_boot_time));
+}
 
 ClientCore::~ClientCore() = default;
 
@@ -51,6 +55,7 @@ Runtime& ClientCore::GetRuntime() const { return context_->runtime; }
 Task<absl::Status> ClientCore::Close() {
   const TimePoint deadline = context_->runtime.GetTime() + kCloseTimeout;
   const auto status = StartTask(context_->runtime, context_->session.Close(deadline));
+  co_await delegation_holder_->SendReleases(deadline);
   // Acquires every permit, which waits for the reports in flight.
   co_await context_->damage_reports.Acquire(std::numeric_limits<uint64_t>::max(), deadline);
   co_return *co_await status.TakeValue();
@@ -70,12 +75,18 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenReadStream(F
   co_return CreateStreamReader(*context_, std::move(extents), range);
 }
 
+Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> ClientCore::AcquireDelegation(
+    uint64_t file_id, std::function<void()> on_recall) {
+  return delegation_holder_->AcquireDelegation(file_id, std::move(on_recall));
+}
+
 std::shared_ptr<StreamWriter> ClientCore::CreateFile(PublishOptions target) {
   return CreateStreamWriter(*context_, NewFileTarget{std::move(target)});
 }
 
-std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint64_t offset) {
-  return CreateStreamWriter(*context_, OffsetTarget{std::move(file), offset});
+std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint64_t offset,
+                                                       WriteAtOptions options) {
+  return CreateStreamWriter(*context_, OffsetTarget{std::move(file), offset, options});
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {

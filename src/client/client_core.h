@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,12 +14,14 @@
 #include "proto/administration.pb.h"
 #include "rackfs/buffer.h"
 #include "rackfs/client_config.h"
+#include "rackfs/read_delegation.h"
 #include "rackfs/types.h"
 #include "runtime/runtime.h"
 
 namespace rackfs {
 
 struct ClientContext;
+class DelegationHolder;
 class FetchWorkers;
 class RecordAppender;
 class SmallFileWriter;
@@ -30,7 +34,11 @@ class RangeReader {
  public:
   virtual ~RangeReader() = default;
   virtual const FileInfo& GetFileInfo() const = 0;
-  virtual Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) = 0;
+  virtual Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length,
+                                            std::optional<ContentState> current_state) = 0;
+  Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) {
+    return Read(offset, length, std::nullopt);
+  }
 };
 
 class StreamReader {
@@ -56,8 +64,9 @@ class ClientCore {
  public:
   // `config` must have at least one master. Without `fetch_workers`, which must outlive the core,
   // all work runs on `runtime`.
+  // Delegations expire by `get_boot_time`, which defaults to the time of `runtime`.
   ClientCore(Runtime& runtime, ClientConfig config, FetchWorkers* fetch_workers = nullptr,
-             WriteTuning write_tuning = {});
+             WriteTuning write_tuning = {}, std::function<TimePoint()> get_boot_time = nullptr);
   ~ClientCore();
 
   Runtime& GetRuntime() const;
@@ -90,9 +99,15 @@ class ClientCore {
   Task<absl::StatusOr<std::shared_ptr<StreamReader>>> OpenReadStream(FileReference file,
                                                                      FileRange range = {});
 
+  Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
+      uint64_t file_id, std::function<void()> on_recall);
+  Task<absl::StatusOr<LockResult>> SetLock(FileReference file, FileLock lock,
+                                           LockOptions options = {});
+
   // CreateFile() and OpenWriterAt() may be called on any thread.
   std::shared_ptr<StreamWriter> CreateFile(PublishOptions target);
-  std::shared_ptr<StreamWriter> OpenWriterAt(FileReference file, uint64_t offset);
+  std::shared_ptr<StreamWriter> OpenWriterAt(FileReference file, uint64_t offset,
+                                             WriteAtOptions options = {});
   Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
   Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> OpenAppender(FileReference file);
   Task<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);
@@ -131,6 +146,7 @@ class ClientCore {
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
+  std::unique_ptr<DelegationHolder> delegation_holder_;
 };
 
 }  // namespace rackfs

@@ -1,10 +1,17 @@
 #include "client/client_loop.h"
 
+#include <ctime>
 #include <thread>
 
 #include <openssl/crypto.h>
 
 namespace rackfs {
+
+TimePoint ClientLoop::GetBootTime() {
+  timespec time = {};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
 
 void ClientLoop::Stop() {
   driver_->DisableLending();

@@ -22,7 +22,8 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
  public:
   explicit ClientLoop(ClientConfig config)
       : fetch_workers_(driver_->GetRuntime(), config),
-        core_(driver_->GetRuntime(), std::move(config), &fetch_workers_) {}
+        core_(driver_->GetRuntime(), std::move(config), &fetch_workers_, /*write_tuning=*/{},
+              GetBootTime) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
 
@@ -72,6 +73,9 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
       absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer);
 
  private:
+  // Returns CLOCK_BOOTTIME, which also advances while the machine is suspended.
+  static TimePoint GetBootTime();
+
   template <typename T>
   static Task<> CompleteOperation([[maybe_unused]] std::shared_ptr<void> owner, Task<T> task,
                                   FutureSource<T> source) {

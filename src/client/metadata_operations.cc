@@ -138,6 +138,29 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t
   return MutateForFile(*context_, std::move(request));
 }
 
+Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLock lock,
+                                                     LockOptions options) {
+  proto::MutationRequest request;
+  proto::SetLock& operation = *request.mutable_set_lock();
+  *operation.mutable_file() = EncodeFileReference(file);
+  operation.set_is_test(options.is_test);
+  proto::FileLock& encoded = *operation.mutable_lock();
+  encoded.set_mode(static_cast<proto::FileLock::Mode>(lock.mode));
+  encoded.set_owner(lock.owner);
+  encoded.set_is_flock(lock.is_flock);
+  encoded.set_first_byte(lock.first_byte);
+  encoded.set_last_byte(lock.last_byte);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->session.ApplyMutation(std::move(request)));
+  LockResult result = {.session_id = response.session_id()};
+  if (const proto::FileLock& conflict = response.conflicting_lock();
+      response.has_conflicting_lock()) {
+    result.conflicting_lock = {static_cast<LockMode>(conflict.mode()), conflict.owner(),
+                               conflict.is_flock(), conflict.first_byte(), conflict.last_byte()};
+  }
+  co_return result;
+}
+
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateSnapshot(std::string source,
                                                           std::string destination) {
   proto::MutationRequest request;

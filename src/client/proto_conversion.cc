@@ -6,6 +6,8 @@ proto::FileReference EncodeFileReference(const FileReference& file) {
   proto::FileReference reference;
   reference.set_path(file.path);
   reference.set_file_id(file.file_id);
+  reference.set_allows_deleted(file.allows_deleted);
+  reference.set_lock_session_id(file.lock_session_id);
   return reference;
 }
 
@@ -43,6 +45,8 @@ FileInfo DecodeFileInfo(const proto::FileInfo& file) {
                 .modification_time_unix_ns = file.modification_time_unix_ns(),
                 .retain_until_unix_ms = file.retain_until_unix_ms(),
                 .extent_count = file.extent_count()};
+  info.change_time_unix_ns = file.change_time_unix_ns();
+  info.is_deleted = file.is_deleted();
   for (const proto::Attribute& attribute : file.attributes()) {
     info.attributes.emplace(attribute.key(), attribute.value());
   }

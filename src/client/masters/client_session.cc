@@ -101,7 +101,9 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::SendInSession(
   request.set_session_id(session_id);
   request.set_sequence(sequence);
   request.set_first_pending_sequence(*pending_sequences_.begin());
+  if (observer_ != nullptr) observer_->OnMutationStart(request);
   auto response = co_await masters_.SendMutation(request, options);
+  if (observer_ != nullptr) observer_->OnMutationEnd(request, response);
   if (session_id_ == session_id) {
     const bool was_first = *pending_sequences_.begin() == sequence;
     pending_sequences_.erase(sequence);

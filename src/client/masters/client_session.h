@@ -10,6 +10,15 @@
 
 namespace rackfs {
 
+// Sees each mutation before it is sent, and its result before the caller does.
+class MutationObserver {
+ public:
+  virtual ~MutationObserver() = default;
+  virtual void OnMutationStart(const proto::MutationRequest& request) = 0;
+  virtual void OnMutationEnd(const proto::MutationRequest& request,
+                             const absl::StatusOr<proto::MutationResponse>& response) = 0;
+};
+
 // Applies mutations exactly once. The session is opened by the first mutation, kept alive, and
 // replaced when it has expired.
 //
@@ -36,6 +45,9 @@ class ClientSession {
   // for being idle.
   void AddSlowWrites(int count) { slow_write_count_ += count; }
 
+  // `observer` must outlive Runtime::Shutdown().
+  void SetObserver(MutationObserver* observer) { observer_ = observer; }
+
  private:
   Task<absl::StatusOr<proto::MutationResponse>> ApplyWithRetries(proto::MutationRequest request,
                                                                  MasterCallOptions options);
@@ -57,6 +69,7 @@ class ClientSession {
   int slow_write_count_ = 0;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;
+  MutationObserver* observer_ = nullptr;
 };
 
 }  // namespace rackfs

@@ -45,6 +45,9 @@ class MasterClient {
     return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
   }
 
+  // The master that answered the latest call for the leader.
+  Address GetLeaderAddress() const { return masters_[leader_index_].address; }
+
   BacklogLimiter& GetMutationLimiter() { return mutation_limiter_; }
 
   // Returns the index of the master at `address`, which is added if it is unknown.

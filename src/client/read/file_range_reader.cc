@@ -39,23 +39,29 @@ class FileRangeReader : public RangeReader {
 
   const FileInfo& GetFileInfo() const override { return file_; }
 
-  Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length) override {
-    return context_.read_limiter.RunOperation(ReadCurrentVersion(offset, length));
+  Task<absl::StatusOr<Buffer>> Read(uint64_t offset, uint64_t length,
+                                    std::optional<ContentState> current_state) override {
+    return context_.read_limiter.RunOperation(ReadCurrentVersion(offset, length, current_state));
   }
 
  private:
-  Task<absl::StatusOr<Buffer>> ReadCurrentVersion(uint64_t offset, uint64_t length) {
+  Task<absl::StatusOr<Buffer>> ReadCurrentVersion(uint64_t offset, uint64_t length,
+                                                  std::optional<ContentState> state) {
     const FileReference file = FileReference::FromId(file_.file_id);
     const FileRange range{offset, length};
     if (extents_->FindExtent(offset)) {
       const std::shared_ptr<ExtentCache> extents = extents_;
       const auto data = StartTask(context_.runtime, ReadVersion(context_, extents, range));
-      proto::QueryRequest request;
-      *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
-      CO_ASSIGN_OR_RETURN(const auto response, co_await context_.masters.SendQuery(request));
+      if (!state) {
+        proto::QueryRequest request;
+        *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
+        CO_ASSIGN_OR_RETURN(const auto response, co_await context_.masters.SendQuery(request));
+        const proto::FileInfo& current = response.file();
+        state = {current.version(), current.rewrite_version(), current.size()};
+      }
       const FileInfo& cached = extents->GetFileInfo();
-      if (response.file().rewrite_version() == cached.rewrite_version &&
-          GetRangeEnd(range, response.file().size()) == GetRangeEnd(range, cached.size)) {
+      if (state->rewrite_version == cached.rewrite_version &&
+          GetRangeEnd(range, state->size) == GetRangeEnd(range, cached.size)) {
         absl::StatusOr<Buffer> result = *co_await data.TakeValue();
         if (GetReason(result.status()) != ErrorReason::kFileChanged) co_return result;
       }

@@ -209,6 +209,7 @@ class FileStreamWriter : public StreamWriter,
     } else if (const auto* target = std::get_if<OffsetTarget>(&target_)) {
       if (file_.file_id == 0) *commit.mutable_file() = EncodeFileReference(target->file);
       commit.mutable_write_at()->set_offset(target->offset + committed_bytes_);
+      commit.mutable_write_at()->set_expects_no_data(target->options.expects_no_data);
     } else {
       commit.mutable_write_at()->set_offset(committed_bytes_);
     }

@@ -25,6 +25,7 @@ struct AppendTarget {
 struct OffsetTarget {
   FileReference file;
   uint64_t offset = 0;
+  WriteAtOptions options = {};
 };
 
 using WriterTarget = std::variant<NewFileTarget, AppendTarget, OffsetTarget>;
