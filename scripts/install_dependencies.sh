@@ -15,7 +15,7 @@ if [[ ${1:-} == lint ]]; then
 fi
 [[ ${1:-} != package ]] || packages+=(dpkg-dev file)
 if [[ ${1:-} == test ]]; then
-  packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio rsync)
+  packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio liburing2 rsync)
   packages+=(g++ git systemd)
   packages+=(iproute2 nftables procps python3-nftables)
   packages+=(awscli openssl python3-boto3 rclone restic samtools)

@@ -1,24 +1,25 @@
 #include "fuse/caller_inspection.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <filesystem>
 #include <fstream>
 #include <future>
 #include <initializer_list>
+#include <sstream>
 #include <string>
 #include <thread>
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 
 #include "common/clock.h"
+#include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
@@ -28,7 +29,6 @@ constexpr Duration kLockTimeout = 1s;
 constexpr int kMaxPollCount = 5000;
 constexpr Duration kPollPeriod = 200us;
 
-// Without "task", the counters would be those of the whole process.
 std::string GetThreadFilePath(pid_t thread_id, const char* name) {
   return absl::StrFormat("/proc/%1$d/task/%1$d/%2$s", thread_id, name);
 }
@@ -37,7 +37,7 @@ struct SystemCall {
   // The number of the call in which the thread is blocked, "-1" if it is blocked outside of one,
   // "running", or empty if this process may not attach to it with ptrace.
   std::string state;
-  std::array<uint64_t, 3> arguments{};
+  std::array<uint64_t, 4> arguments{};
 };
 
 SystemCall GetSystemCall(pid_t thread_id) {
@@ -59,16 +59,21 @@ bool IsAnyCall(const std::string& state, std::initializer_list<int> call_numbers
                              [&](int number) { return state == std::to_string(number); });
 }
 
-std::optional<uint64_t> GetCompletedReadCount(const FileDescriptor& counters) {
-  constexpr std::string_view kLabel = "syscr: ";
-  std::array<char, 256> bytes{};
-  const ssize_t size = pread(counters.GetValue(), bytes.data(), bytes.size(), /*offset=*/0);
-  const std::string_view text(bytes.data(), std::max<ssize_t>(size, 0));
-  const size_t label_offset = text.find(kLabel);
-  if (label_offset == std::string_view::npos) return std::nullopt;
-  uint64_t count = 0;
-  std::from_chars(text.data() + label_offset + kLabel.size(), text.data() + text.size(), count);
-  return count;
+SystemCall WaitForBlockedCall(pid_t thread_id) {
+  SystemCall call = GetSystemCall(thread_id);
+  for (int poll_count = 0; call.state == "running" && poll_count < kMaxPollCount; ++poll_count) {
+    // A sender usually blocks within microseconds.
+    if (poll_count > 0) {
+      ReleaseReceiverRole();
+      std::this_thread::sleep_for(kPollPeriod);
+    }
+    call = GetSystemCall(thread_id);
+  }
+  return call;
+}
+
+bool IsSpliceCall(const SystemCall& call) {
+  return IsAnyCall(call.state, {SYS_sendfile, SYS_splice, SYS_copy_file_range});
 }
 
 bool SearchMappings(pid_t thread_id, dev_t device, ino_t inode) {
@@ -90,27 +95,57 @@ bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode) {
   return result.wait_for(kLockTimeout) == std::future_status::timeout || result.get();
 }
 
-bool IsInSpliceCall(pid_t thread_id) {
-  std::string state = GetSystemCall(thread_id).state;
-  for (int poll_count = 0; state == "running" && poll_count < kMaxPollCount; ++poll_count) {
-    std::this_thread::sleep_for(kPollPeriod);
-    state = GetSystemCall(thread_id).state;
+bool IsInSpliceCall(pid_t thread_id) { return IsSpliceCall(WaitForBlockedCall(thread_id)); }
+
+bool IsIoWorker(pid_t thread_id) {
+  // PF_IO_WORKER, in the seventh field after the name.
+  constexpr uint64_t kIoWorkerFlag = 0x10;
+  std::string text;
+  std::getline(std::ifstream(GetThreadFilePath(thread_id, "stat")), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int index = 0; index < 6; ++index) fields >> text;
+  uint64_t flags = 0;
+  fields >> flags;
+  return (flags & kIoWorkerFlag) != 0;
+}
+
+std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, ino_t inode) {
+  std::ifstream fields(GetThreadFilePath(thread_id, "fdinfo/") + std::to_string(descriptor));
+  std::optional<uint64_t> position;
+  uint64_t value = 0;
+  for (std::string key; fields >> key >> value;) {
+    if (key == "pos:") position = value;
+    if (key == "ino:" && value == inode) return position;
   }
-  return IsAnyCall(state, {SYS_sendfile, SYS_splice, SYS_copy_file_range});
+  return std::nullopt;
 }
 
-std::optional<ReadCall> FindReadCall(pid_t thread_id) {
-  // The count is read first, so that the return of the call that is found exceeds it.
-  FileDescriptor counters(open(GetThreadFilePath(thread_id, "io").c_str(), O_RDONLY | O_CLOEXEC));
-  const std::optional<uint64_t> call_count = GetCompletedReadCount(counters);
-  const SystemCall call = GetSystemCall(thread_id);
-  // Asynchronous I/O and splice() also send read requests, but are not counted.
-  if (!call_count || !IsAnyCall(call.state, {SYS_read, SYS_pread64})) return std::nullopt;
-  return ReadCall{thread_id, std::move(counters), *call_count, call.arguments[2]};
+std::vector<int> ListDescriptors(pid_t thread_id, ino_t inode) {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(GetThreadFilePath(thread_id, "fdinfo"), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (int descriptor = 0; absl::SimpleAtoi(entry->path().filename().string(), &descriptor) &&
+                            GetFilePosition(thread_id, descriptor, inode)) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
 }
 
-bool IsInProgress(const ReadCall& call) {
-  return GetCompletedReadCount(call.counters) == call.completed_call_count;
+TransferCall GetTransferCall(pid_t thread_id, ino_t inode) {
+  const SystemCall call = WaitForBlockedCall(thread_id);
+  if (call.state.empty()) return TransferCall::kUnknown;
+  if (IsSpliceCall(call)) return TransferCall::kAtPosition;
+  if (IsAnyCall(call.state, {SYS_io_submit, SYS_io_getevents})) return TransferCall::kAtOffset;
+  const bool has_offset = IsAnyCall(
+      call.state, {SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2});
+  if (!(has_offset || IsAnyCall(call.state, {SYS_read, SYS_write, SYS_readv, SYS_writev})) ||
+      !GetFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode)) {
+    return TransferCall::kAsynchronous;
+  }
+  return has_offset && static_cast<int64_t>(call.arguments[3]) != -1 ? TransferCall::kAtOffset
+                                                                     : TransferCall::kAtPosition;
 }
 
 }  // namespace rackfs

@@ -4,8 +4,7 @@
 
 #include <cstdint>
 #include <optional>
-
-#include "runtime/linux/system_call.h"
+#include <vector>
 
 // What FUSE requests do not tell about the thread that sent them, from /proc.
 
@@ -23,22 +22,26 @@ bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode);
 // ptrace.
 bool IsInSpliceCall(pid_t thread_id);
 
-// Identifies one call of read() or pread().
-struct ReadCall {
-  pid_t thread_id = 0;
-  // The I/O counters of the thread. The open file does not follow a reused `thread_id`.
-  FileDescriptor counters;
-  // Linux increments this count of the thread whenever such a call returns.
-  uint64_t completed_call_count = 0;
-  // The `count` parameter of the call.
-  uint64_t length = 0;
+// Returns true for a worker or polling thread of io_uring.
+bool IsIoWorker(pid_t thread_id);
+
+// Returns nullopt unless `descriptor` of the thread is the file `inode`.
+std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, ino_t inode);
+
+std::vector<int> ListDescriptors(pid_t thread_id, ino_t inode);
+
+enum class TransferCall {
+  // This process may not attach to the thread with ptrace.
+  kUnknown,
+  // The thread is blocked in a call like read() or like pread() on the file.
+  kAtPosition,
+  kAtOffset,
+  // The thread does not wait for the transfer in such a call.
+  kAsynchronous,
 };
 
-// Returns the call in which `thread_id` is blocked. Returns nullopt if it is in another system call
-// or still running, or if this process may not attach to it with ptrace.
-std::optional<ReadCall> FindReadCall(pid_t thread_id);
-
-// Returns true if `call` has not returned yet.
-bool IsInProgress(const ReadCall& call);
+// Classifies the call that has sent a read or write of the file `inode`. Waits about a second for
+// a running thread to block.
+TransferCall GetTransferCall(pid_t thread_id, ino_t inode);
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 // The operations of FileSystem on open files.
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,6 +14,8 @@
 
 namespace rackfs {
 namespace {
+
+constexpr Duration kLockReleaseRetryDelay = 1s;
 
 prometheus::Counter& GetByteCounter(const std::string& kind) {
   return GetCounter("rackfs_mount_bytes_total", "Bytes read or written through the mount",
@@ -60,19 +63,45 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
 
 void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
                                const FileInfo& created, fuse_file_info file) {
-  const fuse_entry_param entry = AddEntry(link, created);
-  AttachDescriptor(entry.ino, file);
-  // The kernel sends no release for an open that it has abandoned.
-  if (fuse_reply_create(request, &entry, &file) != 0) DetachDescriptor(file);
+  const fuse_ino_t inode = nodes_.AddLookup(created.file_id, link);
+  const auto send_reply = [=, this](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
+    if (!opened.ok()) {
+      ForgetLookups(inode, 1);
+      ReplyWithError(request, opened.status());
+      return;
+    }
+    AttachDescriptor(*std::move(opened), file);
+    const fuse_entry_param entry = {
+        .ino = inode,
+        .attr = sizes_.OfferAttributes(inode, created, /*is_unconditional=*/true),
+        .attr_timeout = cache_seconds_};
+    // The kernel sends no release for an open that it has abandoned.
+    if (fuse_reply_create(request, &entry, &file) != 0) DetachDescriptor(inode, file);
+  };
+  open_files_->OpenFile(created.file_id, inode, send_reply);
 }
 
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  if ((file->flags & O_TRUNC) != 0) {
-    DrainWrites(inode);
-    RETURN_IF_ERROR(WaitForResult(client_.Truncate(GetReference(inode), 0)).status());
+  if (probe_.IsProbeThread(fuse_req_ctx(request)->pid)) {
+    file->fh = kProbeHandleId;
+    file->direct_io = file->keep_cache = file->noflush = 1;
+    fuse_reply_open(request, file);
+    return absl::OkStatus();
   }
-  AttachDescriptor(inode, *file);
-  if (fuse_reply_open(request, file) != 0) DetachDescriptor(*file);
+  const uint64_t file_id = nodes_.GetFileId(inode);
+  const auto handle_result =
+      [=, this, file = *file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
+        if (!opened.ok()) {
+          ReplyWithError(request, opened.status());
+          return;
+        }
+        AttachDescriptor(*std::move(opened), file);
+        SynchronizeSize(file_id, [=, this](const absl::Status& status) {
+          if (!status.ok()) ReplyWithError(request, status);
+          if (!status.ok() || fuse_reply_open(request, &file) != 0) DetachDescriptor(inode, file);
+        });
+      };
+  open_files_->OpenFile(file_id, inode, handle_result);
   return absl::OkStatus();
 }
 
@@ -84,13 +113,22 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   if (file->lock_owner == 0 && !VerifyMapping(descriptor, fuse_req_ctx(request)->pid)) {
     return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }
-  descriptor.writes->Drain();
-  // No thread waits for the read-ahead of the page cache.
-  const pid_t thread_id = file->lock_owner == 0 ? 0 : fuse_req_ctx(request)->pid;
-  if (auto parts = descriptor.reads.ReadSequentially(offset, size, thread_id)) {
+  if (file->lock_owner != 0) {
+    RETURN_IF_ERROR(
+        descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
+  }
+  // A writer must not take the content without its failed writes for the whole.
+  const absl::Status write_status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+  if (descriptor.is_writable) RETURN_IF_ERROR(write_status);
+  const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
+  const std::optional<ContentState> state =
+      delegation ? delegation->GetCurrentState() : std::nullopt;
+  if (state && static_cast<uint64_t>(offset) >= state->size) {
+    ReplyWithData(request, {});
+  } else if (auto parts = descriptor.reads.ReadSequentially(offset, size, state)) {
     ReplyWithData(request, *std::move(parts));
   } else {
-    replies_.AddReply(request, descriptor.reads.ReadRange(offset, size),
+    replies_.AddReply(request, descriptor.reads.ReadRange(offset, size, state),
                       [request](Buffer data) { ReplyWithData(request, {std::move(data)}); });
   }
   return absl::OkStatus();
@@ -103,116 +141,149 @@ bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) const {
     ReleaseReceiverRole();
     // The mapping in /proc can belong to another descriptor.
     descriptor.is_mapped =
-        HasMappedFile(thread_id, device_, descriptor.file_id) && !IsInSpliceCall(thread_id);
+        HasMappedFile(thread_id, device_, descriptor.file->file_id) && !IsInSpliceCall(thread_id);
   }
   return descriptor.is_mapped;
 }
 
-absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t /*inode*/, const char* data,
+absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const char* data,
                                    size_t size, off_t offset, fuse_file_info* file) {
-  const Descriptor& descriptor = descriptors_.GetHandle(*file);
-  // For O_APPEND the kernel passes the size that it last saw, which another client may have
-  // changed.
-  const bool is_append = (file->flags & O_APPEND) != 0;
-  RETURN_IF_ERROR(descriptor.writes->Write(
-      descriptor.initial_failure_count, is_append ? std::nullopt : std::optional<uint64_t>(offset),
-      {data, size}));
-  if ((file->flags & O_DSYNC) != 0) {
-    RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
+  Descriptor& descriptor = descriptors_.GetHandle(*file);
+  WriteQueue& writes = descriptor.file->writes;
+  // For O_APPEND the kernel passes the size that it last saw, which another client may change.
+  std::optional<uint64_t> file_offset;
+  WriteAtOptions options;
+  if ((file->flags & O_APPEND) == 0) {
+    RETURN_IF_ERROR(
+        descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
+    file_offset = offset;
+    // The request of RWF_APPEND equals that of a write at the end of the file.
+    options.expects_no_data = has_feature_level_2_ && sizes_.MayBeEndOfFile(inode, offset);
   }
+  RETURN_IF_ERROR(
+      writes.Write(descriptor.initial_failure_count, file_offset, options, {data, size}));
+  if ((file->flags & O_DSYNC) != 0) RETURN_IF_ERROR(writes.Flush(descriptor.initial_failure_count));
   static prometheus::Counter& written_bytes = GetByteCounter("write");
   written_bytes.Increment(static_cast<double>(size));
-  fuse_reply_write(request, size);
+
+  const uint64_t file_id = descriptor.file->file_id;
+  // The kernel drops the cached pages of `inode` only, not those of the file's other names.
+  for (const uint64_t node_id : sizes_.ListOpenNodes(file_id)) {
+    if (node_id == inode) continue;
+    ReleaseReceiverRole();
+    fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0);
+  }
+  sizes_.RecordWriteReply(inode, offset + size);
+  SynchronizeSize(file_id, [request, size, locked_request](const absl::Status& /*status*/) {
+    fuse_reply_write(request, size);
+  });
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  if (descriptors_.GetHandle(*file).is_writable) return SyncFile(request, inode, 0, file);
+absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+  if (file->fh != kProbeHandleId) {
+    const Descriptor& descriptor = descriptors_.GetHandle(*file);
+    absl::Status status;
+    if (descriptor.is_writable)
+      status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+    status.Update(descriptor.file->locks.ReleaseProcessLocks(file->lock_owner));
+    RETURN_IF_ERROR(status);
+  }
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t /*inode*/, int /*is_data_only*/,
+absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is_data_only*/,
                                   fuse_file_info* file) {
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   const Descriptor& descriptor = descriptors_.GetHandle(*file);
-  RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
-  fuse_reply_err(request, 0);
+  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  SynchronizeSize(
+      descriptor.file->file_id,
+      [request, locked_request](const absl::Status& /*status*/) { fuse_reply_err(request, 0); });
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if (file->fh == kProbeHandleId) {
+    fuse_reply_err(request, 0);
+    return absl::OkStatus();
+  }
   const Descriptor& descriptor = descriptors_.GetHandle(*file);
+  // close() does not wait for this request. Releasing first orders it before the caller's next
+  // lock.
+  const auto release_locks = [shared_file = descriptor.file, handle_id = file->fh] {
+    return shared_file->locks.ReleaseDescriptorLocks(handle_id).ok();
+  };
+  const bool has_released_locks = release_locks();
   // An asynchronous write can complete after the flush of close().
-  if (descriptor.is_writable) descriptor.writes->Drain();
+  if (descriptor.is_writable) descriptor.file->writes.Drain();
   if (descriptor.is_mapped) {
     ReleaseReceiverRole();
     fuse_lowlevel_notify_inval_inode(session_, inode, /*off=*/0, /*len=*/0);
   }
-  DetachDescriptor(*file);
-  fuse_reply_err(request, 0);
+  const auto send_reply = [=, this, file = *file] {
+    DetachDescriptor(inode, file);
+    fuse_reply_err(request, 0);
+  };
+  if (has_released_locks) {
+    send_reply();
+    return absl::OkStatus();
+  }
+  tasks_.StartTask([=, this] {
+    while (tasks_.Sleep(kLockReleaseRetryDelay) && !release_locks()) {
+    }
+    send_reply();
+  });
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::PollFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file,
+                                  fuse_pollhandle* notification) {
+  if (notification != nullptr) fuse_pollhandle_destroy(notification);
+  descriptors_.GetHandle(*file).position_guard.RecordPoll(file->poll_events);
+  fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
   return absl::OkStatus();
 }
 
 // Without this operation the kernel would use its cached size. A file is reported without holes.
 absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, off_t offset,
                                         int whence, fuse_file_info* /*file*/) {
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   DrainWrites(inode);
-  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)), [=](const FileInfo& file) {
-    const auto size = static_cast<off_t>(file.size);
-    if (offset < 0 || offset >= size) {
-      fuse_reply_err(request, ENXIO);
-    } else {
-      fuse_reply_lseek(request, whence == SEEK_DATA ? offset : size);
-    }
-  });
+  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)),
+                    [request, offset, whence, locked_request](const FileInfo& file) {
+                      const auto size = static_cast<off_t>(file.size);
+                      if (offset < 0 || offset >= size) {
+                        fuse_reply_err(request, ENXIO);
+                      } else {
+                        fuse_reply_lseek(request, whence == SEEK_DATA ? offset : size);
+                      }
+                    });
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::CompleteOperations() {
   replies_.WaitUntilEmpty();
-  const MutexLock lock(mutex_);
-  absl::Status status;
-  for (const auto& [file_id, open_inode] : open_inodes_) {
-    status.Update(open_inode.writes->Flush(open_inode.writes->GetFailureCount()));
-  }
-  return status;
+  sizes_.Cancel();
+  tasks_.Stop();
+  return open_files_->CloseAll();
 }
 
 void FileSystem::DrainWrites(fuse_ino_t inode) {
-  std::shared_ptr<WriteQueue> writes;
-  {
-    const MutexLock lock(mutex_);
-    const auto open_inode = open_inodes_.find(nodes_.GetFileId(inode));
-    if (open_inode == open_inodes_.end()) return;
-    writes = open_inode->second.writes;
-  }
-  writes->Drain();
+  if (const auto file = open_files_->FindFile(nodes_.GetFileId(inode))) file->writes.Drain();
 }
 
-void FileSystem::AttachDescriptor(fuse_ino_t inode, fuse_file_info& file) {
-  std::shared_ptr<WriteQueue> writes;
-  {
-    const MutexLock lock(mutex_);
-    OpenInode& open_inode = open_inodes_[nodes_.GetFileId(inode)];
-    if (open_inode.descriptor_count++ == 0) {
-      open_inode.writes = std::make_shared<WriteQueue>(client_, GetReference(inode));
-    }
-    writes = open_inode.writes;
-  }
-  const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file) {
   file.direct_io = 1;
-  file.noflush = !is_writable;
-  descriptors_.AddHandle(
-      std::make_unique<Descriptor>(nodes_.GetFileId(inode), writes, writes->GetFailureCount(),
-                                   is_writable, client_),
-      file);
+  const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+  descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_),
+                         file);
 }
 
-void FileSystem::DetachDescriptor(const fuse_file_info& file) {
-  const std::unique_ptr<Descriptor> descriptor = descriptors_.RemoveHandle(file);
-  const MutexLock lock(mutex_);
-  if (--open_inodes_[descriptor->file_id].descriptor_count == 0)
-    open_inodes_.erase(descriptor->file_id);
+void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {
+  open_files_->CloseFile(descriptors_.RemoveHandle(file)->file->file_id, inode);
 }
 
 }  // namespace rackfs

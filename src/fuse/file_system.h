@@ -4,20 +4,20 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
-#include <unordered_map>
 
 #include "common/clock.h"
-#include "common/mutex.h"
 #include "fuse/directory_cursor.h"
 #include "fuse/handle_table.h"
 #include "fuse/node_table.h"
+#include "fuse/open_file_table.h"
+#include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
 #include "fuse/replies.h"
 #include "fuse/request_loop.h"
-#include "fuse/write_queue.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
@@ -26,23 +26,27 @@ namespace rackfs {
 // the error for the caller to reply with, or returns OK and replies to `request` itself. Frequent
 // operations reply later, from a thread of the client, which saves a thread wakeup.
 //
-// Without a `metadata_cache_timeout`, the kernel caches neither names, attributes nor data, so
-// every call sees what other clients have had acknowledged.
-//
 // Thread ownership: thread-safe; calls may block. Lifetime: `client` must outlive it.
 class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
-  FileSystem(Client& client, std::string root_path, const FileInfo& root,
+  FileSystem(Client& client, std::string root_path, const FileInfo& root, bool has_feature_level_2,
              Duration metadata_cache_timeout)
       : client_(client),
+        has_feature_level_2_(has_feature_level_2),
         cache_seconds_(ToSeconds(metadata_cache_timeout)),
         nodes_(std::move(root_path), root.file_id) {}
+  FileSystem(const FileSystem&) = delete;
+  FileSystem& operator=(const FileSystem&) = delete;
+  // The file system must be unmounted.
+  ~FileSystem() { probe_.Stop(); }
 
-  // Must precede the first operation. `device` is the st_dev of the mount.
-  void AttachSession(fuse_session* session, dev_t device) {
+  // Must precede the first operation. `device` is the st_dev of the mount at `mount_path`.
+  void AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
     session_ = session;
     device_ = device;
+    probe_.SetMountPath(std::move(mount_path));
+    open_files_->Start(session);
   }
 
   // Must precede each operation.
@@ -51,9 +55,6 @@ class FileSystem {
   // Names, in namespace_operations.cc.
   absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);
   absl::Status ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count);
-  absl::Status GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
-  absl::Status SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
-                             int field_mask, fuse_file_info* file);
   absl::Status CreateDirectory(fuse_req_t request, fuse_ino_t parent, const char* name,
                                mode_t mode);
   absl::Status CreateSymlink(fuse_req_t request, const char* target, fuse_ino_t parent,
@@ -69,6 +70,23 @@ class FileSystem {
   absl::Status ReleaseDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
   absl::Status GetCapacity(fuse_req_t request, fuse_ino_t inode);
 
+  // Attributes, in attribute_operations.cc.
+  absl::Status GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
+  absl::Status SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
+                             int field_mask, fuse_file_info* file);
+  absl::Status GetExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name,
+                                    size_t size);
+  // Returns true, once, if the sender of `request` has asked for security.capability of `inode`.
+  bool TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode);
+
+  // Locks, in lock_operations.cc.
+  absl::Status TestRecordLock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                              struct flock* range);
+  absl::Status SetRecordLock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                             struct flock* range, int may_block);
+  absl::Status SetFileLock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                           int operation);
+
   // Data, in file_operations.cc.
   absl::Status CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                           fuse_file_info* file);
@@ -83,63 +101,75 @@ class FileSystem {
   absl::Status ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
   absl::Status SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
                               fuse_file_info* file);
+  absl::Status PollFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                        fuse_pollhandle* notification);
 
   // Waits for the pending replies, and completes the writes of the descriptors that are still open
   // when the mount ends.
   absl::Status CompleteOperations();
 
  private:
+  // The handle of a descriptor of SizeProbe, which is in no table.
+  static constexpr uint64_t kProbeHandleId = 0;
+
   struct Descriptor {
-    uint64_t file_id;
-    std::shared_ptr<WriteQueue> writes;
-    uint64_t initial_failure_count;
+    std::shared_ptr<SharedFile> file;
     bool is_writable;
     Client& client;
-    ReadCursor reads{client, FileReference::FromId(file_id)};
+    uint64_t initial_failure_count = file->writes.GetFailureCount();
+    ReadCursor reads{client, FileReference::FromId(file->file_id)};
+    PositionGuard position_guard{file->file_id};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
     FifoMutex inspection_mutex{};
   };
 
-  FileReference GetReference(fuse_ino_t inode) const {
-    return FileReference::FromId(nodes_.GetFileId(inode));
-  }
+  FileReference GetReference(fuse_ino_t inode) const;
+
+  // Returns the path of `link` in its own directory, even if that has been renamed.
+  absl::StatusOr<std::string> GetPath(const NodeTable::Link& link);
 
   // Counts the lookup that a reply with the result gives to the kernel.
   fuse_entry_param AddEntry(const NodeTable::Link& link, const FileInfo& file);
+  void ForgetLookups(fuse_ino_t inode, uint64_t lookup_count);
+  absl::Status LookUpForProbe(fuse_req_t request, fuse_ino_t parent, const char* name);
 
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      fuse_file_info file);
 
+  // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
+  void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
+                       fuse_ino_t skipped_inode = 0);
+
   // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
   bool VerifyMapping(Descriptor& descriptor, pid_t thread_id) const;
+
+  void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
+               bool may_block);
 
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.
   void DrainWrites(fuse_ino_t inode);
 
-  void AttachDescriptor(fuse_ino_t inode, fuse_file_info& file);
-  void DetachDescriptor(const fuse_file_info& file);
+  void AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file);
+  void DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file);
 
   Client& client_;
+  const bool has_feature_level_2_;
   const double cache_seconds_;
   NodeTable nodes_;
+  PendingReplies replies_;
+  BackgroundTasks tasks_;
+  SizeProbe probe_;
+  KernelSizes sizes_{probe_};
+  const std::shared_ptr<OpenFileTable> open_files_ =
+      std::make_shared<OpenFileTable>(client_, has_feature_level_2_, sizes_, tasks_, replies_);
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;
-  PendingReplies replies_;
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
-
-  struct OpenInode {
-    std::shared_ptr<WriteQueue> writes;
-    size_t descriptor_count = 0;
-  };
-
-  Mutex mutex_;
-  // By file id, which all nodes of a file share.
-  std::unordered_map<uint64_t, OpenInode> open_inodes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs

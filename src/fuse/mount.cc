@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "common/constants.h"
 #include "common/status.h"
@@ -17,10 +18,14 @@
 namespace rackfs {
 namespace {
 
+FileSystem* GetFileSystem(fuse_req_t request) {
+  return static_cast<FileSystem*>(fuse_req_userdata(request));
+}
+
 // Adapts a FileSystem method to its fuse_lowlevel_ops member, from which `Parameters` are deduced.
 template <auto kOperation, typename... Parameters>
 void DispatchOperation(fuse_req_t request, Parameters... parameters) {
-  auto* file_system = static_cast<FileSystem*>(fuse_req_userdata(request));
+  FileSystem* file_system = GetFileSystem(request);
   file_system->WaitForCapacity();
   const absl::Status status = (file_system->*kOperation)(request, parameters...);
   if (!status.ok()) ReplyWithError(request, status);
@@ -29,8 +34,16 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
 // After ENOSYS or EOPNOTSUPP the kernel would copy from its page cache, which can be stale. EINVAL
 // selects the caller's read().
 template <typename... Parameters>
-void RefuseCopy(fuse_req_t request, Parameters... /*parameters*/) {
+void RefuseCopy(fuse_req_t request, fuse_ino_t /*source*/, off_t /*offset*/,
+                fuse_file_info* /*file*/, fuse_ino_t destination, Parameters... /*parameters*/) {
+  GetFileSystem(request)->TakeCapabilityQuery(request, destination);
   ReplyWithError(request, absl::InvalidArgumentError("copy_file_range is not supported"));
+}
+
+template <typename... Parameters>
+void RefuseAllocation(fuse_req_t request, fuse_ino_t inode, Parameters... /*parameters*/) {
+  GetFileSystem(request)->TakeCapabilityQuery(request, inode);
+  fuse_reply_err(request, ENOSYS);
 }
 
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
@@ -39,6 +52,8 @@ void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
   // because mmap() uses the page cache despite direct I/O, and FUSE_CAP_ASYNC_DIO, without which
   // io_uring fills the rest of a short read by reading the same offset again.
   connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // With this capability the kernel would set the size without the lock of the inode.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
 }
 
 constexpr fuse_lowlevel_ops kOperations = {
@@ -63,7 +78,13 @@ constexpr fuse_lowlevel_ops kOperations = {
     .readdir = DispatchOperation<&FileSystem::ReadDirectory>,
     .releasedir = DispatchOperation<&FileSystem::ReleaseDirectory>,
     .statfs = DispatchOperation<&FileSystem::GetCapacity>,
+    .getxattr = DispatchOperation<&FileSystem::GetExtendedAttribute>,
     .create = DispatchOperation<&FileSystem::CreateFile>,
+    .getlk = DispatchOperation<&FileSystem::TestRecordLock>,
+    .setlk = DispatchOperation<&FileSystem::SetRecordLock>,
+    .poll = DispatchOperation<&FileSystem::PollFile>,
+    .flock = DispatchOperation<&FileSystem::SetFileLock>,
+    .fallocate = RefuseAllocation,
     .copy_file_range = RefuseCopy,
     .lseek = DispatchOperation<&FileSystem::SeekDataOrHole>,
 };
@@ -85,7 +106,7 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
   if (statx(AT_FDCWD, mount_path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &root) != 0) {
     return absl::ErrnoToStatus(errno, "statx " + options.mount_point);
   }
-  file_system.AttachSession(session, makedev(root.stx_dev_major, root.stx_dev_minor));
+  file_system.AttachSession(session, mount_path, makedev(root.stx_dev_major, root.stx_dev_minor));
   if (options.on_mounted) options.on_mounted();
 
   absl::Status status = ServeRequests(session);
@@ -104,7 +125,17 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   if (!root.is_directory) {
     return absl::FailedPreconditionError(absl::StrFormat("not a directory: %s", options.root_path));
   }
-  FileSystem file_system(client, options.root_path, root, options.metadata_cache_timeout);
+  const absl::Status relative_status =
+      client.GetFileInfo(MakeRelativePath(root.file_id, "")).Get().status();
+  if (absl::IsInvalidArgument(relative_status)) {
+    spdlog::warn(
+        "the cluster is at feature level 1, so this mount has no locks and no read delegations; "
+        "raise the level and mount again");
+  } else {
+    RETURN_IF_ERROR(relative_status);
+  }
+  FileSystem file_system(client, options.root_path, root, relative_status.ok(),
+                         options.metadata_cache_timeout);
 
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };

@@ -1,8 +1,7 @@
-// The operations of FileSystem on names, attributes and directories.
+// The operations of FileSystem on names and directories.
 #include <cstdio>
-#include <functional>
 
-#include <absl/time/clock.h>
+#include <absl/strings/numbers.h>
 
 #include "common/constants.h"
 #include "common/status.h"
@@ -17,38 +16,40 @@ constexpr uint64_t kCapacityUnitBytes = 4096;
 // "." and ".." precede the listed entries.
 constexpr off_t kDotEntryCount = 2;
 
-FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
-  FileUpdate update;
-  if ((field_mask & FUSE_SET_ATTR_MODE) != 0)
-    SetModeAttribute(values.st_mode, update.set_attributes);
-  if ((field_mask & FUSE_SET_ATTR_UID) != 0) SetUserAttribute(values.st_uid, update.set_attributes);
-  if ((field_mask & FUSE_SET_ATTR_GID) != 0)
-    SetGroupAttribute(values.st_gid, update.set_attributes);
-  if ((field_mask & FUSE_SET_ATTR_MTIME_NOW) != 0) {
-    update.modification_time_unix_ns = absl::GetCurrentTimeNanos();
-  } else if ((field_mask & FUSE_SET_ATTR_MTIME) != 0) {
-    update.modification_time_unix_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));
-  }
-  return update;
-}
-
-void ReplyWithAttributes(fuse_req_t request, double cache_seconds, const FileInfo& file) {
-  const struct stat attributes = ConvertToStat(file);
-  fuse_reply_attr(request, &attributes, cache_seconds);
-}
+// A cached name is resolved without the lock of the root directory.
+constexpr double kProbeDirectoryCacheSeconds = 1e9;
 
 }  // namespace
 
+FileReference FileSystem::GetReference(fuse_ino_t inode) const {
+  const uint64_t file_id = nodes_.GetFileId(inode);
+  const std::shared_ptr<SharedFile> file = open_files_->FindFile(file_id);
+  return file ? file->writes.GetReference() : FileReference::FromId(file_id);
+}
+
+absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
+  const uint64_t directory_id = nodes_.GetFileId(link.first);
+  if (has_feature_level_2_) return MakeRelativePath(directory_id, link.second);
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link.first));
+  ASSIGN_OR_RETURN(const FileInfo directory, WaitForResult(client_.GetFileInfo(path)));
+  if (directory.file_id == directory_id) return nodes_.GetPath(link);
+  return WithReason(absl::AbortedError("the directory has been replaced: " + path),
+                    ErrorReason::kFileChanged);
+}
+
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
-  return {.ino = nodes_.AddLookup(file.file_id, link),
-          .attr = ConvertToStat(file),
+  const uint64_t node_id = nodes_.AddLookup(file.file_id, link);
+  return {.ino = node_id,
+          .attr = sizes_.OfferAttributes(node_id, file, /*is_unconditional=*/false),
           .attr_timeout = cache_seconds_,
           .entry_timeout = file.is_directory ? cache_seconds_ : 0};
 }
 
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  if (probe_.IsProbeThread(fuse_req_ctx(request)->pid))
+    return LookUpForProbe(request, parent, name);
   const NodeTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
+  ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   replies_.AddReply(request, client_.GetFileInfo(path), [=, this](const FileInfo& file) {
     const fuse_entry_param entry = AddEntry(link, file);
     fuse_reply_entry(request, &entry);
@@ -56,45 +57,34 @@ absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const
   return absl::OkStatus();
 }
 
+absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  fuse_entry_param entry = {};
+  if (parent == NodeTable::kRootNodeId) {
+    entry = {.ino = NodeTable::kProbeNodeId, .entry_timeout = kProbeDirectoryCacheSeconds};
+    entry.attr = ConvertToStat({.file_id = nodes_.GetFileId(entry.ino), .is_directory = true});
+  } else if (absl::SimpleAtoi(name, &entry.ino) && nodes_.AddLookup(entry.ino)) {
+    entry.attr = sizes_.RepeatAttributes(entry.ino);
+  } else {
+    return absl::NotFoundError("the kernel has forgotten the node");
+  }
+  fuse_reply_entry(request, &entry);
+  return absl::OkStatus();
+}
+
 absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
-  nodes_.ForgetLookups(inode, lookup_count);
+  ForgetLookups(inode, lookup_count);
   fuse_reply_none(request);
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode,
-                                       fuse_file_info* /*file*/) {
-  DrainWrites(inode);
-  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)),
-                    std::bind_front(ReplyWithAttributes, request, cache_seconds_));
-  return absl::OkStatus();
-}
-
-absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
-                                       int field_mask, fuse_file_info* file) {
-  DrainWrites(inode);
-  if ((field_mask & FUSE_SET_ATTR_SIZE) != 0) {
-    // After a failed asynchronous write the kernel truncates the file to its cached size, which
-    // would discard the appends of other clients. Its request is identical to that of ftruncate().
-    if (file != nullptr) {
-      const Descriptor& descriptor = descriptors_.GetHandle(*file);
-      RETURN_IF_ERROR(descriptor.writes->Flush(descriptor.initial_failure_count));
-    }
-    RETURN_IF_ERROR(WaitForResult(client_.Truncate(GetReference(inode), values->st_size)).status());
-  }
-  FileUpdate update = BuildUpdate(*values, field_mask);
-  if (update.set_attributes.empty() && !update.modification_time_unix_ns) {
-    return GetAttributes(request, inode, file);
-  }
-  replies_.AddReply(request, client_.UpdateFile(GetReference(inode), std::move(update)),
-                    std::bind_front(ReplyWithAttributes, request, cache_seconds_));
-  return absl::OkStatus();
+void FileSystem::ForgetLookups(fuse_ino_t inode, uint64_t lookup_count) {
+  if (nodes_.ForgetLookups(inode, lookup_count)) sizes_.ForgetNode(inode);
 }
 
 absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, const char* name,
                                          mode_t mode) {
   const NodeTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
+  ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   ASSIGN_OR_RETURN(FileInfo directory, WaitForResult(client_.CreateDirectory(path)));
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
     FileUpdate update;
@@ -110,7 +100,7 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
 absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, fuse_ino_t parent,
                                        const char* name) {
   const NodeTable::Link link(parent, name);
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
+  ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   ASSIGN_OR_RETURN(const FileInfo file,
                    WaitForResult(client_.WriteFile(
                        {.path = path, .attributes = {{kSymlinkAttribute, target}}}, {})));
@@ -137,7 +127,7 @@ absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, 
 
 absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link));
+  ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   RETURN_IF_ERROR(WaitForResult(client_.Remove(path, {.expected_kind = kind})));
   nodes_.RemoveLink(link);
   fuse_reply_err(request, 0);
@@ -151,8 +141,8 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   }
   const NodeTable::Link source(parent, name);
   const NodeTable::Link destination(new_parent, new_name);
-  ASSIGN_OR_RETURN(const std::string source_path, nodes_.GetPath(source));
-  ASSIGN_OR_RETURN(const std::string destination_path, nodes_.GetPath(destination));
+  ASSIGN_OR_RETURN(const std::string source_path, GetPath(source));
+  ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
   RETURN_IF_ERROR(
       WaitForResult(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
   nodes_.MoveLink(source, destination);
@@ -172,7 +162,7 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
                                        off_t offset, fuse_file_info* file) {
   DirectoryCursor& cursor = directories_.GetHandle(*file);
   if (offset == 0) cursor.Rewind();
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(inode));
+  ASSIGN_OR_RETURN(const std::string path, GetPath({inode, ""}));
   std::vector<char> reply(size);
   size_t reply_size = 0;
   for (;; ++offset) {

@@ -6,7 +6,9 @@
 namespace rackfs {
 
 NodeTable::NodeTable(std::string root_path, uint64_t root_file_id)
-    : root_path_(std::move(root_path)), nodes_({{kRootNodeId, {.file_id = root_file_id}}}) {}
+    : root_path_(std::move(root_path)),
+      nodes_(
+          {{kRootNodeId, {.file_id = root_file_id}}, {kProbeNodeId, {.file_id = ~uint64_t{0}}}}) {}
 
 uint64_t NodeTable::GetFileId(uint64_t node_id) const {
   const MutexLock lock(mutex_);
@@ -45,14 +47,23 @@ uint64_t NodeTable::AddLookup(uint64_t file_id, const Link& link) {
   return node_id;
 }
 
-void NodeTable::ForgetLookups(uint64_t node_id, uint64_t lookup_count) {
+bool NodeTable::AddLookup(uint64_t node_id) {
   const MutexLock lock(mutex_);
   const auto node = nodes_.find(node_id);
-  if (node == nodes_.end() || node_id == kRootNodeId) return;
+  if (node == nodes_.end()) return false;
+  ++node->second.lookup_count;
+  return true;
+}
+
+bool NodeTable::ForgetLookups(uint64_t node_id, uint64_t lookup_count) {
+  const MutexLock lock(mutex_);
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end() || node_id == kRootNodeId || node_id == kProbeNodeId) return false;
   node->second.lookup_count -= lookup_count;
-  if (node->second.lookup_count != 0) return;
+  if (node->second.lookup_count != 0) return false;
   node_ids_.erase(node->second.link);
   nodes_.erase(node);
+  return true;
 }
 
 void NodeTable::RemoveLink(const Link& link) {

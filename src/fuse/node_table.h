@@ -12,8 +12,8 @@
 
 namespace rackfs {
 
-// Maps the node ids that the kernel holds to file ids, and to the paths by which the cluster names
-// directories.
+// Maps the node ids that the kernel holds to file ids, and to the paths by which a cluster at
+// feature level 1 names directories.
 //
 // A node is a file under one name, so a file that another client renames becomes a new node. The
 // kernel looks up the two names of a rename separately. If a remote rename in between made both the
@@ -26,6 +26,8 @@ class NodeTable {
   using Link = std::pair<uint64_t, std::string>;
 
   static constexpr uint64_t kRootNodeId = 1;
+  // The directory kProbeDirectoryName. No file of the cluster has its file id.
+  static constexpr uint64_t kProbeNodeId = 2;
 
   NodeTable(std::string root_path, uint64_t root_file_id);
 
@@ -38,7 +40,10 @@ class NodeTable {
 
   // Records that a lookup found `file_id` at `link`, and returns its node id.
   uint64_t AddLookup(uint64_t file_id, const Link& link);
-  void ForgetLookups(uint64_t node_id, uint64_t lookup_count);
+  // Counts a lookup by node id. Returns false if the node has been forgotten.
+  bool AddLookup(uint64_t node_id);
+  // Returns true if the node has been removed.
+  bool ForgetLookups(uint64_t node_id, uint64_t lookup_count);
 
   // These ignore links that are not in the table.
   void RemoveLink(const Link& link);
@@ -61,7 +66,7 @@ class NodeTable {
   mutable Mutex mutex_;
   std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);
   std::map<Link, uint64_t> node_ids_ ABSL_GUARDED_BY(mutex_);
-  uint64_t last_node_id_ ABSL_GUARDED_BY(mutex_) = kRootNodeId;
+  uint64_t last_node_id_ ABSL_GUARDED_BY(mutex_) = kProbeNodeId;
 };
 
 }  // namespace rackfs

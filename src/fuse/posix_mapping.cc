@@ -16,7 +16,7 @@ namespace {
 constexpr const char* kUserAttribute = "posix.uid";
 constexpr const char* kGroupAttribute = "posix.gid";
 
-// Programs size their reads and writes by this value, and each read costs a master round trip.
+// Programs size their reads and writes by this value, and each is a FUSE request.
 constexpr blksize_t kPreferredIoBytes = 1 << 20;
 
 uint32_t ParseAttribute(const FileInfo& file, const char* key, uint32_t default_value) {
@@ -45,6 +45,8 @@ int ConvertToErrno(const absl::Status& status) {
       return ENOSPC;
     case ErrorReason::kNameTooLong:
       return ENAMETOOLONG;
+    case ErrorReason::kFileChanged:
+      return ESTALE;
     default:
       break;
   }
@@ -74,7 +76,7 @@ struct stat ConvertToStat(const FileInfo& file) {
   struct stat result = {};
   result.st_ino = file.file_id;
   // One link tells `find` that the link count says nothing about subdirectories.
-  result.st_nlink = 1;
+  result.st_nlink = file.is_deleted ? 0 : 1;
   result.st_uid = ParseAttribute(file, kUserAttribute, kUserId);
   result.st_gid = ParseAttribute(file, kGroupAttribute, kGroupId);
   result.st_mode = FindModeAttribute(file).value_or(file.is_directory ? kDefaultDirectoryMode
@@ -93,7 +95,9 @@ struct stat ConvertToStat(const FileInfo& file) {
   result.st_blocks = (result.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
   result.st_mtim = absl::ToTimespec(absl::FromUnixNanos(file.modification_time_unix_ns));
   result.st_atim = result.st_mtim;
-  result.st_ctim = result.st_mtim;
+  result.st_ctim = file.change_time_unix_ns == 0
+                       ? result.st_mtim
+                       : absl::ToTimespec(absl::FromUnixNanos(file.change_time_unix_ns));
   return result;
 }
 

@@ -14,6 +14,10 @@
 
 namespace rackfs {
 
+inline ContentState GetContentState(const FileInfo& file) {
+  return {file.version, file.rewrite_version, file.size};
+}
+
 // Returns zero for OK.
 int ConvertToErrno(const absl::Status& status);
 

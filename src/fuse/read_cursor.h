@@ -5,16 +5,14 @@
 #include <optional>
 #include <vector>
 
-#include "fuse/caller_inspection.h"
 #include "fuse/request_loop.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
 
-// The reads of one descriptor. Sequential reads are served from a stream with read-ahead, after the
-// masters have confirmed that the bytes of the file are unchanged. The kernel splits a large read()
-// into requests, of which only the first waits for a round trip: a read must see only the writes
-// that preceded it.
+// The reads of one descriptor. Sequential reads are served from a stream with read-ahead. Each read
+// has the `state` of a valid delegation, or otherwise asks the masters whether the file has
+// changed.
 //
 // Thread ownership: thread-safe. Lifetime: `client` must outlive it.
 class ReadCursor {
@@ -23,19 +21,17 @@ class ReadCursor {
 
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
-  // `thread_id` is the thread that sent the request, or zero.
   std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length,
-                                                      pid_t thread_id);
+                                                      std::optional<ContentState> state);
 
-  Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length);
+  Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length,
+                                           std::optional<ContentState> state);
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
   std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length,
-                                                    pid_t thread_id)
+                                                    std::optional<ContentState> state)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns true if `stream_` is current for `confirmed_call_`. After false, reset that call.
-  bool CompleteCallConfirmation() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns fewer than `length` bytes only at the end of the stream, and nullopt after an error.
   std::optional<std::vector<Buffer>> TakeBytes(uint64_t length)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -51,12 +47,8 @@ class ReadCursor {
   // The bytes at next_offset_ that the stream has already returned, and its calls that follow them.
   Buffer remainder_ ABSL_GUARDED_BY(mutex_);
   std::deque<Future<absl::StatusOr<Buffer>>> next_blocks_ ABSL_GUARDED_BY(mutex_);
-  // A call that began before the latest confirmation of `stream_`, and that confirmation until the
-  // next request of the call takes it.
-  std::optional<ReadCall> confirmed_call_ ABSL_GUARDED_BY(mutex_);
-  std::optional<Future<absl::StatusOr<FileInfo>>> call_confirmation_ ABSL_GUARDED_BY(mutex_);
 
-  // From the third range on, a FileReader overlaps the validation with the transfer.
+  // From the second range on, a FileReader keeps the extents.
   uint64_t range_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<FileReader> reader_ ABSL_GUARDED_BY(mutex_);
 };

@@ -4,6 +4,7 @@
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "fuse/posix_mapping.h"
 
 namespace rackfs {
 namespace {
@@ -15,13 +16,23 @@ constexpr size_t kMaxBufferedWriteCount = 4096;
 
 }  // namespace
 
+FileReference WriteQueue::GetReference() const {
+  FileReference reference = file_;
+  reference.lock_session_id = lock_session_id_;
+  return reference;
+}
+
 absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> offset,
-                               std::string_view bytes) {
+                               WriteAtOptions options, std::string_view bytes) {
   const BlockingLock lock(mutex_);
-  if (offset != next_offset_) DrainLocked();
+  if (offset != next_offset_ || options.expects_no_data != run_options_.expects_no_data)
+    DrainLocked();
   RETURN_IF_ERROR(GetFailureSince(failure_count));
+  has_run_ = has_recent_write_ = true;
+  run_options_ = options;
+  sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
   if (offset) {
-    if (!writer_) writer_ = client_.OpenWriterAt(file_, *offset);
+    if (!writer_) writer_ = client_.OpenWriterAt(GetReference(), *offset, options);
     next_offset_ = *offset + bytes.size();
   }
   buffered_writes_.push_back(Buffer::CopyFrom(bytes));
@@ -44,6 +55,15 @@ void WriteQueue::Drain() {
   DrainLocked();
 }
 
+void WriteQueue::WriteBack() {
+  const BlockingLock lock(mutex_);
+  if (std::exchange(has_recent_write_, false)) {
+    SubmitBuffer();
+  } else {
+    DrainLocked();
+  }
+}
+
 void WriteQueue::DrainLocked() {
   SubmitBuffer();
   // Close() also returns the error of `pending_write_`.
@@ -55,6 +75,12 @@ void WriteQueue::EndRun() {
   writer_.reset();
   pending_write_.reset();
   next_offset_.reset();
+  if (!std::exchange(has_run_, false)) return;
+  sizes_.CompleteWrites(
+      file_.file_id,
+      delegation_ != nullptr
+          ? delegation_->GetLatestState()
+          : GetContentState(WaitForResult(client_.GetFileInfo(file_)).value_or(FileInfo())));
 }
 
 void WriteQueue::SubmitBuffer() {
@@ -63,7 +89,9 @@ void WriteQueue::SubmitBuffer() {
   buffered_writes_.clear();
   buffered_bytes_ = 0;
   if (!writer_) {
-    RecordResult(WaitForResult(client_.AppendRecord(file_, std::move(data))).status());
+    sizes_.RecordSubmission(file_.file_id);
+    RecordResult(WaitForResult(client_.AppendRecord(GetReference(), std::move(data))).status());
+    EndRun();
   } else if (auto previous_write = std::exchange(pending_write_, writer_->Write(std::move(data)))) {
     RecordResult(WaitForResult(*std::move(previous_write)));
   }

@@ -11,13 +11,15 @@ class LockTableTest : public StateFixture {
     AddClient("second", {.key_id = kInitialAdministratorKeyId});
   }
 
-  absl::StatusOr<proto::MutationResponse> SetLock(const std::string& mode, int first_byte, int last_byte, const std::string& fields = "") {
+  absl::StatusOr<proto::MutationResponse> SetLock(const std::string& mode, int first_byte,
+                                                  int last_byte, const std::string& fields = "") {
     return Mutate(StrFormat(
-        "set_lock {file {file_id: %d} lock {mode: MODE_%s first_byte: %d last_byte: %d %s}}", file_id_,
-        mode, first_byte, last_byte, fields));
+        "set_lock {file {file_id: %d} lock {mode: MODE_%s first_byte: %d last_byte: %d %s}}",
+        file_id_, mode, first_byte, last_byte, fields));
   }
 
-  bool TryLock(const std::string& mode, int first_byte, int last_byte, const std::string& fields = "") {
+  bool TryLock(const std::string& mode, int first_byte, int last_byte,
+               const std::string& fields = "") {
     return !SetLock(mode, first_byte, last_byte, fields).value().has_conflicting_lock();
   }
 

@@ -12,6 +12,7 @@ from botocore.exceptions import ClientError
 from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import GIB, CommandLine, LocalCluster
 from loop_file_system import LoopFileSystem
+from mounts import run_mount
 from s3_gateway import Gateway
 
 CRASH_PATTERN = re.compile(
@@ -160,3 +161,15 @@ def add_team(shared_cluster, tmp_path):
         return name, CommandLine(tmp_path / name)
 
     return create_team
+
+
+@pytest.fixture
+def mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory) as mount_point:
+        yield mount_point
+
+
+@pytest.fixture
+def other_mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as mount_point:
+        yield mount_point

@@ -1,4 +1,4 @@
-"""Single reads and writes through io_uring, with the library that rackfs itself links."""
+"""Single reads and writes through io_uring."""
 
 import ctypes
 import os
@@ -8,6 +8,9 @@ import pytest
 
 READ_OPCODE = 22
 WRITE_OPCODE = 23
+CURRENT_POSITION = 2**64 - 1
+# IOSQE_ASYNC: a worker thread executes the request.
+WORKER_FLAG = 16
 # At least sizeof(struct io_uring).
 RING_BYTES = 1024
 # opcode, flags, ioprio, fd, off, addr and len of struct io_uring_sqe, which has 64 bytes.
@@ -16,7 +19,7 @@ SUBMISSION_FORMAT = "BBHiQQI36x"
 RESULT_OFFSET = 8
 
 
-def run_request(opcode, descriptor, buffer, offset):
+def run_request(opcode, descriptor, buffer, offset, flags=0):
     """Returns the number of transferred bytes, or raises OSError."""
     library = ctypes.CDLL("liburing.so.2")
     library.io_uring_get_sqe.restype = ctypes.c_void_p
@@ -24,7 +27,7 @@ def run_request(opcode, descriptor, buffer, offset):
     if library.io_uring_queue_init(1, ring, 0) != 0:
         pytest.skip("needs io_uring")
     try:
-        submission = struct.pack(SUBMISSION_FORMAT, opcode, 0, 0, descriptor, offset,
+        submission = struct.pack(SUBMISSION_FORMAT, opcode, flags, 0, descriptor, offset,
                                  ctypes.addressof(buffer), len(buffer))
         ctypes.memmove(library.io_uring_get_sqe(ring), submission, len(submission))
         assert library.io_uring_submit(ring) == 1
@@ -38,12 +41,12 @@ def run_request(opcode, descriptor, buffer, offset):
     return result
 
 
-def read_range(descriptor, length, offset):
+def read_range(descriptor, length, offset, flags=0):
     buffer = ctypes.create_string_buffer(length)
-    byte_count = run_request(READ_OPCODE, descriptor, buffer, offset)
+    byte_count = run_request(READ_OPCODE, descriptor, buffer, offset, flags)
     return buffer[:byte_count]
 
 
-def write_range(descriptor, content, offset):
+def write_range(descriptor, content, offset, flags=0):
     buffer = ctypes.create_string_buffer(content, len(content))
-    return run_request(WRITE_OPCODE, descriptor, buffer, offset)
+    return run_request(WRITE_OPCODE, descriptor, buffer, offset, flags)

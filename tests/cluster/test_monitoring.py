@@ -15,7 +15,7 @@ import pytest
 from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
 from monitoring import ALERT_RULES, get_metrics, send_request
 from s3_gateway import Gateway
-from test_mount import run_mount
+from mounts import run_mount
 
 SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
 

@@ -9,7 +9,6 @@ import mmap
 import os
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,55 +17,7 @@ import pytest
 
 import io_uring
 from local_cluster import KIB, MIB, generate_bytes, wait_until
-
-pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK),
-                                reason="needs access to /dev/fuse")
-
-
-@contextlib.contextmanager
-def run_mount(cluster, mount_point, *options):
-    mount_point.mkdir()
-    with cluster.start_command("mount", mount_point, *options) as process:
-        try:
-            wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None)
-            assert process.poll() is None
-            yield mount_point
-        finally:
-            process.terminate()
-            if process.wait() != 0:
-                subprocess.run(["fusermount3", "-uz", mount_point], check=False)
-    assert process.returncode == 0
-
-
-@pytest.fixture
-def mount(shared_cluster, directory, tmp_path):
-    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory) as mount_point:
-        yield mount_point
-
-
-@pytest.fixture
-def other_mount(shared_cluster, directory, tmp_path):
-    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as mount_point:
-        yield mount_point
-
-
-@contextlib.contextmanager
-def open_descriptor(path, flags):
-    descriptor = os.open(path, flags)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-def run_program(*arguments, **options):
-    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, **options).stdout
-
-
-def get_errno(function, *arguments):
-    with pytest.raises(OSError) as error:
-        function(*arguments)
-    return error.value.errno
+from mounts import get_errno, open_descriptor, run_mount, run_program
 
 
 def test_writes_at_offsets_and_truncation_match_a_local_file(mount, tmp_path):

@@ -18,7 +18,8 @@ class DelegationTest : public ClientCoreTest {
       confirmed_size_ = delegation_->GetLatestState().size;
       delegation_->ConfirmVersion(delegation_->GetLatestState().version);
     };
-    delegation_ = holder_.RunTask(holder_.core->AcquireDelegation(file_.file_id, on_recall)).value();
+    delegation_ =
+        holder_.RunTask(holder_.core->AcquireDelegation(file_.file_id, on_recall)).value();
   }
 
   Duration TimeAppend(const FileReference& file) {

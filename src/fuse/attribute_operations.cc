@@ -1,0 +1,134 @@
+// The operations of FileSystem on attributes.
+#include <cerrno>
+#include <string_view>
+
+#include <absl/time/clock.h>
+
+#include "common/status.h"
+#include "fuse/file_system.h"
+
+namespace rackfs {
+namespace {
+
+FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
+  FileUpdate update;
+  if ((field_mask & FUSE_SET_ATTR_MODE) != 0)
+    SetModeAttribute(values.st_mode, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_UID) != 0) SetUserAttribute(values.st_uid, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_GID) != 0)
+    SetGroupAttribute(values.st_gid, update.set_attributes);
+  if ((field_mask & FUSE_SET_ATTR_MTIME_NOW) != 0) {
+    update.modification_time_unix_ns = absl::GetCurrentTimeNanos();
+  } else if ((field_mask & FUSE_SET_ATTR_MTIME) != 0) {
+    update.modification_time_unix_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));
+  }
+  return update;
+}
+
+}  // namespace
+
+absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if (file != nullptr && file->fh == kProbeHandleId) {
+    const struct stat attributes = sizes_.RepeatAttributes(inode);
+    fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+    return absl::OkStatus();
+  }
+  // Only lseek() passes a handle. It returns the size of the inode even if the reply is discarded.
+  const bool is_seek = file != nullptr;
+  const auto locked_request = is_seek ? sizes_.BeginLockedRequest(inode) : nullptr;
+  DrainWrites(inode);
+  const auto handle_result = [=, this](const FileInfo& info) {
+    // A read must not end before the size that stat() has returned.
+    if (const auto open_file = open_files_->FindFile(info.file_id);
+        open_file && open_file->delegation) {
+      open_file->delegation->ObserveState(GetContentState(info));
+    }
+    const auto send_reply = [this, request, inode, info,
+                             locked_request](const absl::Status& status) {
+      if (!status.ok()) {
+        ReplyWithError(request, status);
+        return;
+      }
+      const struct stat attributes =
+          sizes_.OfferAttributes(inode, info, /*is_unconditional=*/false);
+      fuse_reply_attr(request, &attributes, cache_seconds_);
+    };
+    if (is_seek) {
+      sizes_.ObserveState(info.file_id, GetContentState(info));
+      SynchronizeSize(info.file_id, send_reply);
+    } else {
+      send_reply(absl::OkStatus());
+    }
+  };
+  replies_.AddReply(request, client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode))),
+                    handle_result);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
+                                       int field_mask, fuse_file_info* file) {
+  const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
+  KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
+  const bool has_capability_query = TakeCapabilityQuery(request, inode);
+  DrainWrites(inode);
+  if (is_truncation && file != nullptr) {
+    // After a failed asynchronous write the kernel truncates the file to its cached size, which
+    // would discard the appends of other clients. Only ftruncate() asks for security.capability.
+    if (!has_capability_query) return absl::PermissionDeniedError("truncation by the kernel");
+    const Descriptor& descriptor = descriptors_.GetHandle(*file);
+    RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  }
+  const FileReference reference = GetReference(inode);
+  FileInfo info;
+  if (is_truncation) {
+    ASSIGN_OR_RETURN(info, WaitForResult(client_.Truncate(reference, values->st_size)));
+  }
+  FileUpdate update = BuildUpdate(*values, field_mask);
+  if (!update.set_attributes.empty() || update.modification_time_unix_ns) {
+    ASSIGN_OR_RETURN(info, WaitForResult(client_.UpdateFile(reference, std::move(update))));
+  } else if (!is_truncation) {
+    ASSIGN_OR_RETURN(info, WaitForResult(client_.GetFileInfo(reference)));
+  }
+  // A recall after this point must wait until the kernel has applied the reply.
+  locked_request.reset();
+  const struct stat attributes = sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true);
+  // The file has further nodes if it has been opened under several names.
+  const auto send_reply = [=, this](const absl::Status& /*status*/) {
+    fuse_reply_attr(request, &attributes, cache_seconds_);
+  };
+  SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::GetExtendedAttribute(fuse_req_t request, fuse_ino_t inode,
+                                              const char* name, size_t size) {
+  const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
+  if (file && size == 0 && std::string_view(name) == "security.capability") {
+    const MutexLock lock(file->mutex);
+    file->capability_query_thread_ids.insert(fuse_req_ctx(request)->pid);
+  }
+  // After ENOSYS the kernel would stop sending this request.
+  fuse_reply_err(request, EOPNOTSUPP);
+  return absl::OkStatus();
+}
+
+bool FileSystem::TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode) {
+  const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
+  if (!file) return false;
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const MutexLock lock(file->mutex);
+  return file->capability_query_thread_ids.erase(thread_id) != 0;
+}
+
+void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
+                                 fuse_ino_t skipped_inode) {
+  if (sizes_.IsSynchronized(file_id, skipped_inode)) {
+    send_reply(absl::OkStatus());
+    return;
+  }
+  tasks_.StartTask([=, this, send_reply = std::move(send_reply)] {
+    send_reply(sizes_.Synchronize(file_id, skipped_inode));
+  });
+}
+
+}  // namespace rackfs

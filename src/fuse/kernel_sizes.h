@@ -1,0 +1,119 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "fuse/size_probe.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+// Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
+// it without a request. The current size includes the unacknowledged writes of this mount.
+//
+// The kernel applies a reply at an unknown time, or discards it. So each node has a range of
+// possible sizes, which every reply widens and which a probe narrows to one value.
+//
+// Thread ownership: thread-safe; only Synchronize() blocks. Lifetime: must outlive the probes.
+class KernelSizes {
+ public:
+  // Kept until the reply to a request for which the kernel holds the lock of the inode.
+  using LockedRequest = std::shared_ptr<void>;
+
+  explicit KernelSizes(SizeProbe& probe) : probe_(probe) {}
+
+  void AddDescriptor(uint64_t file_id, uint64_t node_id);
+  void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
+  void ForgetNode(uint64_t node_id);
+  std::vector<uint64_t> ListOpenNodes(uint64_t file_id);
+
+  // Ignores a file that is not open, and a state that is older than a known one.
+  void ObserveState(uint64_t file_id, const ContentState& state);
+
+  // Observes `file`, and returns the attributes for a reply about `node_id`. The kernel never
+  // discards a reply with `is_unconditional`, which are those to CREATE and SETATTR.
+  struct stat OfferAttributes(uint64_t node_id, const FileInfo& file, bool is_unconditional);
+  // Returns the attributes of the last reply with the current size, for the reply to a probe.
+  struct stat RepeatAttributes(uint64_t node_id);
+
+  // The kernel discards all sizes while it waits for a truncation.
+  LockedRequest BeginLockedRequest(uint64_t node_id, bool is_truncation = false);
+
+  // Returns true if the kernel may have taken `offset` from the size, as it does for RWF_APPEND.
+  bool MayBeEndOfFile(uint64_t node_id, uint64_t offset);
+  // Precedes the successful reply to a write that ends at `end_offset`.
+  void RecordWriteReply(uint64_t node_id, uint64_t end_offset);
+
+  // The progress of the WriteQueue. An append has no `offset`.
+  void AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset, uint64_t length);
+  void RecordSubmission(uint64_t file_id);
+  void CompleteWrites(uint64_t file_id, const ContentState& state);
+
+  bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
+  // Waits until each open node of the file has had a size that was current after the call began.
+  absl::Status Synchronize(uint64_t file_id, uint64_t skipped_node_id = 0);
+
+  // Makes Synchronize() fail from now on.
+  void Cancel();
+
+ private:
+  struct Node {
+    struct stat attributes = {};
+    uint64_t min_size = std::numeric_limits<uint64_t>::max();
+    uint64_t max_size = 0;
+    size_t locked_request_count = 0;
+    size_t truncation_count = 0;
+    bool has_locking_probe = false;
+    bool has_lockless_probe = false;
+    // The values of `sequence_` at the start of the last probe that found the current size, and of
+    // the last one that failed.
+    uint64_t verified_sequence = 0;
+    uint64_t failure_sequence = 0;
+  };
+
+  struct File {
+    uint64_t GetSize() const;
+    // Returns false, without a change, unless `observed` is newer than `state`.
+    bool Observe(const ContentState& observed);
+
+    ContentState state;
+    // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
+    uint64_t pending_end = 0;
+    uint64_t unsubmitted_append_bytes = 0;
+    // The value of `sequence_` at the last change of GetSize().
+    uint64_t change_sequence = 0;
+    std::map<uint64_t, size_t> descriptor_counts_by_node;
+  };
+
+  // Ignores a file that is not open.
+  void UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> change)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void OfferCurrentSize(Node& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasSize(uint64_t node_id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartLockingProbes(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inode)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode, uint64_t start_sequence,
+                     const absl::StatusOr<uint64_t>& size);
+
+  SizeProbe& probe_;
+  Mutex mutex_;
+  std::condition_variable change_;
+  std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);
+  std::unordered_map<uint64_t, File> files_ ABSL_GUARDED_BY(mutex_);
+  uint64_t sequence_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
+  bool is_cancelled_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace rackfs

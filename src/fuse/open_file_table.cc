@@ -1,0 +1,129 @@
+#include "fuse/open_file_table.h"
+
+#include <cerrno>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kWriteBackInterval = 1s;
+constexpr Duration kInodePollInterval = 1ms;
+
+}  // namespace
+
+void OpenFileTable::Start(fuse_session* session) {
+  session_ = session;
+  tasks_.StartTask([this] { RunWriteBack(); });
+}
+
+void OpenFileTable::OpenFile(uint64_t file_id, uint64_t node_id, OpenCallback callback) {
+  if (auto file = AddDescriptor(file_id, node_id, !has_feature_level_2_, nullptr)) {
+    callback(std::move(file));
+    return;
+  }
+  const auto on_recall = [weak_table = weak_from_this(), file_id] {
+    if (const auto table = weak_table.lock()) table->ReceiveRecall(file_id);
+  };
+  replies_.AddCallback(
+      client_.AcquireDelegation(file_id, on_recall),
+      [=, this,
+       callback = std::move(callback)](absl::StatusOr<std::shared_ptr<ReadDelegation>> delegation) {
+        if (!delegation.ok()) {
+          callback(delegation.status());
+          return;
+        }
+        auto file = AddDescriptor(file_id, node_id, /*may_create=*/true, *std::move(delegation));
+        // A recall can precede the result.
+        if (!file->delegation->GetCurrentState()) ReceiveRecall(file_id);
+        callback(std::move(file));
+      });
+}
+
+std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
+    uint64_t file_id, uint64_t node_id, bool may_create,
+    std::shared_ptr<ReadDelegation> delegation) {
+  const MutexLock lock(mutex_);
+  if (!files_.contains(file_id)) {
+    if (!may_create) return nullptr;
+    FileReference reference = FileReference::FromId(file_id);
+    reference.allows_deleted = has_feature_level_2_;
+    files_[file_id].file =
+        std::make_shared<SharedFile>(client_, reference, std::move(delegation), sizes_);
+  }
+  Entry& entry = files_[file_id];
+  ++entry.descriptor_count;
+  sizes_.AddDescriptor(file_id, node_id);
+  if (const auto& held = entry.file->delegation)
+    sizes_.ObserveState(file_id, held->GetLatestState());
+  return entry.file;
+}
+
+void OpenFileTable::CloseFile(uint64_t file_id, uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  sizes_.RemoveDescriptor(file_id, node_id);
+  if (--files_[file_id].descriptor_count == 0) files_.erase(file_id);
+}
+
+std::shared_ptr<SharedFile> OpenFileTable::FindFile(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = files_.find(file_id);
+  return entry == files_.end() ? nullptr : entry->second.file;
+}
+
+std::vector<std::shared_ptr<SharedFile>> OpenFileTable::ListFiles() {
+  const MutexLock lock(mutex_);
+  std::vector<std::shared_ptr<SharedFile>> files;
+  files.reserve(files_.size());
+  for (const auto& [file_id, entry] : files_) files.push_back(entry.file);
+  return files;
+}
+
+absl::Status OpenFileTable::CloseAll() {
+  absl::Status status;
+  for (const auto& file : ListFiles()) {
+    status.Update(file->writes.Flush(file->writes.GetFailureCount()));
+  }
+  const MutexLock lock(mutex_);
+  files_.clear();
+  return status;
+}
+
+void OpenFileTable::ReceiveRecall(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = files_.find(file_id);
+  if (entry == files_.end() || entry->second.file->recall_count++ > 0) return;
+  tasks_.StartTask([this, file = entry->second.file] {
+    for (uint64_t count = file->recall_count; count > 0; count = (file->recall_count -= count)) {
+      AnswerRecall(*file);
+    }
+  });
+}
+
+void OpenFileTable::AnswerRecall(SharedFile& file) {
+  const ContentState state = file.delegation->GetLatestState();
+  // Drops the pages of mappings. The inode is missing until the kernel has completed a create.
+  for (bool is_inode_missing = true; is_inode_missing;) {
+    is_inode_missing = false;
+    for (const uint64_t node_id : sizes_.ListOpenNodes(file.file_id)) {
+      is_inode_missing |=
+          fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0) == -ENOENT;
+    }
+    if (is_inode_missing && !tasks_.Sleep(kInodePollInterval)) return;
+  }
+  sizes_.ObserveState(file.file_id, state);
+  if (const absl::Status status = sizes_.Synchronize(file.file_id); status.ok()) {
+    file.delegation->ConfirmVersion(state.version);
+  } else if (!absl::IsCancelled(status)) {
+    spdlog::error("recall failed: file_id={} error={}", file.file_id, status.ToString());
+  }
+}
+
+void OpenFileTable::RunWriteBack() {
+  while (tasks_.Sleep(kWriteBackInterval)) {
+    for (const auto& file : ListFiles()) file->writes.WriteBack();
+  }
+}
+
+}  // namespace rackfs

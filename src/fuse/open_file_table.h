@@ -1,0 +1,97 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "fuse/advisory_locks.h"
+#include "fuse/background_tasks.h"
+#include "fuse/kernel_sizes.h"
+#include "fuse/replies.h"
+#include "fuse/write_queue.h"
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+// What all descriptors of one file on this mount share.
+struct SharedFile {
+  SharedFile(Client& client, const FileReference& file,
+             std::shared_ptr<ReadDelegation> read_delegation, KernelSizes& sizes)
+      : file_id(file.file_id),
+        delegation(std::move(read_delegation)),
+        writes(client, file, delegation.get(), sizes),
+        locks(client, writes) {}
+
+  const uint64_t file_id;
+  // Null at feature level 1.
+  const std::shared_ptr<ReadDelegation> delegation;
+  WriteQueue writes;
+  AdvisoryLocks locks;
+  // The recalls that no task has answered yet.
+  std::atomic<uint64_t> recall_count = 0;
+
+  Mutex mutex;
+  // Threads that have asked for security.capability and not yet sent the request that follows it.
+  std::set<pid_t> capability_query_thread_ids ABSL_GUARDED_BY(mutex);
+};
+
+// The open files. Answers the recalls of their delegations, and writes back their idle buffers.
+//
+// Thread ownership: thread-safe. Lifetime: owned by a shared_ptr. The constructor's arguments must
+// live until CloseAll() has returned.
+class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
+ public:
+  using OpenCallback = std::function<void(absl::StatusOr<std::shared_ptr<SharedFile>>)>;
+
+  OpenFileTable(Client& client, bool has_feature_level_2, KernelSizes& sizes,
+                BackgroundTasks& tasks, PendingReplies& replies)
+      : client_(client),
+        has_feature_level_2_(has_feature_level_2),
+        sizes_(sizes),
+        tasks_(tasks),
+        replies_(replies) {}
+
+  void Start(fuse_session* session);
+
+  // Adds a descriptor. `callback` must not block.
+  void OpenFile(uint64_t file_id, uint64_t node_id, OpenCallback callback);
+  void CloseFile(uint64_t file_id, uint64_t node_id);
+
+  // Returns null unless the file is open.
+  std::shared_ptr<SharedFile> FindFile(uint64_t file_id);
+
+  // Completes the writes of the files that are still open when the mount ends.
+  absl::Status CloseAll();
+
+ private:
+  struct Entry {
+    std::shared_ptr<SharedFile> file;
+    size_t descriptor_count = 0;
+  };
+
+  // Returns null if the file is not open and `may_create` is false.
+  std::shared_ptr<SharedFile> AddDescriptor(uint64_t file_id, uint64_t node_id, bool may_create,
+                                            std::shared_ptr<ReadDelegation> delegation);
+  std::vector<std::shared_ptr<SharedFile>> ListFiles();
+  void ReceiveRecall(uint64_t file_id);
+  void AnswerRecall(SharedFile& file);
+  void RunWriteBack();
+
+  Client& client_;
+  const bool has_feature_level_2_;
+  KernelSizes& sizes_;
+  BackgroundTasks& tasks_;
+  PendingReplies& replies_;
+  fuse_session* session_ = nullptr;
+
+  Mutex mutex_;
+  std::unordered_map<uint64_t, Entry> files_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "fuse/request_loop.h"
+
+namespace rackfs {
+
+// With direct I/O the kernel does not advance the file position after an io_uring request with the
+// offset -1, so the next transfer at the position would repeat or overwrite the same bytes. A FUSE
+// request has only the resulting offset. After an io_uring transfer at the position of one
+// descriptor, this class therefore refuses transfers there until the position has moved.
+//
+// Thread ownership: thread-safe; CheckTransfer() may block.
+class PositionGuard {
+ public:
+  explicit PositionGuard(uint64_t file_id) : file_id_(file_id) {}
+
+  void RecordPoll(uint32_t events);
+
+  // Call this for each read or write. `open_flags` are the current flags of the descriptor.
+  absl::Status CheckTransfer(pid_t thread_id, int open_flags, uint64_t offset);
+
+ private:
+  // Returns false only if /proc shows descriptors of the file, and none is at `offset`.
+  bool MayBePosition(pid_t thread_id, uint64_t offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const uint64_t file_id_;
+  std::atomic<bool> is_polled_by_io_uring_ = false;
+
+  FifoMutex mutex_;
+  std::optional<uint64_t> unadvanced_position_ ABSL_GUARDED_BY(mutex_);
+  // What /proc has shown about the sender of the last transfer.
+  pid_t thread_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_io_worker_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<int> descriptors_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs

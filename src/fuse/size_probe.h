@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "fuse/background_tasks.h"
+
+namespace rackfs {
+
+// The directory in the root of the mount whose entries are the nodes by id. Its name is not UTF-8,
+// so no file of the cluster has it.
+inline constexpr const char* kProbeDirectoryName = "\xff";
+
+// FUSE has no notification that sets the size of an inode. A probe looks up the node through the
+// mount, which offers the current size to the kernel, and then reads back the size that it kept.
+//
+// Thread ownership: thread-safe. Lifetime: call Stop() after the unmount, which ends every probe.
+class SizeProbe {
+ public:
+  // Must precede the first probe. `mount_path` is absolute.
+  void SetMountPath(std::string mount_path) { mount_path_ = std::move(mount_path); }
+
+  // With `locks_inode`, the size is read after the kernel has completed the writes and truncations
+  // that were in progress. `callback` runs on a thread that has no file descriptors.
+  void StartProbe(uint64_t node_id, bool locks_inode,
+                  std::function<void(absl::StatusOr<uint64_t>)> callback);
+
+  bool IsProbeThread(pid_t thread_id);
+
+  void Stop() { tasks_.Stop(); }
+
+ private:
+  absl::StatusOr<uint64_t> ReadSize(uint64_t node_id, bool locks_inode) const;
+
+  std::string mount_path_;
+  BackgroundTasks tasks_;
+  Mutex mutex_;
+  std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs
