@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -91,6 +92,8 @@ class TransferWorkload final : public Workload {
     // Of the source at the start.
     Buffer content;
     Outcome outcome = Outcome::kUnknown;
+    // Of the acknowledged file, which nothing may change.
+    std::optional<uint64_t> version;
     int publication_count = 0;
   };
 
@@ -145,11 +148,11 @@ class TransferWorkload final : public Workload {
     const absl::Cleanup count_completion = [this] { ++completed_mutation_count_; };
 
     SimulatedExecutor executor(client);
-    const absl::Status status =
-        (co_await UploadToNewFile(DrawTransferContext(executor, size, is_disturbed), source,
-                                  options,
-                                  /*source_identity=*/"source"))
-            .status();
+    const absl::StatusOr<FileInfo> file =
+        co_await UploadToNewFile(DrawTransferContext(executor, size, is_disturbed), source, options,
+                                 /*source_identity=*/"source");
+    const absl::Status& status = file.status();
+    if (file.ok()) upload.version = file->version;
     const bool has_overlapped = started_mutation_count_ > previous_count + 1;
     if (IsStoppedOrChanged(status) || (has_overlapped && IsRetryable(status))) {
       upload.outcome = Outcome::kNoEffect;
@@ -214,9 +217,16 @@ class TransferWorkload final : public Workload {
       return absl::InternalError(
           absl::StrFormat("failed upload was published: file_id=%d", file.file_id));
     }
-    if (bytes == upload.content.GetView()) return absl::OkStatus();
-    return absl::InternalError(
-        absl::StrFormat("transferred file has wrong bytes: file_id=%d", file.file_id));
+    if (bytes != upload.content.GetView()) {
+      return absl::InternalError(
+          absl::StrFormat("transferred file has wrong bytes: file_id=%d", file.file_id));
+    }
+    if (upload.version && file.version != *upload.version) {
+      return absl::InternalError(absl::StrFormat(
+          "published file was written to: file_id=%d expected_version=%d actual_version=%d",
+          file.file_id, *upload.version, file.version));
+    }
+    return absl::OkStatus();
   }
 
   WorkloadContext& context_;
