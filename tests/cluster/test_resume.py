@@ -27,12 +27,16 @@ def get_transferred_bytes(pid, command):
     return int(counters[COUNTER_NAMES[command]])
 
 
-def interrupt_at_half(cluster, signal_number, command, *arguments):
+def signal_at_half(cluster, signal_number, command, *arguments):
     process = cluster.start_command(command, *arguments)
     while get_transferred_bytes(process.pid, command) < FILE_BYTES // 2:
         assert process.poll() is None
     process.send_signal(signal_number)
-    assert process.wait() == -signal_number
+    return process
+
+
+def interrupt_at_half(cluster, signal_number, command, *arguments):
+    assert signal_at_half(cluster, signal_number, command, *arguments).wait() == -signal_number
 
 
 def measure_transfer(cluster, command, *arguments):
@@ -69,3 +73,23 @@ def test_transfer_of_changed_source_is_not_resumed(cluster, source, tmp_path):
     cluster.run_command("write", "-", "/file", "--offset=0", stdin=b"changed again")
     assert "changed" in cluster.get_error("get", "/file", tmp_path / "copy")
     assert not (tmp_path / "copy").exists()
+
+
+def test_superseded_transfers_change_nothing(cluster, source, tmp_path):
+    upload = signal_at_half(cluster, signal.SIGSTOP, "put", source, "/file")
+    try:
+        cluster.run_command("put", source, "/file")
+        cluster.run_command("write", "-", "/file", f"--offset={FILE_BYTES - 3}", stdin=b"new")
+    finally:
+        upload.send_signal(signal.SIGCONT)
+    assert upload.wait() != 0
+    assert cluster.run_command("cat", "/file", f"--offset={FILE_BYTES - 3}") == b"new"
+
+    download = signal_at_half(cluster, signal.SIGSTOP, "get", "/file", tmp_path / "copy")
+    (partial_file,) = tmp_path.glob(".copy.*")
+    partial_file.unlink()
+    partial_file.write_bytes(b"of a later download")
+    download.send_signal(signal.SIGCONT)
+    assert download.wait() == 1
+    assert not (tmp_path / "copy").exists()
+    assert partial_file.read_bytes() == b"of a later download"
