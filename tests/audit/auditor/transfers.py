@@ -26,7 +26,8 @@ COUNTER_NAMES = {"put": "rchar", "get": "wchar"}
 def start_command(environment, *arguments):
     return subprocess.Popen(
         [environment.binary, "--config", environment.get_config("owner"), "--timeout",
-         f"{CLIENT_TIMEOUT_SECONDS}s", *arguments], stderr=subprocess.PIPE, text=True)
+         f"{CLIENT_TIMEOUT_SECONDS}s", *arguments],
+        stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
 
 def wait_for_result(process):
