@@ -156,4 +156,4 @@ def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
         cluster.restart_node(server_name, cluster.old_binary)
         wait_until(lambda: f"server={server_name} cause=its release" in cluster.format_logs(999))
         assert cluster.get_report("status")["chunkservers"]["live"] == len(first_racks)
-        cluster.install_binary(BINARY, cluster.racks)
+        cluster.install_binary(BINARY, [last_rack, *first_racks])
