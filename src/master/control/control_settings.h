@@ -24,6 +24,9 @@ struct ControlSettings {
   // Of a new cluster. Not a setting: simulations lower it to model an upgraded cluster.
   FeatureLevel initial_feature_level = kMaxFeatureLevel;
 
+  // See BackgroundQueue.
+  Duration background_time_per_turn = 100us;
+
   void Register(SettingsRegistry& registry);
 
   Duration GetSuspectTimeout() const { return std::min(suspect_timeout, dead_timeout * 3 / 4); }

@@ -7,16 +7,6 @@
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
-namespace {
-
-// A slice pause that ends late is extended by this multiple of the lag, up to the maximum.
-constexpr int kPausePerLag = 8;
-constexpr Duration kMaxPauseExtension = 10ms;
-
-// Without a client for this long, a lag harms nobody and extends no pause.
-constexpr Duration kClientIdleTime = 20ms;
-
-}  // namespace
 
 bool LeaderContext::IsActive() const {
   has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
@@ -32,10 +22,9 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
 }
 
 Task<bool> LeaderContext::EndSlice() {
-  const TimePoint end_time = GetTime() + kMinSlicePause;
-  if (!co_await Sleep(kMinSlicePause)) co_return false;
-  if (master.GetLastClientProposalTime() < end_time - kClientIdleTime) co_return true;
-  co_return co_await Sleep(std::min(kPausePerLag * (GetTime() - end_time), kMaxPauseExtension));
+  co_await runtime.Sleep(kMinSlicePause);
+  co_await background_queue_.WaitForTurn();
+  co_return IsActive();
 }
 
 Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand command) {

@@ -6,6 +6,7 @@
 
 #include "common/settings.h"
 #include "common/status.h"
+#include "master/control/background_queue.h"
 #include "master/control/control_settings.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
@@ -78,8 +79,7 @@ class LeaderContext : public ControlEnvironment {
   // Returns IsActive(), at most kMaxWaitTime after the term has ended.
   Task<bool> Sleep(Duration duration);
 
-  // Separates two slices of a long computation, and leaves the loop to clients in between. The
-  // pause grows with the lag of the loop, so background work slows down while clients keep it busy.
+  // Separates two slices of a long computation, and leaves the loop to clients in between.
   Task<bool> EndSlice();
 
   Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
@@ -97,6 +97,7 @@ class LeaderContext : public ControlEnvironment {
                                            {.deadline = GetTime() + timeout}));
     while (true) {
       auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
+      if (reply) co_await background_queue_.WaitForTurn();
       CO_RETURN_IF_ERROR(CheckActive());
       if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
       if (!reply) continue;
@@ -139,6 +140,7 @@ class LeaderContext : public ControlEnvironment {
   mutable bool has_ended_ = false;
   bool is_freezing_ = false;
   TaskGroup tasks_;
+  BackgroundQueue background_queue_{runtime, tasks_, settings.background_time_per_turn};
   DiskCatalog catalog_;
   std::vector<RequestFailures> request_failures_;
 };

@@ -1,0 +1,26 @@
+#include "master/control/background_queue.h"
+
+#include <utility>
+
+namespace rackfs {
+
+Task<> BackgroundQueue::WaitForTurn() {
+  if (!std::exchange(is_dispatching_, true)) tasks_.Spawn(DispatchSteps());
+  co_await Waiter(runtime_, kNoDeadline, &waiters_);
+  if (!turn_end_time_) turn_end_time_ = runtime_.GetTime() + time_per_turn_;
+  step_start_.NotifyOne();
+}
+
+Task<> BackgroundQueue::DispatchSteps() {
+  while (!waiters_.empty()) {
+    co_await runtime_.Yield();
+    turn_end_time_.reset();
+    do {
+      waiters_.front().Wake();
+      co_await step_start_.Wait();
+    } while (!waiters_.empty() && runtime_.GetTime() < turn_end_time_);
+  }
+  is_dispatching_ = false;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+
+// The low-priority queue of the event loop. In each turn it resumes its coroutines one after
+// another until `time_per_turn` has passed, so clients wait for that time and one step at most,
+// however many background tasks are runnable. See journal/master-background-work.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive the tasks of `tasks`.
+class BackgroundQueue {
+ public:
+  BackgroundQueue(Runtime& runtime, TaskGroup& tasks, Duration time_per_turn)
+      : runtime_(runtime), tasks_(tasks), time_per_turn_(time_per_turn), step_start_(runtime) {}
+
+  // Calls return in order. The caller's step lasts until it next suspends.
+  Task<> WaitForTurn();
+
+ private:
+  Task<> DispatchSteps();
+
+  Runtime& runtime_;
+  TaskGroup& tasks_;
+  Duration time_per_turn_;
+  Waiter::List waiters_;
+  ConditionVariable step_start_;
+  // Set by the first step of a turn.
+  std::optional<TimePoint> turn_end_time_;
+  bool is_dispatching_ = false;
+};
+
+}  // namespace rackfs
