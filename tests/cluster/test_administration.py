@@ -1,6 +1,8 @@
 """drain, maintenance, background and the reclamation of space."""
 
 import time
+import tomllib
+from pathlib import Path
 
 from local_cluster import MIB, generate_bytes, wait_until
 from workload import Workload
@@ -52,6 +54,25 @@ def test_waiting_drain_does_not_undo_cancellation(cluster):
 
     assert drain.returncode == 1
     assert not is_draining()
+
+
+def test_status_shows_the_version_and_bandwidths_that_a_server_reports(cluster):
+    def get_bandwidths():
+        server = cluster.get_report("status", "--servers")["servers"][0]
+        return server["host_bandwidth"], server["rack_bandwidth"], server["disks"][0]["bandwidth"]
+
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1",
+                        settings={"network.host_bandwidth": "70MB/s"})
+    config_path = Path(cluster.get_nodes(name="chunkserver1")[0].config_file)
+    config = config_path.read_text().replace("70MB/s", "20MB/s")
+    disk = tomllib.loads(config)["disks"][0]
+    config_path.write_text(f'{config}disk_bandwidths = [{{disk = "{disk}", bandwidth = "9MB/s"}}]')
+    cluster.signal_nodes(name="chunkserver1")
+    cluster.start_nodes()
+
+    wait_until(lambda: get_bandwidths() == (20_000_000, 1_250_000_000, 9_000_000))
+    version = cluster.run_command("--version").split()[-1]
+    assert {version, b"70MB/s"} <= set(cluster.run_command("status", "--servers").split())
 
 
 def test_maintenance_postpones_death(cluster):

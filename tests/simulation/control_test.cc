@@ -58,6 +58,36 @@ TEST_F(RackRepairTest, StaysInsideTheCapAcrossALeaderChange) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RackRepairTest, NewLeaderRepeatsNoCopy) {
+  options_.bandwidth = kSlowHosts;
+  StartCluster(32);
+  // A copy then takes 4.7 s, which is longer than a failover.
+  ASSERT_OK(Administer(
+      [](auto& request) { request.mutable_update_background_policy()->set_repair_rate(0.1); }));
+  const auto count_received_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const ServerNode* node : SelectNodes()) {
+      byte_count += node->host->GetInterface().ingress.transferred_bytes;
+    }
+    return byte_count;
+  };
+  const uint64_t lost_bytes = ListReplicas(SelectNodes("chunkserver0-")).size() * kMiB;
+  const uint64_t initial_bytes = count_received_bytes();
+  MeasureRackRepair([&] { cluster_->FindLeader()->process->Kill(); });
+  EXPECT_LE(count_received_bytes() - initial_bytes, lost_bytes * 110 / 100);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RackRepairTest, StaysInsideTheCapsOfASlowerHostAndASlowerUplink) {
+  options_.node_bandwidths = {{"chunkserver1-0", kSlowHosts},
+                              {"chunkserver2-0", kSlowUplinks},
+                              {"chunkserver2-1", kSlowUplinks}};
+  StartWithBandwidth({.host_bandwidth = 20'000'000});
+  MeasureRackRepair();
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
 TEST_F(RackRepairTest, ExceedsTheCapWithoutPacing) {
   options_.master.control.enable_pacing = options_.chunkserver.enable_pacing = false;
   StartWithBandwidth(kSlowUplinks);

@@ -218,6 +218,11 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.available_bytes = health->available_bytes();
     view.load = health->queue_length() + open_chunk_count;
   }
+  if (health != nullptr && health->bandwidth() != 0) {
+    view.reported_bandwidths = {.host_bandwidth = server.heartbeat->host_bandwidth(),
+                                .rack_bandwidth = server.heartbeat->rack_bandwidth(),
+                                .disk_bandwidth = health->bandwidth()};
+  }
   context_.GetCatalog().PutDisk(disk_index, view);
   callbacks_.on_disk_refreshed(disk_index);
 
