@@ -20,6 +20,8 @@ from scale_cluster import RACKFS, Report, ScaleCluster, Shape
 
 STEADY_SECONDS = 3
 PEAK_CLIENT_COUNT = 16
+# Just below the eighth at which the masters write a new snapshot.
+LONGEST_LOG_FRACTION = 0.12
 
 
 def measure_seconds(action: Callable[[], object]) -> float:
@@ -92,16 +94,28 @@ class Scenarios:
     def run_steady(self) -> Report:
         return self.measure_under_load(self.wait_for_duration)
 
-    def measure_peak(self, mutation_percent: int) -> Report:
+    def measure_peak(self, mutation_percent: int, action: Callable[[], object]) -> Report:
         return self.measure_under_load(
-            self.wait_for_duration, f"--clients={PEAK_CLIENT_COUNT}",
+            action, f"--clients={PEAK_CLIENT_COUNT}",
             f"--depth={self.peak_queue_depth}", f"--mutation-percent={mutation_percent}")
 
     def run_peak_mix(self) -> Report:
-        return self.measure_peak(10)
+        return self.measure_peak(10, self.wait_for_duration)
 
     def run_peak_commits(self) -> Report:
-        return self.measure_peak(100)
+        return self.measure_peak(100, self.wait_for_duration)
+
+    def run_longest_log(self) -> Report:
+        """Commits until a snapshot is almost due, so that a power_cut has the most to replay."""
+        directory = self.cluster.directory / self.cluster.get_status()["leader"] / "paxos"
+
+        def sum_sizes(pattern: str) -> int:
+            return sum(path.stat().st_size for path in directory.glob(pattern))
+
+        snapshot_bytes = sum_sizes("*.snapshot")
+        report = self.measure_peak(100, lambda: self.cluster.wait_until(
+            lambda: sum_sizes("*.log") >= LONGEST_LOG_FRACTION * snapshot_bytes))
+        return {**report, "log_bytes": sum_sizes("*.log"), "snapshot_bytes": snapshot_bytes}
 
     def run_closed_loop(self) -> Report:
         report = json.loads(self.cluster.run_client_command(
