@@ -152,9 +152,9 @@ class FileStreamWriter : public StreamWriter,
     *publication.mutable_target() = EncodePublishOptions(options);
     const auto response = co_await context_.session.ApplyMutation(
         std::move(request), {.has_effect = true, .is_continuation = true});
-    // The staging file was discarded with its session.
+    // The error concerns the parent directory only if the staging file still exists.
     if (absl::IsNotFound(response.status()) &&
-        context_.session.GetSessionId() != staging_session_id_) {
+        !(co_await FindFileGaps(context_, file_.file_id)).ok()) {
       co_return MakeInterruptedUploadError(response.status());
     }
     CO_RETURN_IF_ERROR(response.status());
@@ -231,7 +231,6 @@ class FileStreamWriter : public StreamWriter,
                                                  std::move(request), {.is_continuation = true}));
     file_ = DecodeFileInfo(response.file());
     has_staging_file_ = true;
-    staging_session_id_ = context_.session.GetSessionId();
     co_return absl::OkStatus();
   }
 
@@ -250,7 +249,7 @@ class FileStreamWriter : public StreamWriter,
   // Makes the error of one step retryable exactly if the writer as a whole had no effect.
   absl::Status DescribeEffect(const absl::Status& error) const {
     if (IsNewFile()) {
-      // The staging file is missing if the session has expired.
+      // The staging file is missing if the session has expired or the upload was aborted.
       const bool is_transient = GetReason(error) == ErrorReason::kOutcomeUnknown ||
                                 (has_staging_file_ && absl::IsNotFound(error));
       if (!is_transient) return error;
@@ -278,7 +277,6 @@ class FileStreamWriter : public StreamWriter,
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;
   bool has_staging_file_ = false;
-  SessionId staging_session_id_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   uint64_t flushed_bytes_ = 0;
