@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/coverage_probe.h"
 #include "common/crc32c.h"
 #include "common/error_proto.h"
 #include "common/metrics.h"
@@ -177,6 +178,7 @@ Task<> CompactionJob::SwapRange(const CompactionRange& range, proto::Extent repl
                   status.ToString());
     co_return;
   }
+  RACKFS_COVERAGE_PROBE("compaction.committed");
   spdlog::debug("compacted a range: file_id={} offset={} length={} extent_count={}", range.file_id,
                 range.file_offset, range.length, range.extents.size());
   static auto& compacted_bytes =

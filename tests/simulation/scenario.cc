@@ -63,6 +63,15 @@ void AddSalvageFaults(SeededRandom& random, Scenario& scenario) {
   scenario.cluster.master.control.dead_replica_retention = random.GetDuration(0s, 5s);
 }
 
+// The default thresholds of a writer are far above the size of any simulated file.
+WriteTuning DrawWriteTuning(SeededRandom& random) {
+  const uint64_t commit_bytes = random.GetLogUniform(1 * kMiB);
+  return {.window_bytes = commit_bytes + random.ChooseValue<uint64_t>({0, 100'000, 4 * kMiB}),
+          .commit_bytes = commit_bytes,
+          .min_stripe_bytes = random.GetLogUniform(256 * kKiB),
+          .min_stripe_backlog_bytes = random.GetLogUniform(256 * kKiB)};
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -84,6 +93,10 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.cluster.master.compaction_interval = random.ChooseValue<Duration>({50ms, 300ms, 2s});
   if (random.DrawBernoulli(0.3)) scenario.faults.kinds.push_back(FaultKind::kReplaceMaster);
   if (random.DrawBernoulli(0.2)) AddOverload(random, scenario);
+  scenario.transfer_weight = random.ChooseValue({0, 0, 1, 4});
+  if (random.DrawBernoulli(0.5)) scenario.cluster.write_tuning = DrawWriteTuning(random);
+  if (random.DrawBernoulli(0.2))
+    scenario.cluster.master.control.initial_feature_level = kFeatureLevel1;
   if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
   return scenario;
 }
@@ -111,10 +124,11 @@ std::string FormatScenario(const Scenario& scenario) {
   SimulatedClusterOptions cluster = scenario.cluster;
   std::string text = absl::StrFormat(
       "seed=%d racks=%d chunkservers_per_rack=%d disks=%d encryption=%d clients=%d workers=%d "
-      "client_timeout=%gs max_data_bytes=%d",
+      "client_timeout=%gs max_data_bytes=%d feature_level=%d",
       scenario.seed, cluster.rack_count, cluster.chunkservers_per_rack,
       cluster.disks_per_chunkserver, cluster.use_encryption, scenario.client_count,
-      scenario.workers_per_client, ToSeconds(scenario.client_timeout), scenario.max_data_bytes);
+      scenario.workers_per_client, ToSeconds(scenario.client_timeout), scenario.max_data_bytes,
+      cluster.master.control.initial_feature_level);
   SettingsRegistry registry;
   cluster.master.Register(registry);
   cluster.chunkserver.Register(registry);
