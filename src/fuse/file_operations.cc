@@ -39,7 +39,7 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
                                     mode_t mode, fuse_file_info* file) {
   const NodeTable::Link link(parent, name);
   PublishOptions target;
-  ASSIGN_OR_RETURN(target.path, nodes_.GetPath(link));
+  ASSIGN_OR_RETURN(target.path, GetPath(link));
   if ((mode & ALLPERMS) != kDefaultFileMode) SetModeAttribute(mode, target.attributes);
   const auto send_reply = [=, this, file = *file](const FileInfo& created) {
     ReplyToCreate(request, link, created, file);
