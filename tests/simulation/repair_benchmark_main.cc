@@ -134,7 +134,8 @@ Measurement MeasureRepair(const RepairScenario& scenario, uint64_t seed, bool ha
     world.RunFor(world.GetRandom().GetDuration(500ms, FromSeconds(bound_seconds / 2)));
     cluster.FindLeader()->process->Kill();
   }
-  while (fetch_status().chunks().under_replicated() > 0) world.RunFor(10ms);
+  const Duration poll_interval = FromSeconds(bound_seconds / 500);
+  while (fetch_status().chunks().under_replicated() > 0) world.RunFor(poll_interval);
   return {bound_seconds - ToSeconds(world.GetTime() - start_time), observer.GetPeakUtilization()};
 }
 

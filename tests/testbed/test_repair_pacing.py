@@ -110,6 +110,25 @@ def test_repair_keeps_cap_and_bound_across_leader_change():
     assert loss.repair_seconds <= loss.bound_seconds + MAX_FAILOVER_SECONDS
 
 
+def test_repair_of_many_chunks_for_each_copyset_keeps_cap_and_bound():
+    # 36 disks in 72 copysets. With at most 32 disks, a repair could use any destination.
+    topology = replace(FIFO_TOPOLOGY, rack_count=6, chunkserver_counts=(1,) * 6)
+    with run_testbed(topology, SETTINGS | {"placement.scatter_width": 12}) as cluster:
+        cluster.write_file("/file", generate_bytes(72 * 6 * MIB))
+        meter = TrafficMeter(cluster.network)
+        fault_time = time.time()
+        cluster.cut_rack_power("rack6")
+        wait_for_repair(cluster, "rack6")
+        peak = meter.stop_sampling().find_peak_repair_share()
+        audit = audit_repair(cluster, "rack6")
+
+    copy_seconds = audit.end_time - fault_time - DEAD_TIMEOUT_SECONDS
+    bound_seconds = topology.compute_copy_bound_seconds(audit.lost_bytes, MIB)
+    print(f"copy_seconds={copy_seconds:.2f} bound_seconds={bound_seconds:.2f} peak={peak}")
+    assert 0 < peak[0] <= REPAIR_SHARE
+    assert copy_seconds <= bound_seconds
+
+
 def test_repair_without_pacing_exceeds_cap():
     with run_testbed(QUEUED_TOPOLOGY, SETTINGS | {"chunkserver.enable_pacing": "false"}) as cluster:
         loss = lose_rack_under_overload(cluster)
