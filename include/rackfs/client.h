@@ -43,7 +43,7 @@ class Client {
   // Namespace.
 
   Future<absl::StatusOr<FileInfo>> GetFileInfo(FileReference file, FileInfoOptions options = {});
-  Future<absl::StatusOr<ListPage>> ListDirectory(std::string path, ListOptions options = {});
+  Future<absl::StatusOr<ListPage>> ListDirectory(FileReference directory, ListOptions options = {});
   Future<absl::StatusOr<FileInfo>> CreateDirectory(std::string path,
                                                    CreateDirectoryOptions options = {});
   // Returns the file at `path`, which is created empty if it is missing.

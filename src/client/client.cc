@@ -25,8 +25,10 @@ Future<absl::StatusOr<FileInfo>> Client::GetFileInfo(FileReference file, FileInf
   return loop_->StartOperation(loop_->GetCore().GetFileInfo(std::move(file), options));
 }
 
-Future<absl::StatusOr<ListPage>> Client::ListDirectory(std::string path, ListOptions options) {
-  return loop_->StartOperation(loop_->GetCore().ListDirectory(std::move(path), std::move(options)));
+Future<absl::StatusOr<ListPage>> Client::ListDirectory(FileReference directory,
+                                                       ListOptions options) {
+  return loop_->StartOperation(
+      loop_->GetCore().ListDirectory(std::move(directory), std::move(options)));
 }
 
 Future<absl::StatusOr<FileInfo>> Client::CreateDirectory(std::string path,

@@ -75,7 +75,7 @@ class ClientCore {
   Task<absl::Status> Close();
 
   Task<absl::StatusOr<FileInfo>> GetFileInfo(FileReference file, FileInfoOptions options = {});
-  Task<absl::StatusOr<ListPage>> ListDirectory(std::string path, ListOptions options = {});
+  Task<absl::StatusOr<ListPage>> ListDirectory(FileReference directory, ListOptions options = {});
   Task<absl::StatusOr<FileInfo>> CreateDirectory(std::string path,
                                                  CreateDirectoryOptions options = {});
   Task<absl::StatusOr<FileInfo>> OpenOrCreateFile(std::string path);

@@ -75,9 +75,11 @@ Task<absl::StatusOr<FileInfo>> ClientCore::GetFileInfo(FileReference file,
   co_return info;
 }
 
-Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(std::string path, ListOptions options) {
+Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(FileReference directory,
+                                                         ListOptions options) {
   proto::QueryRequest request;
-  request.mutable_list_directory()->set_path(std::move(path));
+  request.mutable_list_directory()->set_path(std::move(directory.path));
+  request.mutable_list_directory()->set_directory_id(directory.file_id);
   EncodeListOptions(options, *request.mutable_list_directory());
   return QueryListPage(*context_, std::move(request));
 }

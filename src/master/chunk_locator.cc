@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/check.h"
+#include "master/control/placement/file_capacity.h"
 #include "protocol/signed_message.h"
 
 namespace rackfs {
@@ -95,20 +96,30 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
 }
 
 void ChunkLocator::AddCapacity(proto::QueryResponse& response) {
-  if (runtime_.GetTime() >= raw_space_expiry_) {
-    raw_space_expiry_ = runtime_.GetTime() + kCapacityCacheLifetime;
-    raw_space_ = {};
-    for (ServerIndex index = 0; index < GetServers().GetServerCount(); ++index) {
-      const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
-      if (heartbeat == nullptr || IsServerSilent(index)) continue;
-      for (const proto::DiskHealth& disk : heartbeat->disks()) {
-        raw_space_.capacity_bytes += disk.capacity_bytes();
-        raw_space_.available_bytes += disk.available_bytes();
-      }
+  if (runtime_.GetTime() >= file_space_expiry_) {
+    file_space_expiry_ = runtime_.GetTime() + kCapacityCacheLifetime;
+    file_space_ = ComputeFileSpace();
+  }
+  response.set_capacity_bytes(file_space_.capacity_bytes);
+  response.set_available_bytes(file_space_.available_bytes);
+}
+
+DiskSpace ChunkLocator::ComputeFileSpace() const {
+  std::vector<uint64_t> capacities(GetServers().GetRackCount());
+  std::vector<uint64_t> available_sizes(GetServers().GetRackCount());
+  for (ServerIndex index = 0; index < GetServers().GetServerCount(); ++index) {
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat == nullptr || IsServerSilent(index)) continue;
+    const RackIndex rack = GetServers().GetServer(index).rack_index;
+    for (const proto::DiskHealth& health : heartbeat->disks()) {
+      const std::optional<DiskIndex> disk = GetServers().FindDisk(health.disk_id());
+      if (!disk || GetServers().GetDisk(*disk).is_draining) continue;
+      capacities[rack] += health.capacity_bytes();
+      if (health.accepts_writes()) available_sizes[rack] += health.available_bytes();
     }
   }
-  response.set_capacity_bytes(raw_space_.capacity_bytes / kReplicaCount);
-  response.set_available_bytes(raw_space_.available_bytes / kReplicaCount);
+  return {.capacity_bytes = ComputeFileCapacity(std::move(capacities)),
+          .available_bytes = ComputeFileCapacity(std::move(available_sizes))};
 }
 
 void ChunkLocator::FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const {

@@ -40,6 +40,7 @@ class ChunkLocator {
 
  private:
   const ServerTable& GetServers() const { return state_.GetClusterState().GetServers(); }
+  DiskSpace ComputeFileSpace() const;
   void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
   const char* DescribeReplica(Replica replica) const;
   bool IsServerSilent(ServerIndex server_index) const;
@@ -51,8 +52,8 @@ class ChunkLocator {
   const LivenessMonitor& liveness_;
   const MasterSettings& settings_;
 
-  DiskSpace raw_space_;
-  TimePoint raw_space_expiry_ = TimePoint::min();
+  DiskSpace file_space_;
+  TimePoint file_space_expiry_ = TimePoint::min();
 };
 
 }  // namespace rackfs

@@ -197,7 +197,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
 
 Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKeepAlive(
     RequestContext context, Message<proto::KeepAliveRequest> request) {
-  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
   const SessionId session_id = request.header.session_id();
   const auto is_valid = [&] {
     return log_.GetState().FindSessionTeam(session_id) == context.principal.team_id &&
@@ -225,7 +225,7 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
 }
 
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
-  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
   if (IsFreezePending(log_)) {
     co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
   }

@@ -28,6 +28,12 @@ CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& stat
                        const LivenessMonitor& liveness)
     : runtime_(runtime), log_(log), state_(state), liveness_(liveness) {}
 
+absl::Status CommandLog::AdmitLeaderRequest(const Principal& principal) {
+  // The masters' own dashboards say nothing about the routes of clients.
+  if (!principal.is_server) ++client_request_count_;
+  return CheckLeadership();
+}
+
 absl::Status CommandLog::CheckLeadership() const {
   if (log_.GetLeadership()) return absl::OkStatus();
   const std::optional<Member> leader = log_.GetLeader();

@@ -30,6 +30,8 @@ class CommandLog : public MasterContext {
 
   TimePoint GetLastClientProposalTime() const override { return last_client_proposal_time_; }
 
+  uint64_t GetClientRequestCount() const override { return client_request_count_; }
+
   void SetClusterObserver(ClusterObserver* observer) override {
     state_.SetClusterObserver(observer);
   }
@@ -40,6 +42,9 @@ class CommandLog : public MasterContext {
 
   // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
   absl::Status CheckLeadership() const;
+
+  // Counts a request of `principal` that only the leader serves, and returns CheckLeadership().
+  absl::Status AdmitLeaderRequest(const Principal& principal);
 
   // Each has the errors of ReplicatedLog::Propose(). The first two return the state machine's
   // errors inside the response, and the other two as their status. A command is refused as
@@ -60,6 +65,7 @@ class CommandLog : public MasterContext {
   MetadataState& state_;
   const LivenessMonitor& liveness_;
   TimePoint last_client_proposal_time_ = TimePoint::min();
+  uint64_t client_request_count_ = 0;
 };
 
 }  // namespace rackfs

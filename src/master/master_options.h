@@ -38,6 +38,7 @@ struct MasterOptions {
   metadata::MemoryLimits GetMemoryLimits() const;
 
   std::string name;
+  std::string rack;
   // Serves RPCs over TCP and heartbeats over UDP.
   Address listen_address;
   std::string cluster_id;

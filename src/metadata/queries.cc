@@ -36,11 +36,14 @@ class Query {
   }
 
   absl::Status ListDirectory(const proto::ListDirectory& request) {
-    ASSIGN_OR_RETURN(const ResolvedPath path, ResolvePresentPath(tables_, caller_, request.path(),
-                                                                 proto::ACCESS_LEVEL_READ));
-    const Inode& directory = tables_.inodes[path.slot];
-    if (!directory.IsDirectory()) return MakeNotDirectoryError(request.path());
-    if (directory.IsIncomplete()) return MakeIncompleteError(request.path());
+    proto::FileReference reference;
+    reference.set_path(request.path());
+    reference.set_file_id(request.directory_id());
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_READ));
+    const Inode& directory = tables_.inodes[file.slot];
+    if (!directory.IsDirectory()) return MakeNotDirectoryError(DescribeFile(reference));
+    if (directory.IsIncomplete()) return MakeIncompleteError(DescribeFile(reference));
     SetPageLimit(request.limit());
     const std::string first_key = GetFirstKey(request.prefix(), request.start_after());
     const auto add_entry = [&](InodeSlot slot) {
@@ -48,10 +51,10 @@ class Query {
               GetSortKey(tables_.inodes[slot]).starts_with(request.prefix())) &&
              AddEntry(slot);
     };
-    if (path.slot == kRootSlot && caller_ != kAdministratorTeamId) {
+    if (file.slot == kRootSlot && caller_ != kAdministratorTeamId) {
       VisitReadableDirectories(first_key, add_entry);
     } else {
-      tables_.inodes.GetEntries().VisitChildren(path.slot, first_key, add_entry);
+      tables_.inodes.GetEntries().VisitChildren(file.slot, first_key, add_entry);
     }
     return absl::OkStatus();
   }

@@ -16,6 +16,18 @@ namespace {
 
 constexpr size_t kJobCount = 16;
 
+struct FileName {
+  // For a file in the trash, the path at the time of its deletion.
+  std::string path;
+  // The trash entry that contains the file.
+  std::optional<uint64_t> trash_id;
+};
+
+std::string FormatFileName(const FileName& name) {
+  if (!name.trash_id) return name.path;
+  return absl::StrFormat("%s (in trash entry %d)", name.path, *name.trash_id);
+}
+
 Json ConvertRangesToJson(const std::vector<FileRange>& ranges) {
   Json result = Json::array();
   for (const FileRange& range : ranges) {
@@ -24,7 +36,7 @@ Json ConvertRangesToJson(const std::vector<FileRange>& ranges) {
   return result;
 }
 
-Json ConvertCheckToJson(const std::string& path, const FileCheck& check) {
+Json ConvertCheckToJson(const FileName& name, const FileCheck& check) {
   Json problems = Json::array();
   for (const ReplicaProblem& problem : check.problems) {
     problems.push_back({{"offset", problem.range.offset},
@@ -33,7 +45,8 @@ Json ConvertCheckToJson(const std::string& path, const FileCheck& check) {
                         {"replica", ConvertReplicaToJson(problem.replica)},
                         {"description", problem.description}});
   }
-  return {{"path", path},
+  return {{"path", name.path},
+          {"trash_id", name.trash_id ? Json(std::to_string(*name.trash_id)) : Json()},
           {"lost_ranges", ConvertRangesToJson(check.lost_ranges)},
           {"under_replicated_ranges", ConvertRangesToJson(check.under_replicated_ranges)},
           {"problems", problems}};
@@ -78,7 +91,7 @@ class FsckReport {
  public:
   explicit FsckReport(bool is_json) : is_json_(is_json) {}
 
-  void AddCheck(const std::string& path, FileCheck check) {
+  void AddCheck(const FileName& name, FileCheck check) {
     RemoveReplacedReplicas(check);
     const MutexLock lock(mutex_);
     ++file_count_;
@@ -86,10 +99,10 @@ class FsckReport {
     lost_count_ += check.lost_ranges.empty() ? 0 : 1;
     under_replicated_count_ += check.under_replicated_ranges.empty() ? 0 : 1;
     if (!is_json_) {
-      PrintCheck(path, check);
+      PrintCheck(FormatFileName(name), check);
     } else if (!check.problems.empty() || !check.lost_ranges.empty() ||
                !check.under_replicated_ranges.empty()) {
-      affected_files_.push_back(ConvertCheckToJson(path, check));
+      affected_files_.push_back(ConvertCheckToJson(name, check));
     }
   }
 
@@ -124,36 +137,76 @@ class FsckReport {
   Json affected_files_ ABSL_GUARDED_BY(mutex_) = Json::array();
 };
 
-absl::Status CheckTree(Client& client, const std::string& root, CheckOptions options,
-                       FsckReport& report) {
-  const auto check_file = [&](const std::string& path, uint64_t file_id) {
-    const auto check = client.CheckFile(FileReference::FromId(file_id), options).Get();
-    if (check.ok()) report.AddCheck(path, *check);
-    // A file can be purged after it was listed.
-    return absl::IsNotFound(check.status()) ? absl::OkStatus() : AddContext(check.status(), path);
-  };
-  ASSIGN_OR_RETURN(const FileInfo file, client.GetFileInfo(root).Get());
-  if (!file.is_directory) return check_file(root, file.file_id);
+// Checks trees of files in parallel.
+class TreeChecker {
+ public:
+  TreeChecker(Client& client, CheckOptions options, FsckReport& report)
+      : client_(client), options_(options), report_(report) {}
 
-  ParallelJobs jobs(kJobCount);
-  const auto add_job = [&](const std::string& path, const FileInfo& entry) {
-    if (entry.is_directory) return absl::OkStatus();
-    return jobs.AddJob(std::bind_front(check_file, AppendPathComponent(root, path), entry.file_id));
-  };
-  RETURN_IF_ERROR(VisitEntries(client, root, /*is_recursive=*/true, add_job));
-  return jobs.Finish();
-}
+  // Checks what is at or below `path`, and what was deleted there.
+  absl::Status CheckPath(const std::string& path) {
+    const absl::StatusOr<FileInfo> root = client_.GetFileInfo(path).Get();
+    if (!root.ok() && !absl::IsNotFound(root.status())) return root.status();
+    if (root.ok()) RETURN_IF_ERROR(AddTree({.path = path}, *root));
+    bool is_found = root.ok();
+    for (std::optional<std::string> page_token = ""; page_token;) {
+      ASSIGN_OR_RETURN(const TrashPage page, client_.ListTrash(path, *page_token).Get());
+      for (const TrashEntry& entry : page.entries) {
+        RETURN_IF_ERROR(AddTree({entry.path, entry.trash_id}, entry.file));
+        is_found = true;
+      }
+      page_token = page.next_page_token;
+    }
+    return is_found ? jobs_.Finish() : root.status();
+  }
+
+ private:
+  // An entry can be purged after it was listed.
+  static absl::Status IgnorePurge(const absl::Status& status, const FileName& name) {
+    return absl::IsNotFound(status) ? absl::OkStatus() : AddContext(status, FormatFileName(name));
+  }
+
+  absl::Status AddTree(const FileName& name, const FileInfo& root) {
+    if (!root.is_directory) {
+      return jobs_.AddJob(std::bind_front(&TreeChecker::CheckFile, this, name, root.file_id));
+    }
+    const FileReference directory =
+        name.trash_id ? FileReference::FromId(root.file_id) : FileReference(name.path);
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      const auto page = client_.ListDirectory(directory, {*start_after}).Get();
+      if (!page.ok()) return name.trash_id ? IgnorePurge(page.status(), name) : page.status();
+      for (const FileInfo& entry : page->entries) {
+        RETURN_IF_ERROR(
+            AddTree({AppendPathComponent(name.path, entry.name), name.trash_id}, entry));
+      }
+      start_after = page->next_start_after;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckFile(const FileName& name, uint64_t file_id) {
+    const auto check = client_.CheckFile(FileReference::FromId(file_id), options_).Get();
+    if (check.ok()) report_.AddCheck(name, *check);
+    return IgnorePurge(check.status(), name);
+  }
+
+  Client& client_;
+  const CheckOptions options_;
+  FsckReport& report_;
+  ParallelJobs jobs_{kJobCount};
+};
 
 }  // namespace
 
 void AddFsckCommand(Command& root) {
   Command& command = root.AddCommand("fsck", "Find files with missing or damaged replicas");
-  const auto& path = command.AddArgument("PATH", "File or directory (default /)", "/");
+  const auto& path =
+      command.AddArgument("PATH", "File or directory, with its trash (default /)", "/");
   const auto& is_deep = command.AddFlag("--deep", "Read and verify every replica now");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) {
     FsckReport report(is_json);
-    RETURN_IF_ERROR(CheckTree(client, path, {.verify_data = is_deep}, report));
+    RETURN_IF_ERROR(TreeChecker(client, {.verify_data = is_deep}, report).CheckPath(path));
     return report.FinishReport();
   });
 }

@@ -104,6 +104,7 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
 
 MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings) {
   return {.name = config.name,
+          .rack = config.rack,
           .listen_address = config.listen_address,
           .cluster_id = config.cluster_id,
           .initial_members = config.masters,

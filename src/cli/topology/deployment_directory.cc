@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/client_command.h"
 #include "cli/node/key_file.h"
 #include "cli/node/node_setup.h"
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kHostsDirectoryName = "hosts";
 constexpr const char* kClientConfigName = "client.toml";
+constexpr const char* kPrometheusTargetsName = "prometheus-targets.json";
 
 fs::path GetConfigPath(const fs::path& directory, const NodeConfig& node) {
   return directory / kHostsDirectoryName / node.host / (node.name + ".toml");
@@ -95,6 +98,19 @@ void RemoveConfigFile(const fs::path& path, bool is_host_unused) {
   fs::remove(path.parent_path(), ignored_error);
 }
 
+// Returns the content of a file for the `file_sd_configs` of Prometheus.
+std::string FormatPrometheusTargets(const std::vector<NodeConfig>& nodes) {
+  nlohmann::ordered_json groups;
+  for (const NodeConfig& node : nodes) {
+    // The host of `http_address` can be a wildcard.
+    const std::string target = node.address.substr(0, node.address.rfind(':')) +
+                               node.http_address.substr(node.http_address.rfind(':'));
+    groups.push_back(
+        {{"targets", {target}}, {"labels", {{"node", node.name}, {"rack", node.rack}}}});
+  }
+  return groups.dump(2) + "\n";
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<NodeConfig>> LoadDeployment(const fs::path& directory) {
@@ -115,6 +131,9 @@ absl::StatusOr<DeploymentChanges> WriteDeployment(const fs::path& directory,
   ASSIGN_OR_RETURN(const ClusterKeys keys, LoadOrCreateKeys(directory));
   RETURN_IF_ERROR(WriteAdministratorConfig(directory / kClientConfigName, nodes.front(), keys));
   ASSIGN_OR_RETURN(const auto has_new_key, CopyKeyFile(directory, nodes));
+  RETURN_IF_ERROR(UpdateFile(directory / kPrometheusTargetsName, FormatPrometheusTargets(nodes),
+                             kPublicFileMode)
+                      .status());
 
   std::map<fs::path, const NodeConfig*> obsolete_files;
   for (const NodeConfig& node : previous_nodes) {

@@ -10,7 +10,8 @@
 
 // The output of `rackfs init`. Each hosts/HOST/ is the content of /etc/rackfs on that host.
 //
-//   cluster.key   client.toml   hosts/HOST/cluster.key   hosts/HOST/NODE.toml
+//   cluster.key   client.toml   prometheus-targets.json
+//   hosts/HOST/cluster.key   hosts/HOST/NODE.toml
 
 namespace rackfs {
 

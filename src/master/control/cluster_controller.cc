@@ -37,6 +37,15 @@ absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest&
   return absl::OkStatus();
 }
 
+std::optional<proto::ClusterStatus> ClusterController::PeekStatus() const {
+  if (term_ == nullptr || !term_->GetContext().IsActive() || !term_->CheckReady().ok()) {
+    return std::nullopt;
+  }
+  proto::ClusterStatus status;
+  term_->FillStatus(/*includes_servers=*/true, status);
+  return status;
+}
+
 Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
   co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), std::move(request));

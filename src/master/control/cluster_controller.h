@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -46,6 +47,9 @@ class ClusterController {
   // Sets every field except `leader`, `masters` and `busiest_teams`.
   absl::Status FillStatus(const proto::GetClusterStatusRequest& request,
                           proto::ClusterStatus& status);
+
+  // Like FillStatus() with all servers, for tests that observe a master from outside its runtime.
+  std::optional<proto::ClusterStatus> PeekStatus() const;
 
   // Starts or cancels a drain, or reports its progress. Returns NotFound for an unknown target, and
   // FailedPrecondition if fewer than three racks would remain.

@@ -35,8 +35,7 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
                               ChunkId chunk_id) {
   if (context.IsFrozen()) return "the cluster is frozen";
   const auto [redundancy, request] =
-      AssessChunk(context.GetChunks().GetReplicas(chunk_id),
-                  {&context.GetCatalog().GetDisk(0), context.GetCatalog().GetDiskCount()});
+      AssessChunk(context.GetChunks().GetReplicas(chunk_id), context.GetCatalog().GetDisks());
   if (redundancy >= Redundancy::kNoLiveRack) {
     return absl::StrFormat("chunk %016x has no good replica on a live server; run `rackfs fsck`",
                            chunk_id);

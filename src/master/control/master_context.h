@@ -32,6 +32,9 @@ class MasterContext {
   // When this master last proposed a mutation of a client.
   virtual TimePoint GetLastClientProposalTime() const = 0;
 
+  // The client requests for the leader that this master has received, also while it did not lead.
+  virtual uint64_t GetClientRequestCount() const = 0;
+
   // See ReplicatedLog::WaitForReadIndex().
   virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
 };

@@ -60,11 +60,16 @@ uint64_t DiskCatalog::GetReferenceCapacity() const {
 void DiskCatalog::IndexDisk(DiskIndex index, int sign) {
   ++version_;
   const DiskView& view = disks_[index];
-  if (!view.IsInService()) return;
   Rack& rack = racks_[view.rack];
-  rack_in_service_count_ -= rack.disk_in_service_count > 0 ? 1 : 0;
-  rack.disk_in_service_count += sign;
-  rack_in_service_count_ += rack.disk_in_service_count > 0 ? 1 : 0;
+  const auto count_disk = [sign](size_t& disk_count, size_t& rack_count) {
+    rack_count -= disk_count > 0 ? 1 : 0;
+    disk_count += sign;
+    rack_count += disk_count > 0 ? 1 : 0;
+  };
+  if (view.IsInService()) count_disk(rack.disk_in_service_count, rack_in_service_count_);
+  if (view.IsMember() && !view.is_full) {
+    count_disk(rack.disk_with_space_count, rack_with_space_count_);
+  }
 
   if (!view.IsWritable()) return;
   SetSortedMembership(writable_disks_, index, sign > 0);

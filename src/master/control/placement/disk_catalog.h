@@ -37,6 +37,9 @@ struct DiskView {
   // The disk has failed, but its server still answers fetches from it.
   bool is_source_only = false;
   bool is_draining = false;
+  // The server is silent so often that its replicas are trimmed in favor of their replacements.
+  bool is_flapping = false;
+  // As of the latest heartbeat.
   bool is_full = false;
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
@@ -96,6 +99,9 @@ class DiskCatalog {
   // The racks that would be writable if no disk were full.
   size_t GetRackInServiceCount() const { return rack_in_service_count_; }
 
+  // The racks that would be writable if every suspect or overdue disk were healthy.
+  size_t GetRackWithSpaceCount() const { return rack_with_space_count_; }
+
   // The largest capacity, but at most four times the mean.
   uint64_t GetReferenceCapacity() const;
 
@@ -106,6 +112,7 @@ class DiskCatalog {
   struct Rack {
     std::vector<DiskIndex> writable_disks;
     size_t disk_in_service_count = 0;
+    size_t disk_with_space_count = 0;
     // One for each readable disk that reports it.
     absl::btree_multiset<uint64_t> uplink_bandwidths;
   };
@@ -120,6 +127,7 @@ class DiskCatalog {
   std::vector<DiskIndex> writable_disks_;
   std::vector<RackIndex> writable_racks_;
   size_t rack_in_service_count_ = 0;
+  size_t rack_with_space_count_ = 0;
   uint64_t total_capacity_bytes_ = 0;
   uint64_t max_capacity_bytes_ = 0;
   uint64_t version_ = 1;

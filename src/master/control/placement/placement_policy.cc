@@ -186,7 +186,9 @@ absl::Status PlacementPolicy::CheckWritableRacks() const {
   const std::string counts =
       absl::StrFormat("required_racks=%d writable_racks=%d live_racks=%d", kReplicaCount,
                       writable_rack_count, catalog_.GetRackInServiceCount());
-  if (catalog_.GetRackInServiceCount() >= kReplicaCount) {
+  // Clients do not retry this error, so it requires that no returning server could end it.
+  if (catalog_.GetRackInServiceCount() >= kReplicaCount &&
+      catalog_.GetRackWithSpaceCount() < kReplicaCount) {
     return WithReason(absl::ResourceExhaustedError("too few racks have free space: " + counts),
                       ErrorReason::kNoSpace);
   }

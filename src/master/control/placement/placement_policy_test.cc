@@ -62,6 +62,19 @@ TEST(PlacementPolicyTest, DistinguishesTooFewRacksFromFullDisks) {
   EXPECT_THAT(std::string(status.message()), HasSubstr("writable_racks=2"));
 }
 
+TEST(PlacementPolicyTest, LackOfSpaceIsRetryableWhileADiskWithSpaceMayReturn) {
+  ClusterModel model({.rack_sizes = {1, 1, 1, 1}});
+  const auto get_reason = [&] {
+    return GetReason(model.GetPlacement().ChoosePlacement({}).status());
+  };
+  ChangeDisk(model, 2, [](DiskView& view) { view.is_full = true; });
+  ChangeDisk(model, 3, [](DiskView& view) { view.condition = DiskCondition::kSuspect; });
+  EXPECT_EQ(get_reason(), ErrorReason::kTooFewRacks);
+
+  ChangeDisk(model, 3, [](DiskView& view) { view.condition = DiskCondition::kDead; });
+  EXPECT_EQ(get_reason(), ErrorReason::kNoSpace);
+}
+
 TEST(PlacementPolicyTest, RarelyUsesASlowDisk) {
   ClusterModel model({.rack_sizes = std::vector<size_t>(12, 6)});
   const auto is_slow = [](DiskIndex disk) { return disk == 7; };

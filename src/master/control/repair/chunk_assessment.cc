@@ -138,12 +138,17 @@ class Assessor {
     request.kept_disks = std::move(holders);
   }
 
-  // Keeps the oldest replicas, which restores the original copyset when a server returns.
+  // Keeps the oldest replicas, which restores the original copyset when a server returns,
+  // unless that server is flapping.
   std::optional<RepairRequest> PlanTrim() const {
     DiskList candidates = SelectGoodDisks(DiskCondition::kHealthy, /*excludes_draining=*/true);
-    if (move_) {
-      auto* source = std::ranges::find(candidates, move_->source);
-      if (source != candidates.end()) std::rotate(source, source + 1, candidates.end());
+    const auto move_to_end = [&](DiskIndex disk) {
+      auto* candidate = std::ranges::find(candidates, disk);
+      if (candidate != candidates.end()) std::rotate(candidate, candidate + 1, candidates.end());
+    };
+    if (move_) move_to_end(move_->source);
+    for (const Replica& replica : replicas_) {
+      if (disks_[replica.disk_index].is_flapping) move_to_end(replica.disk_index);
     }
     RepairRequest request = {.priority = RepairPriority::kTrim,
                              .sources = SelectFirstOfEachRack(candidates),

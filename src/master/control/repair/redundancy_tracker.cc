@@ -141,8 +141,7 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   uint64_t count =
       get_count(Redundancy::kTwoRacks) + counts.single_replica() + counts.unavailable();
   counts.set_under_replicated(count);
-  counts.set_max_missing_racks(
-      std::min<uint32_t>(CountKnownMissingRacks(counts) + CountUnassessedRacks(), kReplicaCount));
+  counts.set_max_missing_racks(ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
   for (const auto& [is_deferred, disk] : waiting_walks_) count += CountPossiblyDegradedChunks(disk);
   if (walk_) count += CountPossiblyDegradedChunks(walk_->disk);
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
@@ -333,13 +332,23 @@ bool RedundancyTracker::MayLowerRedundancy(DiskIndex disk) const {
          CountPossiblyDegradedChunks(disk) > 0;
 }
 
-uint32_t RedundancyTracker::CountUnassessedRacks() const {
-  absl::btree_set<RackIndex> racks;
-  if (walk_ && walk_->may_lower_redundancy) racks.insert(assessed_disks_[walk_->disk].rack);
-  for (const auto& [is_deferred, disk] : waiting_walks_) {
-    if (MayLowerRedundancy(disk)) racks.insert(assessed_disks_[disk].rack);
+uint32_t RedundancyTracker::ComputeMaxMissingRacks(size_t known_count) const {
+  absl::btree_set<RackIndex> unassessed_racks;
+  if (walk_ && walk_->may_lower_redundancy) {
+    unassessed_racks.insert(assessed_disks_[walk_->disk].rack);
   }
-  return racks.size();
+  for (const auto& [is_deferred, disk] : waiting_walks_) {
+    if (MayLowerRedundancy(disk)) unassessed_racks.insert(assessed_disks_[disk].rack);
+  }
+  if (unassessed_racks.empty()) return known_count;
+
+  // A rack that is assessed in part must not count twice.
+  absl::btree_set<RackIndex> faulty_racks;
+  for (DiskIndex disk = 0; disk < assessed_disks_.size() && faulty_racks.size() < kReplicaCount;
+       ++disk) {
+    if (CountPossiblyDegradedChunks(disk) > 0) faulty_racks.insert(assessed_disks_[disk].rack);
+  }
+  return std::clamp(faulty_racks.size(), known_count, known_count + unassessed_racks.size());
 }
 
 uint64_t RedundancyTracker::CountPossiblyDegradedChunks(DiskIndex disk) const {

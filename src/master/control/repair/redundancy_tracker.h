@@ -101,7 +101,8 @@ class RedundancyTracker {
   uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;
   // True if the counts may still include replicas of `disk` that its next walk will discount.
   bool MayLowerRedundancy(DiskIndex disk) const;
-  uint32_t CountUnassessedRacks() const;
+  // `known_count` is the number of racks that the worst assessed chunk lacks.
+  uint32_t ComputeMaxMissingRacks(size_t known_count) const;
 
   LeaderContext& context_;
   RepairQueue& queue_;
