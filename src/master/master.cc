@@ -7,6 +7,7 @@
 #include "master/command_log.h"
 #include "master/compactor.h"
 #include "master/control/cluster_controller.h"
+#include "master/control/leader_handover.h"
 #include "master/control/liveness/liveness.h"
 #include "master/expiry_manager.h"
 #include "master/team_load_tracker.h"
@@ -69,9 +70,14 @@ struct Master::Components {
                .settings = options.settings.paxos,
                .rack = options.rack}),
         log(runtime, paxos, state, liveness),
-        liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log, options.name),
+        liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
+                 options.settings.control, options.name),
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
                    options.settings.control),
+        connectivity(runtime, rpc_server, chunkserver_client, log, liveness,
+                     options.settings.control, options.settings.paxos.election_timeout),
+        handover(runtime, master_client, paxos, controller, connectivity,
+                 options.settings.control.handover),
         locator(runtime, keys, state, liveness, options.settings),
         expiry_manager(runtime, log, options.settings, options.GetMemoryLimits()),
         compactor(runtime, log, controller, expiry_manager, options.settings),
@@ -88,6 +94,8 @@ struct Master::Components {
   CommandLog log;
   LivenessMonitor liveness;
   ClusterController controller;
+  ConnectivityService connectivity;
+  LeaderHandover handover;
   ChunkLocator locator;
   ExpiryManager expiry_manager;
   Compactor compactor;
@@ -114,6 +122,7 @@ Task<absl::Status> Master::Start() {
   CO_RETURN_IF_ERROR(co_await components_->liveness.Start(
       options_.listen_address, std::bind_front(&PaxosNode::SetUnreachable, &components_->paxos)));
   components_->controller.Start();
+  components_->handover.Start();
   components_->expiry_manager.Start();
   components_->team_load.Start();
   components_->compactor.Start();
@@ -121,6 +130,10 @@ Task<absl::Status> Master::Start() {
 }
 
 const ReplicatedLog* Master::GetLog() const { return components_ ? &components_->paxos : nullptr; }
+
+const ClusterController* Master::GetController() const {
+  return components_ ? &components_->controller : nullptr;
+}
 
 MetadataState* Master::GetState() { return components_ ? &components_->state : nullptr; }
 

@@ -12,6 +12,7 @@
 
 namespace rackfs {
 
+class ClusterController;
 // One master process: the replicated state, the services for clients and the cluster controller.
 //
 // Thread ownership: belongs to `runtime`; it receives heartbeats on `heartbeat_runtime`.
@@ -28,6 +29,7 @@ class Master {
   // These return null until Start() has opened the data directory.
   const ReplicatedLog* GetLog() const;
   MetadataState* GetState();
+  const ClusterController* GetController() const;
 
  private:
   struct Components;

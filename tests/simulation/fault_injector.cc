@@ -15,6 +15,9 @@ using enum FaultKind;
 // short steps of recovery, sealing, repair and snapshots.
 constexpr double kDiskTriggerProbability = 0.4;
 
+// Long enough for a handover in about half of the cases.
+constexpr Duration kMaxLeaderDisconnectionTime = 20s;
+
 // Bounds the CPU time of a simulation.
 constexpr size_t kMaxBurstCount = 3;
 
@@ -99,6 +102,10 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     RollBackAcceptor();
   } else if (kind == kLoseRack) {
     LoseRack();
+  } else if (kind == kDisconnectLeader) {
+    DisconnectLeader();
+  } else if (kind == kFlapRack) {
+    operator_.process->GetRuntime().Spawn(FlapRack(node.host->GetRack()));
   } else if (kind == kReplaceMaster) {
     operator_.process->GetRuntime().Spawn(ReplaceMaster(duration_));
   } else if (kind >= kMakeDiskReadOnly && kind <= kCopyReplicas) {
@@ -357,6 +364,35 @@ void FaultInjector::LoseRack() {
   for (ServerNode* node : cluster_.GetNodesInRack(rack)) {
     node->host->CutPower();
     record_.lost_servers.insert(node->GetName());
+  }
+}
+
+void FaultInjector::DisconnectLeader() {
+  const ServerNode* leader = cluster_.FindLeader();
+  if (leader == nullptr) return;
+  const std::string prefix = random_.DrawBernoulli(0.7) ? "chunkserver" : "client";
+  const bool is_inbound = random_.DrawBernoulli(0.5);
+  duration_ = random_.GetDuration(0s, kMaxLeaderDisconnectionTime);
+  spdlog::info("fault: disconnected leader: name={} peers={} is_inbound={} seconds={}",
+               leader->GetName(), prefix, is_inbound, ToSeconds(duration_));
+  NetworkFabric& network = world_.GetNetwork();
+  for (const std::string& host : GetHostNames()) {
+    if (!host.starts_with(prefix)) continue;
+    network.PartitionOneWay(is_inbound ? host : leader->GetName(),
+                            is_inbound ? leader->GetName() : host);
+  }
+  ScheduleRecovery([&network] { network.HealPartitions(); });
+}
+
+Task<> FaultInjector::FlapRack(std::string rack) {
+  if (std::exchange(is_rack_flapping_, true)) co_return;
+  const Duration period = cluster_.GetOptions().master.control.dead_timeout;
+  while (next_fault_time_ != kNoDeadline) {
+    duration_ = random_.GetDuration(period * 3 / 4, period * 9 / 10);
+    for (ServerNode* node : cluster_.GetNodesInRack(rack)) {
+      if (!node->is_master) StopServer(*node, /*cut_power=*/true);
+    }
+    co_await operator_.process->GetRuntime().Sleep(period);
   }
 }
 

@@ -43,6 +43,10 @@ enum class FaultKind {
   kReplaceMaster,
   // Every client starts a burst of concurrent operations.
   kOverload,
+  // Blocks the routes between the leader and the chunkservers or the clients, in one direction.
+  kDisconnectLeader,
+  // Stops the chunkservers of a rack several times, each for less than the dead timeout.
+  kFlapRack,
   // These affect the chunkservers of the rack in which kDamageFile does.
   kMakeDiskReadOnly,
   kFlipIdentityBit,
@@ -90,6 +94,8 @@ class FaultInjector {
   void InjectSalvageFault(FaultKind kind, ServerNode& other_node);
   void RollBackAcceptor();
   void LoseRack();
+  void DisconnectLeader();
+  Task<> FlapRack(std::string rack);
   Task<> ReplaceMaster(Duration shutdown_delay);
   Task<> DrainServer(std::string name, Duration duration);
 
@@ -114,6 +120,7 @@ class FaultInjector {
   ClientNode operator_;
   size_t replacement_count_ = 0;
   size_t burst_count_ = 0;
+  bool is_rack_flapping_ = false;
 
   // The chunkservers of one rack, followed by one master.
   std::vector<ServerNode*> damageable_nodes_;

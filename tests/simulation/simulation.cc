@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "runtime/synchronization.h"
 #include "simulation/invariant_checker.h"
+#include "simulation/report_checker.h"
 #include "simulation/simulation_log.h"
 
 namespace rackfs {
@@ -265,6 +266,7 @@ class Simulation {
     world_.GetEvents().ScheduleAfter(kCheckInterval, [this] {
       if (is_history_replaced_) return;
       context_.ReportViolation(checker_.CheckMasters());
+      context_.ReportViolation(report_checker_.CheckLeader());
       ScheduleMasterCheck();
     });
   }
@@ -300,6 +302,7 @@ class Simulation {
   std::vector<ClientNode> clients_;
   FaultInjector injector_;
   InvariantChecker checker_{cluster_, fault_record_};
+  ReportChecker report_checker_{cluster_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Workload*> weighted_workloads_;
   // For bursts. Their checks need no search through the orders of operations.

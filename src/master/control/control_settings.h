@@ -6,6 +6,7 @@
 #include "common/clock.h"
 #include "common/feature_level.h"
 #include "common/settings.h"
+#include "master/control/liveness/handover_policy.h"
 
 namespace rackfs {
 
@@ -21,6 +22,7 @@ struct ControlSettings {
   Duration scrub_period = 7 * 24h;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
+  HandoverOptions handover;
   // Of a new cluster. Not a setting: simulations lower it to model an upgraded cluster.
   FeatureLevel initial_feature_level = kMaxFeatureLevel;
 

@@ -31,11 +31,13 @@ Duration GetSilence(const std::vector<Duration>& silences, ServerIndex server_in
 
 LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
                                  RpcServer& rpc_server, RpcClient& rpc_client, ClusterKeys keys,
-                                 MasterContext& context, std::string master_name)
+                                 MasterContext& context, const ControlSettings& settings,
+                                 std::string master_name)
     : runtime_(runtime),
       heartbeat_runtime_(heartbeat_runtime),
       rpc_client_(rpc_client),
       context_(context),
+      settings_(settings),
       master_name_(std::move(master_name)),
       receiver_(heartbeat_runtime, std::move(keys), master_name_),
       collection_mutex_(runtime, 1),
@@ -77,6 +79,26 @@ std::vector<std::shared_ptr<const proto::Heartbeat>> LivenessMonitor::GetUnregis
     }
   }
   return heartbeats;
+}
+
+std::shared_ptr<const proto::Heartbeat> LivenessMonitor::FindRecentHeartbeat(
+    const std::string& name) const {
+  if (const auto index = context_.GetClusterState().GetServers().FindServer(name)) {
+    return GetLocalSilence(*index) < settings_.GetSuspectTimeout() ? GetHeartbeat(*index) : nullptr;
+  }
+  const auto arrival = unregistered_arrivals_.find(name);
+  return arrival == unregistered_arrivals_.end() ? nullptr : arrival->second.heartbeat;
+}
+
+bool LivenessMonitor::IsHeardByPeer(ServerIndex server_index) const {
+  return std::ranges::any_of(peer_views_, [&](const auto& entry) {
+    return entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
+           GetSilence(entry.second.silences, server_index) < settings_.GetSuspectTimeout();
+  });
+}
+
+Duration LivenessMonitor::GetCarriedOutageTime(ServerIndex server_index) const {
+  return std::max(GetSilence(outage_balances_, server_index) - settings_.dead_timeout, Duration());
 }
 
 Duration LivenessMonitor::GetLocalSilence(ServerIndex server_index) const {
@@ -129,6 +151,7 @@ Task<> LivenessMonitor::CollectArrivals() {
   // The silence of a server starts when this master learns of it.
   arrivals_.resize(context_.GetClusterState().GetServers().GetServerCount(),
                    {.listening_time = arrivals.listening_time});
+  outage_balances_.resize(arrivals_.size());
   for (auto& [name, arrival] : std::exchange(unregistered_arrivals_, {})) {
     StoreArrival(std::move(arrival));
   }
@@ -147,6 +170,8 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
   }
   ServerIndex& server_index = server_indexes_[arrival.sender_index];
   if (IsLatestHeartbeat(server_index, arrival.heartbeat.get())) {
+    UpdateOutageBalance(server_index,
+                        arrival.listening_time - arrivals_[server_index].listening_time);
     arrivals_[server_index].listening_time = arrival.listening_time;
     return;
   }
@@ -154,10 +179,20 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
   const std::optional<ServerIndex> index = context_.GetClusterState().GetServers().FindServer(name);
   if (index && *index < arrivals_.size()) {
     server_index = *index;
+    UpdateOutageBalance(*index, arrival.listening_time - arrivals_[*index].listening_time);
     arrivals_[*index] = std::move(arrival);
   } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
     unregistered_arrivals_[name] = arrival;
   }
+}
+
+void LivenessMonitor::UpdateOutageBalance(ServerIndex server_index, Duration interval) {
+  const Duration change =
+      interval < settings_.GetSuspectTimeout()
+          ? -interval
+          : std::min({interval, GetMajoritySilence(server_index), settings_.dead_timeout});
+  Duration& balance = outage_balances_[server_index];
+  balance = std::clamp(balance + change, Duration(), 2 * settings_.dead_timeout);
 }
 
 void LivenessMonitor::PublishServerCounts() {
@@ -273,13 +308,12 @@ void LivenessMonitor::UpdateReachability(bool has_answering_peers) {
   if (has_answering_peers && one_way_refresh_count_ < kMaxOneWayRefreshCount)
     ++one_way_refresh_count_;
   const bool is_unreachable = one_way_refresh_count_ == kMaxOneWayRefreshCount;
-  if (std::exchange(is_unreachable_, is_unreachable) == is_unreachable) return;
-  if (is_unreachable) {
+  if (!std::exchange(is_unreachable_, is_unreachable) && is_unreachable) {
     spdlog::warn(
         "the other masters answer but do not call this one, so it does not lead; check its address "
         "and firewall");
   }
-  set_unreachable_(is_unreachable);
+  set_unreachable_(is_unreachable || runtime_.GetTime() < abstention_end_time_);
 }
 
 proto::LivenessView LivenessMonitor::BuildLocalView() const {

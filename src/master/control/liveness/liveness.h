@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "master/control/cluster_clock.h"
+#include "master/control/control_settings.h"
 #include "master/control/liveness/heartbeat_receiver.h"
 #include "master/control/master_context.h"
 #include "proto/liveness.pb.h"
@@ -28,12 +29,20 @@ class LivenessMonitor {
  public:
   LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime, RpcServer& rpc_server,
                   RpcClient& rpc_client, ClusterKeys keys, MasterContext& context,
-                  std::string master_name);
+                  const ControlSettings& settings, std::string master_name);
 
   // Binds the heartbeat socket to `address` and starts exchanging views with the other masters.
-  // Calls `set_unreachable` when it changes whether the masters that answer this one fail to call
-  // it.
+  // Tells `set_unreachable` whether this master must not lead: while the masters that answer it
+  // fail to call it, and during an abstention.
   Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
+
+  void AbstainUntil(TimePoint end_time) { abstention_end_time_ = end_time; }
+
+  // The heartbeat of the server `name`, which may be unregistered, or null if it is silent.
+  std::shared_ptr<const proto::Heartbeat> FindRecentHeartbeat(const std::string& name) const;
+
+  // True if the server is not silent at some other master.
+  bool IsHeardByPeer(ServerIndex server_index) const;
 
   // The latest heartbeat under the name of a registered server, or null if this master has received
   // none. It may be old: see GetLocalSilence() and HeartbeatReceiver::Arrival.
@@ -54,6 +63,10 @@ class LivenessMonitor {
   // server. An unreachable master does not count as having lost it. Values below 500 ms may read as
   // zero.
   Duration GetMajoritySilence(ServerIndex server_index) const;
+
+  // The part of the server's earlier outages that counts toward the dead timeout of its next one.
+  // It is zero unless there were several, and the server has lately been silent most of the time.
+  Duration GetCarriedOutageTime(ServerIndex server_index) const;
 
   // Returns a time within which this master has heard every other master, and every server for
   // which `is_selected` holds.
@@ -88,6 +101,8 @@ class LivenessMonitor {
   Task<> RefreshPeriodically();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
+  // Accounts for the `interval` between two heartbeats.
+  void UpdateOutageBalance(ServerIndex server_index, Duration interval);
   void PublishServerCounts();
   void RequestPeerViews(const std::vector<MemberStatus>& members);
   Task<> FetchPeerView(Member member);
@@ -101,6 +116,7 @@ class LivenessMonitor {
   Runtime& heartbeat_runtime_;
   RpcClient& rpc_client_;
   MasterContext& context_;
+  const ControlSettings settings_;
   const std::string master_name_;
   HeartbeatReceiver receiver_;
 
@@ -108,9 +124,11 @@ class LivenessMonitor {
   Duration listening_time_{};
   // When `listening_time_` was read.
   TimePoint collection_time_;
-  // Both are indexed by ServerIndex.
+  // These three are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
   std::vector<Duration> majority_silences_;
+  // Ended outages, of at most one dead timeout each, minus the uptime. At most two dead timeouts.
+  std::vector<Duration> outage_balances_;
   // By Arrival::sender_index: the server under which the latest arrival was stored.
   std::vector<ServerIndex> server_indexes_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
@@ -124,6 +142,7 @@ class LivenessMonitor {
   // The refreshes since the last request of a peer at which a majority was answering this master.
   int one_way_refresh_count_ = 0;
   bool is_unreachable_ = false;
+  TimePoint abstention_end_time_;
 };
 
 }  // namespace rackfs

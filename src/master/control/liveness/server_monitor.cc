@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/coverage_probe.h"
 #include "common/units.h"
 
 namespace rackfs {
@@ -211,6 +212,8 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
       TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
       context_.settings.GetFailureTimeout();
   view.is_draining = disk.is_draining || is_evacuated;
+  view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
+  if (view.is_flapping) RACKFS_COVERAGE_PROBE("control.flapping_server");
   view.stored_bytes = context_.GetChunks().GetInventory(disk_index).sealed_bytes;
   if (health != nullptr) {
     view.is_full = !health->accepts_writes() && !health->is_unhealthy();
@@ -241,7 +244,7 @@ DiskCondition ServerMonitor::GetCondition(DiskIndex disk_index, bool is_working)
   }
   if (is_dead) return DiskCondition::kDead;
   if (is_working && disk.is_reconciled) return DiskCondition::kHealthy;
-  return GetConfirmedSilence(disk.server_index) >= context_.settings.GetOverdueTimeout()
+  return GetOutageTime(disk.server_index) >= context_.settings.GetOverdueTimeout()
              ? DiskCondition::kOverdue
              : DiskCondition::kSuspect;
 }
@@ -258,17 +261,23 @@ Duration ServerMonitor::GetConfirmedSilence(ServerIndex server_index) const {
   return std::min(context_.liveness.GetLocalSilence(server_index), majority_silence + kPeerViewLag);
 }
 
+Duration ServerMonitor::GetOutageTime(ServerIndex server_index) const {
+  const Duration silence = GetConfirmedSilence(server_index);
+  if (silence < context_.settings.GetSuspectTimeout()) return silence;
+  return silence + context_.liveness.GetCarriedOutageTime(server_index);
+}
+
 bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
   // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
-  const bool is_gone = GetConfirmedSilence(server_index) >= context_.settings.dead_timeout ||
+  const bool is_gone = GetOutageTime(server_index) >= context_.settings.dead_timeout ||
                        servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
   return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
          !IsInMaintenance(server);
 }
 
 bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
-  const Duration silence = GetConfirmedSilence(server_index);
+  const Duration silence = GetOutageTime(server_index);
   if (silence == Duration() || silence + kRepairLeadTime < context_.settings.dead_timeout) {
     return false;
   }
@@ -281,9 +290,10 @@ Task<absl::Status> ServerMonitor::DeclareDeath(ServerIndex server_index) {
   proto::ClusterCommand command;
   command.mutable_declare_server_dead()->set_name(
       context_.GetServers().GetServer(server_index).name);
-  spdlog::warn("declaring a chunkserver dead: server={} silence={}",
+  spdlog::warn("declaring a chunkserver dead: server={} silence={} earlier_outages={}",
                command.declare_server_dead().name(),
-               FormatDuration(GetConfirmedSilence(server_index)));
+               FormatDuration(GetConfirmedSilence(server_index)),
+               FormatDuration(context_.liveness.GetCarriedOutageTime(server_index)));
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 

@@ -71,6 +71,8 @@ class ServerMonitor {
   DiskCondition GetCondition(DiskIndex disk_index, bool is_working);
   bool IsFailingRequests(ServerIndex server_index);
   Duration GetConfirmedSilence(ServerIndex server_index) const;
+  // The confirmed silence and, once that makes the server suspect, its carried outage time.
+  Duration GetOutageTime(ServerIndex server_index) const;
   bool IsDeathDue(ServerIndex server_index) const;
   bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);

@@ -1,0 +1,123 @@
+// What the leader reports about faults, drains and repair.
+
+#include <gmock/gmock.h>
+
+#include "master/control/cluster_controller.h"
+#include "protocol/cluster_status.h"
+#include "simulation/control_fixture.h"
+#include "simulation/report_checker.h"
+
+namespace rackfs {
+namespace {
+
+using testing::HasSubstr;
+
+class ReportTest : public ControlTest {
+ protected:
+  absl::Status SetRepairRate(double rate) {
+    return Administer(
+        [&](auto& request) { request.mutable_update_background_policy()->set_repair_rate(rate); });
+  }
+
+  // Returns the servers of the first chunk of the file.
+  Nodes FindReplicaServers() {
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+    Nodes nodes;
+    for (const ReplicaInfo& replica : layout.extents.front().replicas) {
+      nodes.push_back(&cluster_->GetNode(replica.server_name));
+    }
+    return nodes;
+  }
+};
+
+TEST_F(ReportTest, ChunksOfSuspectServersAreUnavailableAndTheCheckerRejectsABetterStatus) {
+  options_.master.control.dead_timeout = 5min;
+  StartCluster(8);
+  ReportChecker checker(*cluster_);
+  CutPower(SelectNodes());
+  GetWorld().RunFor(7s);
+
+  proto::ClusterStatus status = FetchStatus();
+  EXPECT_EQ(status.chunks().unavailable(), 8);
+  EXPECT_EQ(status.chunks().lost(), 0);
+  EXPECT_EQ(status.faults_size(), 10);
+  EXPECT_EQ(status.available_file_bytes(), 0);
+  EXPECT_OK(checker.CheckLeader());
+
+  status.mutable_chunks()->clear_unavailable();
+  status.mutable_chunks()->set_max_missing_racks(2);
+  const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
+  EXPECT_THAT(checker.CheckStatus(status, state).ToString(), HasSubstr("better than the disks"));
+}
+
+TEST_F(ReportTest, ObservationAgeRevealsAStoppedServerThatStillCountsAsLive) {
+  StartCluster(1);
+  EXPECT_LT(FetchStatus().observation_age_ms(), 1000);
+  CutPower(SelectNodes("chunkserver0-0"));
+  GetWorld().RunFor(2s);
+
+  const proto::ClusterStatus status = FetchStatus();
+  EXPECT_EQ(status.chunkservers().suspect(), 0);
+  EXPECT_GE(status.observation_age_ms(), 2000);
+}
+
+TEST_F(ReportTest, RepairOfOneRackNeverLooksLikeTheLossOfTwo) {
+  StartCluster(32);
+  CutPower(SelectNodes("chunkserver0-"));
+  const ClusterController& controller = *cluster_->FindLeader()->master->GetController();
+  EXPECT_FALSE(GetWorld().RunUntil(
+      [&] {
+        const std::optional<proto::ClusterStatus> status = controller.PeekStatus();
+        return !status || CountAssuredRacks(status->chunks()) < 2 || status->repair().is_held();
+      },
+      15s));
+  ExpectFullRedundancy();
+}
+
+TEST_F(ReportTest, RepairEstimateAllowsForTheThrottle) {
+  options_.bandwidth.host_bandwidth = 20'000'000;
+  StartCluster(128);
+  ASSERT_OK(SetRepairRate(0.05));
+  CutPower(SelectNodes("chunkserver0-"));
+  GetWorld().RunFor(options_.master.control.dead_timeout + 2s);
+  const auto estimated_seconds = static_cast<double>(FetchStatus().repair().estimated_seconds());
+  const TimePoint start_time = GetWorld().GetTime();
+
+  ASSERT_TRUE(WaitForRepair(2));
+
+  EXPECT_NEAR(estimated_seconds / ToSeconds(GetWorld().GetTime() - start_time), 1, 0.35);
+}
+
+TEST_F(ReportTest, BlockedDrainNamesItsCause) {
+  StartCluster(1);
+  const Nodes servers = FindReplicaServers();
+  const auto get_cause = [&] { return Drain(servers[0]->GetName()).value().wait_cause(); };
+  ASSERT_OK(SetRepairRate(0));
+  CutPower(servers);
+  GetWorld().RunFor(1min);
+  EXPECT_THAT(get_cause(), HasSubstr("no good replica"));
+
+  StartNodes({servers[0], servers[1]});
+  GetWorld().RunFor(1min);
+  EXPECT_THAT(get_cause(), HasSubstr("repair is paused"));
+}
+
+TEST_F(ReportTest, DrainNamesTheServerInMaintenanceThatItWaitsFor) {
+  StartCluster(1);
+  const Nodes servers = FindReplicaServers();
+  ASSERT_OK(Administer([&](auto& request) {
+    request.mutable_maintenance()->set_target(servers[1]->GetName());
+    request.mutable_maintenance()->set_duration_ms(60'000);
+  }));
+  CutPower({servers[1]});
+  GetWorld().RunFor(5s);
+  ASSERT_OK(Drain(servers[0]->GetName()).status());
+  GetWorld().RunFor(5s);
+
+  EXPECT_THAT(Drain(servers[0]->GetName()).value().wait_cause(), HasSubstr(servers[1]->GetName()));
+  EXPECT_THAT(FetchStatus().racks(), testing::Contains(testing::Property(
+                                         &proto::ClusterStatus::Rack::servers_in_maintenance, 1)));
+}
+
+}  // namespace
+}  // namespace rackfs
