@@ -46,6 +46,15 @@ TEST_F(RackRepairTest, MeetsTheBoundInsideTheCapOfUplinks) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RackRepairTest, SyncsAndLogCommandsOverlapWithTransfers) {
+  StartWithBandwidth(kSlowUplinks);
+  for (const ServerNode& node : cluster_->GetNodes()) {
+    node.disks.front()->GetConditions().sync_latency = 40ms;
+  }
+  EXPECT_LE(MeasureRackRepair(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+}
+
 TEST_F(RackRepairTest, StaysInsideTheCapAcrossALeaderChange) {
   StartWithBandwidth(kSlowUplinks);
   const double excess_seconds = MeasureRackRepair([&] {
