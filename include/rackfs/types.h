@@ -170,6 +170,8 @@ struct RemoveOptions {
   // Bypasses the trash.
   bool purge = false;
   EntryKind expected_kind = EntryKind::kAny;
+  // Fails with ErrorReason::kFileChanged if the entry has an attribute. Needs feature level 2.
+  bool expects_no_attributes = false;
 };
 
 struct UndeleteOptions {

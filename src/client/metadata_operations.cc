@@ -114,6 +114,7 @@ Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
   operation.set_path(std::move(path));
   operation.set_recursive(options.recursive);
   operation.set_purge(options.purge);
+  operation.set_expects_no_attributes(options.expects_no_attributes);
   operation.set_expected_kind(static_cast<proto::Remove::Kind>(options.expected_kind));
   return MutateForStatus(*context_, std::move(request));
 }

@@ -23,18 +23,37 @@ Future<absl::Status> StartRemoval(Client& client, const ObjectName& name) {
                                                                             : EntryKind::kFile});
 }
 
+absl::Status UnmarkDirectory(Client& client, const ObjectName& name) {
+  ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
+  if (!directory.attributes.contains(kDirectoryMarkerAttribute)) return absl::OkStatus();
+  FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute}};
+  for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
+    update.removed_attribute_keys.push_back(key);
+  }
+  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
+}
+
 // Deleting a missing key succeeds. A directory that has entries only loses its marker.
 absl::Status FinishRemoval(Client& client, const ObjectName& name, absl::Status status) {
   if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
-    const FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute}};
-    status = client.UpdateFile(name.GetPath(), update).Get().status();
+    status = UnmarkDirectory(client, name);
   }
   return IsMissingEntry(status) ? CheckBucket(client, name.bucket) : status;
 }
 
-// Returns false if `directory` was put as an object, or has attributes from another interface.
-bool IsImplicitDirectory(const FileInfo& directory) {
-  return directory.attributes == SelectHeaderAttributes(directory.attributes);
+// Removes the directory `name` unless it has entries, a marker or attributes of another interface.
+absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
+  ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
+  if (directory.file_count > 0 || !directory.attributes.empty()) {
+    return absl::FailedPreconditionError("the directory is in use");
+  }
+  const RemoveOptions options{
+      .purge = true, .expected_kind = EntryKind::kDirectory, .expects_no_attributes = true};
+  const absl::Status status = client.Remove(name.GetPath(), options).Get();
+  // Feature level 1 refuses the condition, so there a concurrent put of the key can be undone.
+  const bool is_unsupported =
+      absl::IsFailedPrecondition(status) && GetReason(status) == ErrorReason::kNone;
+  return is_unsupported ? StartRemoval(client, name).Get() : status;
 }
 
 // Removes the directories `keys` and their ancestors if they are empty and implicit, because
@@ -45,12 +64,9 @@ void PruneDirectories(Client& client, const std::string& bucket, std::set<std::s
     // The greatest key has no descendant in `keys`.
     const ObjectName name{bucket, keys.extract(std::prev(keys.end())).value()};
     if (name.key.empty()) return;
-    const absl::StatusOr<FileInfo> directory = client.GetFileInfo(name.GetPath()).Get();
-    if (IsRetryable(directory.status())) return;
-    if (directory.ok() && directory->file_count == 0 && IsImplicitDirectory(*directory) &&
-        StartRemoval(client, name).Get().ok()) {
-      keys.insert(GetParentKey(name.key));
-    }
+    const absl::Status status = RemoveImplicitDirectory(client, name);
+    if (IsRetryable(status)) return;
+    if (status.ok()) keys.insert(GetParentKey(name.key));
   }
 }
 

@@ -282,6 +282,19 @@ def test_deletion_keeps_unrelated_directories(shared_cluster, s3, bucket):
     assert b"video" in shared_cluster.run_command("attributes", f"/{bucket}/project")
 
 
+def test_directory_put_survives_the_deletion_of_its_last_object(gateway, bucket):
+    with ThreadPoolExecutor() as executor:
+        for index in range(60):
+            target = f"/{bucket}/{index}/"
+            gateway.send_request("PUT", target + "key", b"")
+
+            deletion = executor.submit(gateway.send_request, "DELETE", target + "key")
+            assert gateway.send_request("PUT", target, b"")[0] == 200
+
+            assert deletion.result()[0] == 204
+            assert gateway.send_request("HEAD", target)[0] == 200
+
+
 def test_every_object_has_the_null_version(s3, bucket):
     for key in "a", "b/1":
         s3.put_object(Bucket=bucket, Key=key, Body=b"content")

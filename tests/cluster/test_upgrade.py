@@ -10,6 +10,7 @@ import pytest
 from conftest import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
+from s3_gateway import Gateway
 from stored_cluster import populate_team
 from workload import Workload
 
@@ -73,7 +74,11 @@ class MixedCluster(DeployedCluster):
     def verify_digests(self):
         """Runs most kinds of commands with both clients. The masters compare their snapshots."""
         for client in self.clients:
-            populate_team(client, f"team{next(self.team_numbers)}")
+            team_name = f"team{next(self.team_numbers)}"
+            populate_team(client, team_name)
+            with Gateway(client) as gateway:
+                assert gateway.send_request("DELETE", f"/{team_name}/snapshot/joined")[0] == 204
+            assert "snapshot" not in client.list_names(f"/{team_name}")
         snapshot_count = len(self.list_common_snapshots())
         wait_until(lambda: len(self.list_common_snapshots()) >= snapshot_count + 2)
         for name in self.masters:

@@ -73,7 +73,8 @@ Task<> ServerMonitor::RefreshContinuously() {
     proto::ClusterCommand command;
     command.mutable_initialize_cluster()->set_history_id(context_.runtime.GetRandom() | 1);
     command.mutable_initialize_cluster()->set_restore_epoch(context_.GetLeadership().restore_epoch);
-    command.mutable_initialize_cluster()->set_feature_level(kMaxFeatureLevel);
+    command.mutable_initialize_cluster()->set_feature_level(
+        context_.settings.initial_feature_level);
     if (!(co_await context_.Propose(std::move(command))).ok()) {
       co_await context_.Sleep(kRefreshInterval);
     }
