@@ -65,8 +65,9 @@ def audit_local_cluster(environment, duration_seconds):
         if not recorder.wait_until(lambda: recorder.is_healthy(get_status(environment)), 60):
             raise RuntimeError(f"the cluster did not start; see {environment.output_directory}")
         injector = FaultInjector(environment, cluster, history)
-        with recorder.record_workloads(environment, duration_seconds) as deadline:
-            injector.run_episodes(deadline)
+        with recorder.record_workloads(
+                environment, duration_seconds, has_faulty_mount=True) as deadline:
+            injector.inject_faults(deadline)
         injector.destroy_rack()
         recorder.record_final_state(environment)
         record_disk_audit(environment, cluster, history)

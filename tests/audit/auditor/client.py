@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import random
+import subprocess
 import time
 from pathlib import Path
 
@@ -24,6 +25,8 @@ class Environment:
     seed: int
     s3_endpoint: str | None = None
     mount_point: Path | None = None
+    # A second mount, which the fault injector pauses and partitions.
+    faulty_mount_process: subprocess.Popen | None = None
 
     def get_config(self, identity):
         return self.private_directory / f"{identity}.toml"

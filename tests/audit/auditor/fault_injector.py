@@ -6,6 +6,7 @@ begins when the cluster reports full redundancy.
 """
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -16,10 +17,22 @@ from concurrent.futures import ThreadPoolExecutor
 from .disk_audit import read_replicas
 from .local_cluster import DEAD_TIMEOUT_SECONDS, RACKS, run_program
 from .recorder import HEALTH_TIMEOUT_SECONDS, is_healthy, wait_until
-from .workloads import get_status
+from .workloads import FAULTY_MOUNT_GROUP_ID, get_status
 
 CLOCK_OFFSETS_SECONDS = (120, 7200, 30 * 86400)
 CORRUPTED_REPLICA_COUNT = 20
+
+
+@contextlib.contextmanager
+def drop_packets(table_name, group_ids, rules):
+    """Packets get their group id as a mark. `rules` apply on receipt, so senders see no error."""
+    marks = "; ".join(f"meta skgid {group_id} meta mark set {group_id}" for group_id in group_ids)
+    run_program("nft", "-f", "-", input=f"""table ip {table_name} {{
+        chain sent {{ type filter hook output priority 0; {marks}; }}
+        chain received {{ type filter hook input priority 0; {rules}; }}
+    }}""")
+    yield
+    run_program("nft", "delete", "table", "ip", table_name)
 
 
 class FaultInjector:
@@ -32,7 +45,24 @@ class FaultInjector:
         # The time, node and replica paths of corruption that the scrubber may not have found yet.
         self._corruption = None
 
-    def run_episodes(self, deadline):
+    def inject_faults(self, deadline):
+        with ThreadPoolExecutor(1) as pool:
+            mount_faults = pool.submit(self._run_mount_faults, deadline)
+            self._run_episodes(deadline)
+        mount_faults.result()
+
+    def _run_mount_faults(self, deadline):
+        """The durations are below a delegation's lifetime, above it, and above the session's."""
+        generator = random.Random(f"{self._environment.seed}/mount")
+        faults = itertools.product((0.5, 3, 14), (self._pause_mount, self._partition_mount))
+        for duration_seconds, inject_fault in itertools.cycle(faults):
+            time.sleep(generator.uniform(1, 5))
+            if time.monotonic() >= deadline:
+                break
+            with inject_fault():
+                time.sleep(duration_seconds)
+
+    def _run_episodes(self, deadline):
         episodes = (
             self._run_cluster_power_cut, self._run_rack_loss, self._run_leader_faults,
             self._run_node_faults, self._run_disk_replacement, self._run_leader_faults,
@@ -192,16 +222,23 @@ class FaultInjector:
             ("partition_from_servers",
              f"{inbound_from_servers}; meta mark {node.group_id} th dport {{ {ports} }} drop"),
         ))
-        # Packets are marked when sent and dropped when received, so the sender gets no error.
-        marks = "; ".join(f"meta skgid {other.group_id} meta mark set {other.group_id}"
-                          for other in self._cluster.nodes)
-        with self._record_fault(kind, [node]):
-            run_program("nft", "-f", "-", input=f"""table ip {node.name} {{
-                chain sent {{ type filter hook output priority 0; {marks}; }}
-                chain received {{ type filter hook input priority 0; {rules}; }}
-            }}""")
+        group_ids = [other.group_id for other in self._cluster.nodes]
+        with self._record_fault(kind, [node]), drop_packets(node.name, group_ids, rules):
             yield
-            run_program("nft", "delete", "table", "ip", node.name)
+
+    @contextlib.contextmanager
+    def _pause_mount(self):
+        with self._record_fault("mount_pause", []):
+            self._environment.faulty_mount_process.send_signal(signal.SIGSTOP)
+            yield
+            self._environment.faulty_mount_process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _partition_mount(self):
+        rules = f"meta mark {FAULTY_MOUNT_GROUP_ID} drop"
+        with (self._record_fault("mount_partition", []),
+              drop_packets("faulty_mount", [FAULTY_MOUNT_GROUP_ID], rules)):
+            yield
 
     @contextlib.contextmanager
     def _shift_clock(self, node):

@@ -1,6 +1,7 @@
 """Runs the workloads against a cluster and records them. It knows nothing of the faults."""
 
 import contextlib
+import dataclasses
 import json
 import multiprocessing
 import os
@@ -8,6 +9,7 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from . import interfaces, transfers, workloads
 from .client import Client
@@ -86,10 +88,10 @@ def create_files(environment, duration_seconds):
 
 
 @contextlib.contextmanager
-def run_service(environment, config, name, *arguments):
+def run_service(environment, config, name, *arguments, **options):
     command = [environment.binary, name, *arguments, "--config", config, "--timeout", "2s"]
-    with (environment.output_directory / f"{name}.log").open("w") as log:
-        process = subprocess.Popen(command, stdout=log, stderr=log)
+    with (environment.output_directory / f"{name}.log").open("a") as log:
+        process = subprocess.Popen(command, stdout=log, stderr=log, **options)
     try:
         yield process
     finally:
@@ -126,8 +128,20 @@ def start_mount(environment, stack):
         environment.mount_point = mount_point
 
 
+def start_faulty_mount(environment, stack):
+    """Returns a client of the mount."""
+    mount_point = environment.private_directory.resolve() / "faulty_mount"
+    mount_point.mkdir()
+    environment.faulty_mount_process = stack.enter_context(run_service(
+        environment, environment.get_config("owner"), "mount", mount_point,
+        group=workloads.FAULTY_MOUNT_GROUP_ID))
+    if not wait_until(lambda: f" {mount_point} " in Path("/proc/mounts").read_text(), 20):
+        raise RuntimeError(f"cannot mount {mount_point}; see {environment.output_directory}")
+    return Client(dataclasses.replace(environment, mount_point=mount_point), "faulty_mount")
+
+
 @contextlib.contextmanager
-def record_workloads(environment, duration_seconds):
+def record_workloads(environment, duration_seconds, has_faulty_mount=False):
     """Yields the deadline while the clients run, and waits for them on exit."""
     create_teams(environment)
     create_files(environment, duration_seconds)
@@ -135,6 +149,7 @@ def record_workloads(environment, duration_seconds):
     with contextlib.ExitStack() as stack:
         start_gateway(environment, stack)
         start_mount(environment, stack)
+        mount_client = start_faulty_mount(environment, stack) if has_faulty_mount else None
         start = time.monotonic()
         deadline = start + duration_seconds
         bodies = [
@@ -149,6 +164,8 @@ def record_workloads(environment, duration_seconds):
              HistoryWriter(environment.output_directory, "status")),
             (workloads.run_load_monitor, HistoryWriter(environment.output_directory, "load")),
         ]
+        if mount_client:
+            bodies.append((workloads.run_faulty_mount_workload, mount_client, start))
         processes = [
             multiprocessing.get_context("fork").Process(
                 target=function, args=(*arguments, deadline), name=function.__name__, daemon=True)

@@ -16,6 +16,8 @@ SHARED_NAMES = ("a", "b", "c")
 REGISTER_SIZE = 60_000
 MAX_OBJECT_COUNT = 40
 QUOTA_BYTES = 2_000_000
+# Identifies the packets of the faulty mount. Only processes of that group can enter it.
+FAULTY_MOUNT_GROUP_ID = 60999
 BURST_INTERVAL_SECONDS = 45
 # Pairs of file count and file size.
 BURSTS = ((500, MIB), (20_000, 100))
@@ -38,6 +40,14 @@ class MixedWorkload:
             self._use_trash: 1, self._attempt_forbidden_operation: 3,
         }
         self._random.choices(list(weights), list(weights.values()))[0]()
+
+    def run_mount_step(self):
+        workload, kind = self._random.choice((
+            ("register", "write"), ("register", "reread"), ("register", "reread"),
+            ("records", "append_record"), ("records", "read")))
+        path = self._get_shared_path(workload)
+        size = {"write": REGISTER_SIZE, "append_record": self._choose_size(60_000)}.get(kind, 0)
+        self._client.execute(workload, kind, path, size, preferred="mount", group=path)
 
     def _choose_size(self, maximum):
         return int(math.exp(self._random.uniform(math.log(100), math.log(maximum))))
@@ -122,6 +132,14 @@ def run_mixed_workload(client, start, deadline):
     workload = MixedWorkload(client, start)
     while time.monotonic() < deadline:
         workload.run_step()
+        time.sleep(client.random.expovariate(1 / 0.06))
+
+
+def run_faulty_mount_workload(client, start, deadline):
+    os.setgid(FAULTY_MOUNT_GROUP_ID)
+    workload = MixedWorkload(client, start)
+    while time.monotonic() < deadline:
+        workload.run_mount_step()
         time.sleep(client.random.expovariate(1 / 0.06))
 
 
