@@ -159,7 +159,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
     file_offset = offset;
     // The request of RWF_APPEND equals that of a write at the end of the file.
-    options.expects_no_data = has_feature_level_2_ && sizes_.MayBeEndOfFile(inode, offset);
+    options.expects_no_data = has_feature_level_2_ && sizes_.BeginWrite(inode, offset, size);
   }
   RETURN_IF_ERROR(
       writes.Write(descriptor.initial_failure_count, file_offset, options, {data, size}));

@@ -100,10 +100,13 @@ KernelSizes::LockedRequest KernelSizes::BeginLockedRequest(uint64_t node_id, boo
           }};
 }
 
-bool KernelSizes::MayBeEndOfFile(uint64_t node_id, uint64_t offset) {
+bool KernelSizes::BeginWrite(uint64_t node_id, uint64_t offset, uint64_t length) {
   const MutexLock lock(mutex_);
-  const Node& node = nodes_[node_id];
-  return node.min_size <= offset && offset <= node.max_size;
+  Node& node = nodes_[node_id];
+  if (offset < node.min_size || offset > node.max_size) return false;
+  // The next part of an asynchronous write can precede the reply to this one.
+  node.max_size = std::max(node.max_size, offset + length);
+  return true;
 }
 
 void KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset) {

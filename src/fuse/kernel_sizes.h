@@ -50,7 +50,7 @@ class KernelSizes {
   LockedRequest BeginLockedRequest(uint64_t node_id, bool is_truncation = false);
 
   // Returns true if the kernel may have taken `offset` from the size, as it does for RWF_APPEND.
-  bool MayBeEndOfFile(uint64_t node_id, uint64_t offset);
+  bool BeginWrite(uint64_t node_id, uint64_t offset, uint64_t length);
   // Precedes the successful reply to a write that ends at `end_offset`.
   void RecordWriteReply(uint64_t node_id, uint64_t end_offset);
 
