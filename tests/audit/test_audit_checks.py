@@ -62,6 +62,8 @@ def create_record():
     add_event("fsck", "fsck", exit_status=0, report={"under_replicated_files": 0, "lost_files": 0})
     add_event("disks", "disk_audit", extents=[{"chunk_id": "1", "end_offset": 100}],
               **create_replicas())
+    add_event("report", "degraded_report", running_racks=["1", "2"],
+              safety={"is_all_data_readable": True, "tolerated_rack_failures": 1})
     add_event("upload", "upload", path="/large", tokens=["l1", "l2"], later_tokens=["l3", "l4"],
               results=[{"exit_status": 0}], paused_result={"exit_status": 75})
     add_event("failed download", "download", path="/large", is_final=False,
@@ -120,6 +122,7 @@ ALTERATIONS = [
     ("scrub", "scrub", {"damaged_paths": ["/replica"]}),
     ("no_false_death", "status", {"dead_servers": ["server2"]}),
     ("no_false_death", "status", {"end": 100}),
+    ("no_false_report", "report", {"running_racks": ["1", "4"]}),
     ("no_hang", "refused", {"end": 100}),
     ("no_hang", "refused", {"outcome": "hang"}),
     ("no_hang", "burst", {"results": [{"outcome": "refused", "seconds": 41}]}),

@@ -88,6 +88,15 @@ def test_maintenance_postpones_death(cluster):
     wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 1)
 
 
+def test_wait_healthy_fails_for_a_stopped_rack_that_is_not_suspect_yet(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1",
+                        settings={"liveness.suspect_timeout": "1m"})
+    cluster.run_command("wait-healthy", "--for=300ms")
+    cluster.signal_nodes(name="chunkserver4")
+
+    assert "silent" in cluster.get_error("wait-healthy", "--for=300ms", "--timeout=3s")
+
+
 def test_paused_repair_resumes(cluster):
     cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
                         settings={"liveness.dead_timeout": "1s"})

@@ -47,6 +47,24 @@ def test_replicas_damaged_in_different_blocks_are_read_and_repaired(cluster, rep
     wait_until(lambda: cluster.find_underreplicated_chunks(["/file"]) == [])
 
 
+@pytest.mark.parametrize("checked_path", ["/", "/directory"])
+def test_fsck_names_lost_file_in_removed_directory(cluster, replica_files, checked_path):
+    cluster.run_command("mkdir", "-p", "/directory/child")
+    cluster.run_command("mv", "/file", "/directory/child")
+    cluster.run_command("rm", "-r", "/directory")
+    for replica_file in replica_files:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    result = cluster.try_command("fsck", checked_path, "--deep", "--json")
+
+    assert result.returncode == 1
+    [file] = json.loads(result.stdout)["affected_files"]
+    assert file["path"] == "/directory/child/file"
+    cluster.run_command("undelete", "/directory", "--id", file["trash_id"])
+    assert isinstance(file["trash_id"], str)
+    assert cluster.get_report("stat", "/directory")["file_id"] == file["trash_id"]
+
+
 def test_block_damaged_in_all_replicas_is_never_output(cluster, replica_files, tmp_path):
     for replica_file in replica_files:
         flip_bit(replica_file, DAMAGED_OFFSET)

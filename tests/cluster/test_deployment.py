@@ -20,6 +20,8 @@ def test_group_grows_from_three_to_five_masters(deployed_cluster):
     with Workload(cluster) as workload:
         cluster.apply_topology()
         for node in cluster.nodes["master4"], cluster.nodes["master5"]:
+            assert f"configured_rack={node.rack}" in cluster.get_error(
+                "add-master", node.name, "--address", node.address, "--rack", "rack9")
             cluster.run_command("add-master", node.name, "--address", node.address,
                                 "--rack", node.rack)
         cluster.wait_until_healthy()
@@ -63,6 +65,23 @@ def test_destroyed_server_is_drained_and_removed(deployed_cluster):
     assert "would stop writes" in cluster.get_error("wait-healthy", "--timeout=2s")
     assert cluster.find_underreplicated_chunks(["/file"]) == []
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
+
+
+def test_drain_of_host_empties_all_its_chunkservers(deployed_cluster, monkeypatch):
+    cluster = deployed_cluster
+    [host] = cluster.racks["rack4"]
+    topology = "\n".join([cluster.format_topology(), "[[chunkservers]]", f'hosts = ["{host}"]',
+                          "port = 7101", f'disks = ["{cluster.directory}/data/{host}-7101"]'])
+    monkeypatch.setattr(cluster, "format_topology", lambda: topology)
+    cluster.apply_topology()
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 5)
+    cluster.write_file("/file", CONTENT)
+
+    cluster.run_command("drain", host)
+
+    assert [(disk["is_draining"], disk["replica_count"])
+            for server in cluster.get_report("status", "--servers")["servers"]
+            for disk in server["disks"] if server["host"] == host] == [(True, 0)] * 2
 
 
 def compute_crc32c(content):

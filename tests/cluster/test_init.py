@@ -46,6 +46,16 @@ def test_each_host_gets_its_nodes_and_a_private_key(tmp_path):
             if b"secret" in content} == {0o600}
 
 
+def test_prometheus_targets_name_the_host_of_every_node(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+
+    groups = json.loads((tmp_path / "output/prometheus-targets.json").read_text())
+
+    assert len(groups) == 17
+    assert {"targets": ["store51:8101"],
+            "labels": {"node": "store51-7101", "rack": "rack5"}} in groups
+
+
 def test_most_specific_bandwidth_reaches_each_chunkserver(tmp_path):
     old_rack = RACK6.replace(" }", ', network.rack_bandwidth = "10Gbit", '
                                    'network.host_bandwidth = "2Gbit" }')
@@ -68,7 +78,9 @@ def test_extended_topology_keeps_existing_files(tmp_path):
     changes = get_changes(tmp_path, EXAMPLE.replace(RACK5, RACK5 + RACK6))
 
     assert changes == {"added": ["store61"], "changed": [], "removed": []}
-    assert previous_files.items() < read_files(tmp_path).items()
+    changed_files = previous_files.items() - read_files(tmp_path).items()
+    assert [path.name for path, _ in changed_files] == ["prometheus-targets.json"]
+    assert previous_files.keys() < read_files(tmp_path).keys()
     assert get_changes(tmp_path, EXAMPLE)["removed"] == ["store61"]
     assert read_files(tmp_path) == previous_files
 

@@ -39,10 +39,14 @@ def read_audit_lines(cluster):
                   for line in path.read_text().splitlines())
 
 
-def test_leader_exports_every_metric_of_the_alert_rules(shared_cluster):
+def test_leader_exports_every_metric_of_the_alert_rules(cluster):
     rule_names = set(re.findall(r"rackfs_\w*[a-z]\b", ALERT_RULES.read_text()))
-    address = shared_cluster.get_leader().http_address
-    wait_until(lambda: "rackfs_cluster_voting_masters" in get_metrics(address))
+    # Some metrics exist only during a fault.
+    cluster.start_nodes(*SMALL_CLUSTER)
+    cluster.signal_nodes(rack="rack1")
+    address = cluster.get_leader().http_address
+    for label in ('master="master1"', 'server="chunkserver1"'):
+        wait_until(lambda: any(label in series for series in get_metrics(address)))
 
     assert len(rule_names) > 15
     assert rule_names - {series.split("{")[0] for series in get_metrics(address)} == set()
@@ -182,12 +186,24 @@ def test_status_counts_a_faulty_disk_until_it_is_replaced(cluster):
     cluster.write_file("/file", generate_bytes(32 * MIB))
 
     wait_until(lambda: b"Failed or unhealthy: 1 disk" in cluster.run_command("status"))
+    assert f"{node.name}:{node.data_directory}" in cluster.run_command("status").decode()
     cluster.stop_nodes()
     os.mkdir(node.data_directory)
     cluster.start_nodes()
 
     wait_until(lambda: cluster.get_report("status")["writable_racks"] == 4)
     assert cluster.get_report("status")["faulty_disks"] == 0
+
+
+def test_fault_metric_names_a_server_until_it_returns(cluster):
+    cluster.start_nodes(*SMALL_CLUSTER, settings={"liveness.dead_timeout": "1s"})
+    series = 'rackfs_cluster_fault{disk="",server="chunkserver1",state="dead"}'
+
+    cluster.signal_nodes(name="chunkserver1")
+    wait_until(lambda: get_metrics(cluster.get_leader().http_address).get(series) == 1)
+
+    cluster.start_nodes()
+    wait_until(lambda: series not in get_metrics(cluster.get_leader().http_address))
 
 
 def test_busiest_teams_include_reads_that_a_follower_answers(cluster, tmp_path):

@@ -98,6 +98,12 @@ Scenario DrawScenario(uint64_t seed) {
   if (random.DrawBernoulli(0.2))
     scenario.cluster.master.control.initial_feature_level = kFeatureLevel1;
   if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
+  for (const FaultKind kind : {FaultKind::kDisconnectLeader, FaultKind::kFlapRack}) {
+    if (random.DrawBernoulli(0.4)) scenario.faults.kinds.push_back(kind);
+  }
+  scenario.cluster.master.control.handover = {
+      .sample_size = random.ChooseValue<size_t>({2, 16}),
+      .initial_cost = random.ChooseValue<Duration>({200ms, 2s})};
   return scenario;
 }
 

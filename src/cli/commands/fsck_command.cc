@@ -8,6 +8,7 @@
 #include "cli/commands/replica_report.h"
 #include "cli/parallel_jobs.h"
 #include "common/mutex.h"
+#include "common/path.h"
 #include "common/status.h"
 #include "common/units.h"
 
@@ -21,9 +22,12 @@ struct FileName {
   std::string path;
   // The trash entry that contains the file.
   std::optional<uint64_t> trash_id;
+  // The file is an unfinished upload to `path`.
+  bool is_upload = false;
 };
 
 std::string FormatFileName(const FileName& name) {
+  if (name.is_upload) return name.path + " (unfinished upload)";
   if (!name.trash_id) return name.path;
   return absl::StrFormat("%s (in trash entry %d)", name.path, *name.trash_id);
 }
@@ -47,6 +51,7 @@ Json ConvertCheckToJson(const FileName& name, const FileCheck& check) {
   }
   return {{"path", name.path},
           {"trash_id", name.trash_id ? Json(std::to_string(*name.trash_id)) : Json()},
+          {"is_upload", name.is_upload},
           {"lost_ranges", ConvertRangesToJson(check.lost_ranges)},
           {"under_replicated_ranges", ConvertRangesToJson(check.under_replicated_ranges)},
           {"problems", problems}};
@@ -143,7 +148,7 @@ class TreeChecker {
   TreeChecker(Client& client, CheckOptions options, FsckReport& report)
       : client_(client), options_(options), report_(report) {}
 
-  // Checks what is at or below `path`, and what was deleted there.
+  // Checks what is at or below `path`, what was deleted there, and what is being uploaded there.
   absl::Status CheckPath(const std::string& path) {
     const absl::StatusOr<FileInfo> root = client_.GetFileInfo(path).Get();
     if (!root.ok() && !absl::IsNotFound(root.status())) return root.status();
@@ -157,6 +162,7 @@ class TreeChecker {
       }
       page_token = page.next_page_token;
     }
+    if (root.ok()) RETURN_IF_ERROR(AddUploads(path));
     return is_found ? jobs_.Finish() : root.status();
   }
 
@@ -184,6 +190,23 @@ class TreeChecker {
     return absl::OkStatus();
   }
 
+  absl::Status AddUploads(const std::string& path) {
+    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
+    const std::string prefix = components.empty() ? "" : JoinPath(components) + "/";
+    for (std::optional<uint64_t> start_after = 0; start_after;) {
+      const absl::StatusOr<UploadPage> page = client_.ListUploads(*start_after).Get();
+      // A master of version 0.1.0 cannot list uploads.
+      if (!page.ok())
+        return absl::IsUnimplemented(page.status()) ? absl::OkStatus() : page.status();
+      for (const UploadEntry& entry : page->entries) {
+        if (!(entry.target_path + "/").starts_with(prefix)) continue;
+        RETURN_IF_ERROR(AddTree({.path = entry.target_path, .is_upload = true}, entry.file));
+      }
+      start_after = page->next_start_after;
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status CheckFile(const FileName& name, uint64_t file_id) {
     const auto check = client_.CheckFile(FileReference::FromId(file_id), options_).Get();
     if (check.ok()) report_.AddCheck(name, *check);
@@ -201,7 +224,7 @@ class TreeChecker {
 void AddFsckCommand(Command& root) {
   Command& command = root.AddCommand("fsck", "Find files with missing or damaged replicas");
   const auto& path =
-      command.AddArgument("PATH", "File or directory, with its trash (default /)", "/");
+      command.AddArgument("PATH", "File or directory, with its trash and uploads (default /)", "/");
   const auto& is_deep = command.AddFlag("--deep", "Read and verify every replica now");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) {

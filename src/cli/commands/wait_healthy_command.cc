@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kDefaultStableDuration = 5s;
 
+// A period of health that began before the timeout may complete, unless a node is this silent.
+constexpr Duration kMaxObservationAge = 5s;
+
 absl::Status WaitUntilHealthy(Client& client, Duration stable_duration, Duration timeout,
                               bool allows_write_outage) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
@@ -35,7 +38,7 @@ absl::Status WaitUntilHealthy(Client& client, Duration stable_duration, Duration
       const TimePoint observation_time =
           request_time - std::chrono::milliseconds(status.observation_age_ms());
       if (observation_time - *healthy_since >= stable_duration) return absl::OkStatus();
-      if (now >= deadline + stable_duration) {
+      if (now >= deadline && request_time - observation_time > kMaxObservationAge) {
         return absl::FailedPreconditionError(absl::StrFormat(
             "the cluster is not healthy after %s: a server or master has been silent for %s",
             FormatDuration(timeout), FormatDuration(request_time - observation_time)));

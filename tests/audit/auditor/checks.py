@@ -186,18 +186,33 @@ def check_repair(events):
             == 0, "fsck --deep reports damage:", fsck)
 
 
+def select_intact_replicas(audit, extent):
+    return [replica for replica in audit["replicas"].get(extent["chunk_id"], ())
+            if replica["is_intact"] and replica["length"] >= extent["end_offset"]]
+
+
 def check_three_racks(events):
     for audit in select_events(events, "disk_audit"):
         for extent in audit["extents"]:
-            replicas = [
-                replica for replica in audit["replicas"].get(extent["chunk_id"], ())
-                if replica["is_intact"] and replica["length"] >= extent["end_offset"]]
+            replicas = select_intact_replicas(audit, extent)
             checksums = {(replica["length"], replica["crc32c"]) for replica in replicas}
             yield require(
                 len({replica["rack"] for replica in replicas}) >= 3
                 and len(checksums) == len(dict(checksums)),
                 "extent lacks equal, intact replicas in three racks:", extent,
                 audit["replicas"].get(extent["chunk_id"]))
+
+
+def check_no_false_report(events):
+    for audit in select_events(events, "disk_audit"):
+        extent_racks = [{replica["rack"] for replica in select_intact_replicas(audit, extent)}
+                        for extent in audit["extents"]]
+        for report in select_events(events, "degraded_report"):
+            safety = report["safety"]
+            reported_count = safety["tolerated_rack_failures"] + safety["is_all_data_readable"]
+            actual_count = min(len(racks & set(report["running_racks"])) for racks in extent_racks)
+            yield require(reported_count <= actual_count,
+                          f"an extent is in only {actual_count} running racks:", report)
 
 
 def check_scrub(events):
@@ -278,5 +293,5 @@ CHECKS = {
         check_linearizability, check_refusal_has_no_effect, check_failover_time, check_repair,
         check_three_racks, check_scrub, check_no_false_death, check_no_hang,
         check_documented_errors, check_no_crash, check_team_isolation, check_retention,
-        check_quota, check_trash, check_transfers)
+        check_quota, check_trash, check_transfers, check_no_false_report)
 }

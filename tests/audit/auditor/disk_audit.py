@@ -6,7 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .history import load_events, select_events
 from .local_cluster import RACKS
-from .recorder import run_setup_command
+from .recorder import run_setup_command, wait_until
+from .workloads import get_status
+
+# Five times liveness.suspect_timeout.
+DETECTION_TIMEOUT_SECONDS = 15
 
 
 def read_replicas(cluster, node):
@@ -17,6 +21,26 @@ def read_replicas(cluster, node):
          "crc32c": replica["crc32c"], "path": str(node.data_directory / replica["path"]),
          "is_intact": not replica["damaged_ranges"] and not replica["has_damaged_metadata"]}
         for replica in json.loads(process.stdout)[0]["replicas"]]
+
+
+def record_degraded_reports(environment, cluster, history):
+    """Stops the chunkservers of one rack after another, and records the status of each stage."""
+    run_setup_command(environment, "background", "--set", "repair=0%")
+    running = [node for node in cluster.select_nodes(role="chunkserver") if node.process]
+    status = None
+
+    def is_stop_detected():
+        nonlocal status
+        status = get_status(environment) or status
+        return status is not None and status["chunkservers"]["live"] <= len(running)
+
+    while running:
+        stopped = [node for node in running if node.rack == running[0].rack]
+        cluster.kill_nodes(stopped)
+        running = [node for node in running if node not in stopped]
+        wait_until(is_stop_detected, DETECTION_TIMEOUT_SECONDS)
+        history.write_event("degraded_report", safety=status["safety"],
+                            running_racks=sorted({node.rack for node in running}))
 
 
 def record_disk_audit(environment, cluster, history):
@@ -32,6 +56,7 @@ def record_disk_audit(environment, cluster, history):
     reads = select_events(load_events(environment.output_directory), is_final=True, outcome="ok")
     with ThreadPoolExecutor(8) as pool:
         layouts = list(pool.map(locate_extents, [read["path"] for read in reads]))
+    record_degraded_reports(environment, cluster, history)
     cluster.cut_power(RACKS)
     replicas = {}
     for node in cluster.select_nodes(role="chunkserver"):

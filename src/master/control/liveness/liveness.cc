@@ -189,7 +189,7 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
 void LivenessMonitor::UpdateOutageBalance(ServerIndex server_index, Duration interval) {
   const Duration change =
       interval < settings_.GetSuspectTimeout()
-          ? -interval
+          ? -std::max(interval, Duration())
           : std::min({interval, GetMajoritySilence(server_index), settings_.dead_timeout});
   Duration& balance = outage_balances_[server_index];
   balance = std::clamp(balance + change, Duration(), 2 * settings_.dead_timeout);
