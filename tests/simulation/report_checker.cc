@@ -20,8 +20,13 @@ constexpr Duration kDetectionAllowance = 3s;
 
 absl::Status ReportChecker::CheckLeader() {
   for (const ServerNode& node : cluster_.GetNodes()) {
+    const TimePoint now = cluster_.GetWorld().GetTime();
     const bool is_running = node.IsRunning() && !node.process->IsPaused();
-    (is_running ? running_times_ : stop_times_)[node.GetName()] = cluster_.GetWorld().GetTime();
+    if (!is_running) stop_times_[node.GetName()] = now;
+    // A server can run and send a heartbeat entirely between two samples.
+    const uint64_t sent_bytes = node.host->GetInterface().egress.transferred_bytes;
+    const bool has_sent = std::exchange(sent_bytes_[node.GetName()], sent_bytes) != sent_bytes;
+    if (is_running || has_sent) running_times_[node.GetName()] = now;
   }
   const ServerNode* leader = cluster_.FindLeader();
   if (leader == nullptr || !IsDetectable(stop_times_[leader->GetName()])) return absl::OkStatus();

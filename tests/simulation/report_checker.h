@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 #include <utility>
@@ -35,6 +36,7 @@ class ReportChecker {
   // By server name, when it was last seen running, and when it was last seen stopped or paused.
   std::map<std::string, TimePoint> running_times_;
   std::map<std::string, TimePoint> stop_times_;
+  std::map<std::string, uint64_t> sent_bytes_;
   // When a stopped server first lacked the file of a listed replica, which its restart must reveal.
   std::map<std::pair<DiskIndex, ChunkId>, TimePoint> absence_times_;
 };
