@@ -10,11 +10,20 @@ import pytest
 from conftest import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
+from mounts import run_mount, run_program
 from s3_gateway import Gateway
 from stored_cluster import populate_team
 from workload import Workload
 
 pytestmark = pytest.mark.upgrade
+
+
+def use_mount(client, team_name):
+    with run_mount(client, client.directory / team_name, "--path", f"/{team_name}") as root:
+        run_program("sh", "-ec", """mkdir -m 700 first; cd first; echo one >file; echo two >>file
+            printf T | dd of=file bs=1 seek=4 conv=notrunc; truncate --size 7 file; chmod 600 file
+            ln -s file link; cat link >copy; rm link file; cd ..; mv first second""", cwd=root)
+    assert client.read_file(f"/{team_name}/second/copy") == b"one\nTwo"
 
 
 class MixedCluster(DeployedCluster):
@@ -79,6 +88,8 @@ class MixedCluster(DeployedCluster):
             with Gateway(client) as gateway:
                 assert gateway.send_request("DELETE", f"/{team_name}/snapshot/joined")[0] == 204
             assert "snapshot" not in client.list_names(f"/{team_name}")
+            if os.access("/dev/fuse", os.R_OK | os.W_OK):
+                use_mount(client, team_name)
         snapshot_count = len(self.list_common_snapshots())
         wait_until(lambda: len(self.list_common_snapshots()) >= snapshot_count + 2)
         for name in self.masters:
