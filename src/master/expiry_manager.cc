@@ -4,6 +4,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 namespace rackfs {
 namespace {
