@@ -40,6 +40,8 @@ struct ChunkserverOptions {
   // Formats a directory that has no identity file. Otherwise such a disk counts as failed, because
   // its mount may be missing.
   bool format_empty_disks = false;
+  // The number of descriptors that the process may have open.
+  uint64_t descriptor_limit = UINT64_MAX;
   BandwidthSettings bandwidth;
   // Replaces `bandwidth.disk_bandwidth` for these members of `disk_directories`.
   std::map<std::string, uint64_t> disk_bandwidths;

@@ -1,5 +1,8 @@
 #include "chunkserver/disk_loader.h"
 
+#include <algorithm>
+#include <optional>
+
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/disk/disk_identity.h"
@@ -32,14 +35,14 @@ Task<absl::StatusOr<proto::DiskIdentity>> RepairIdentity(ServerContext& server, 
 }
 
 Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& server, Disk& disk,
-                                                               std::string path) {
+                                                               std::string path, bool may_format) {
   auto identity = co_await ReadDiskIdentity(disk);
   if (absl::IsDataLoss(identity.status())) {
     spdlog::warn("repairing the damaged identity file of disk {}", path);
     co_return co_await RepairIdentity(server, disk);
   }
   if (!absl::IsNotFound(identity.status())) co_return identity;
-  if (!server.options.format_empty_disks) {
+  if (!may_format) {
     co_return absl::NotFoundError(
         "the directory has no identity file, so its mount may be missing; a new disk must be "
         "formatted first");
@@ -51,10 +54,10 @@ Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& se
 }
 
 // FailedPrecondition means that the configuration is wrong, rather than the disk.
-Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, server.runtime.OpenDisk(path));
+Task<LoadResult> LoadOpenDisk(ServerContext& server, std::shared_ptr<Disk> disk, std::string path,
+                              bool may_format) {
   CO_ASSIGN_OR_RETURN(const proto::DiskIdentity identity,
-                      co_await ReadOrCreateIdentity(server, *disk, path));
+                      co_await ReadOrCreateIdentity(server, *disk, path, may_format));
   if (identity.cluster_id() != server.options.cluster_id) {
     co_return absl::FailedPreconditionError(
         absl::StrFormat("the disk belongs to another cluster: expected_cluster_id=%s "
@@ -62,9 +65,15 @@ Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
                         server.options.cluster_id, identity.cluster_id()));
   }
   auto served_disk =
-      std::make_unique<ServedDisk>(server, std::move(disk), std::move(path), identity.disk_id());
+      std::make_unique<ServedDisk>(server, std::move(disk), std::move(path), identity);
   CO_RETURN_IF_ERROR(co_await served_disk->LoadState());
   co_return served_disk;
+}
+
+Task<LoadResult> LoadDisk(ServerContext& server, std::string path) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, server.runtime.OpenDisk(path));
+  co_return co_await LoadOpenDisk(server, std::move(disk), std::move(path),
+                                  server.options.format_empty_disks);
 }
 
 bool IsTransient(const absl::Status& status) {
@@ -86,27 +95,42 @@ Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
     CO_RETURN_IF_ERROR(co_await disk->RenewId(server.options.cluster_id));
   }
   CO_RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
+  const auto old_disk = std::ranges::find(server.disks, disk->path, &ServedDisk::path);
+  if (old_disk != server.disks.end()) {
+    (*old_disk)->device.MarkReplaced();
+    server.replaced_disks.push_back(std::move(*old_disk));
+    server.disks.erase(old_disk);
+  }
   server.disks.push_back(std::move(disk));
   co_return absl::OkStatus();
 }
 
-// Adds a disk that was stalled or failing at start-up once it has loaded. `pending_load` is the
-// attempt of the start-up, if that has not completed.
-Task<> AddDiskAfterRecovery(ServerContext& server, std::string path,
-                            std::optional<Promise<LoadResult>> pending_load) {
-  LoadResult disk = absl::UnavailableError("the disk is failing");
-  if (pending_load) disk = *co_await pending_load->TakeValue();
-  while (IsTransient(disk.status())) {
-    co_await server.runtime.Sleep(server.options.settings.stall_timeout);
-    disk = co_await LoadDisk(server, path);
+// Adds each formatted disk that appears at `path`. `pending_load` is the attempt of the start-up,
+// if that has not completed. Never returns.
+Task<> WatchDirectory(ServerContext& server, std::string path,
+                      std::optional<Promise<LoadResult>> pending_load) {
+  absl::Status last_status;
+  while (true) {
+    LoadResult disk;
+    if (pending_load) {
+      disk = *co_await pending_load->TakeValue();
+      pending_load.reset();
+    } else {
+      co_await server.runtime.Sleep(server.options.settings.stall_timeout);
+      // The directory lock makes this fail while `path` refers to the disk that is in service.
+      absl::StatusOr<std::shared_ptr<Disk>> directory = server.runtime.OpenDisk(path);
+      if (!directory.ok()) continue;
+      disk = co_await LoadOpenDisk(server, *std::move(directory), path, /*may_format=*/false);
+    }
+    const absl::Status status = co_await AddDisk(server, std::move(disk));
+    if (status.ok()) {
+      spdlog::info("disk {} is in service: disk_id={:016x}", path, server.disks.back()->id);
+      server.disks.back()->StartBackgroundTasks();
+    } else if (status != last_status) {
+      spdlog::error("cannot use disk {}: {}", path, status.ToString());
+    }
+    last_status = status;
   }
-  const absl::Status status = co_await AddDisk(server, std::move(disk));
-  if (!status.ok()) {
-    spdlog::error("cannot use disk {}: {}", path, status.ToString());
-    co_return;
-  }
-  spdlog::info("disk {} has recovered", path);
-  server.disks.back()->StartBackgroundTasks();
 }
 
 }  // namespace
@@ -123,7 +147,7 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
           ? kNoDeadline
           : server.runtime.GetTime() + kLoadTimeoutFactor * server.options.settings.stall_timeout;
   absl::Status last_error = absl::InvalidArgumentError("disk_directories is empty");
-  std::vector<Task<>> recoveries;
+  std::vector<std::optional<Promise<LoadResult>>> pending_loads(paths.size());
   for (size_t index = 0; index < paths.size(); ++index) {
     LoadResult disk = (co_await loads[index].TakeValue(deadline))
                           .value_or(absl::DeadlineExceededError("the disk is stalled"));
@@ -132,14 +156,12 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
     last_error = AddContext(status, absl::StrFormat("cannot use disk %s", paths[index]));
     if (absl::IsFailedPrecondition(status)) co_return last_error;
     spdlog::error("{}", last_error.ToString());
-    if (!loads[index].IsSet()) {
-      recoveries.push_back(AddDiskAfterRecovery(server, paths[index], loads[index]));
-    } else if (IsTransient(status)) {
-      recoveries.push_back(AddDiskAfterRecovery(server, paths[index], std::nullopt));
-    }
+    if (!loads[index].IsSet()) pending_loads[index] = loads[index];
   }
   if (server.disks.empty()) co_return last_error;
-  for (Task<>& recovery : recoveries) server.runtime.Spawn(std::move(recovery));
+  for (size_t index = 0; index < paths.size(); ++index) {
+    server.runtime.Spawn(WatchDirectory(server, paths[index], pending_loads[index]));
+  }
   co_return absl::OkStatus();
 }
 

@@ -7,8 +7,8 @@
 namespace rackfs {
 
 // Opens the configured disks concurrently, adds the usable ones to `server.disks` and merges their
-// fences. A stalled or failing disk is added later, once it loads. Returns the errors that
-// Chunkserver::Start() describes.
+// fences. A disk that recovers, or is mounted and formatted, at one of their paths is added later,
+// and replaces the disk of that path. Returns the errors that Chunkserver::Start() describes.
 Task<absl::Status> LoadDisks(ServerContext& server);
 
 }  // namespace rackfs

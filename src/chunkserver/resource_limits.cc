@@ -5,8 +5,9 @@
 namespace rackfs {
 namespace {
 
-// Each of the two caches; together with the connections this stays below 20,000 descriptors.
-constexpr size_t kMaxOpenReplicaCount = 4096;
+// These bound each of the two caches. Half of the descriptors remain for connections and repair.
+constexpr uint64_t kMaxOpenReplicaCount = 4096;
+constexpr uint64_t kDescriptorLimitDivisor = 4;
 
 // The rest of the cap is for the acknowledgements of traffic in the opposite direction, which are
 // up to 2.2% of it, and for retransmissions that no limiter has seen yet.
@@ -24,11 +25,13 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   // The rest is for idle pooled buffers, connections and the inventory.
   const uint64_t sixteenth = options.settings.memory_limit_bytes / 16;
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
+  const uint64_t replica_count =
+      std::min(kMaxOpenReplicaCount, options.descriptor_limit / kDescriptorLimitDivisor);
   return {.request_bytes = 6 * sixteenth,
           .read_ahead_bytes = sixteenth,
           .background_read_bytes = std::max(sixteenth / disk_count, kMaxFrameBytes),
           .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, kMaxFrameBytes),
-          .replica_cache = {.max_replica_count = kMaxOpenReplicaCount / disk_count,
+          .replica_cache = {.max_replica_count = std::max<uint64_t>(replica_count / disk_count, 1),
                             .max_index_bytes = 3 * sixteenth / 2 / disk_count}};
 }
 

@@ -37,8 +37,9 @@ uint64_t ComputeClientBufferLimit(const ServerContext& server, const ServedDisk&
 }  // namespace
 
 ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
-                       std::string directory, DiskId disk_id)
-    : id(disk_id),
+                       std::string directory, proto::DiskIdentity disk_identity)
+    : id(disk_identity.disk_id()),
+      identity(std::move(disk_identity)),
       path(std::move(directory)),
       bandwidth(server.options.GetDiskBandwidth(path)),
       disk(std::move(opened_disk)),
@@ -51,7 +52,9 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
       background_cap(server.runtime, GetBackgroundCap(server.options.settings, bandwidth)),
       fence_file(device, server.fence),
-      monitor(device, fence_file, server.fence, path, server.options.settings),
+      monitor(device, fence_file, server.fence, path, server.options.settings,
+              {.verify_identity = [this] { return VerifyIdentity(); },
+               .is_corrupting_writes = [this] { return store.IsCorruptingWrites(); }}),
       store(device, id, server.findings, server.limits.replica_cache) {}
 
 Task<absl::Status> ServedDisk::LoadState() {
@@ -62,17 +65,27 @@ Task<absl::Status> ServedDisk::LoadState() {
 }
 
 Task<absl::Status> ServedDisk::RenewId(std::string cluster_id) {
-  if (std::exchange(is_renewing_id, true)) {
+  if (std::exchange(is_writing_identity, true)) {
     co_return absl::UnavailableError("the disk id is being replaced: path=" + path);
   }
-  const auto identity = co_await FormatDisk(device.GetRuntime(), *disk, std::move(cluster_id));
-  is_renewing_id = false;
-  CO_RETURN_IF_ERROR(identity.status());
+  const auto new_identity = co_await FormatDisk(device.GetRuntime(), *disk, std::move(cluster_id));
+  is_writing_identity = false;
+  CO_RETURN_IF_ERROR(new_identity.status());
   spdlog::warn("disk {} is a copy of another one: old_disk_id={:016x} new_disk_id={:016x}", path,
-               id, identity->disk_id());
-  id = identity->disk_id();
+               id, new_identity->disk_id());
+  identity = *new_identity;
+  id = identity.disk_id();
   store.SetDiskId(id);
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> ServedDisk::VerifyIdentity() {
+  absl::Status status = (co_await device.Run(ReadDiskIdentity(*disk))).status();
+  if (!absl::IsDataLoss(status) || std::exchange(is_writing_identity, true)) co_return status;
+  spdlog::warn("rewriting the damaged identity file of disk {}", path);
+  status = co_await device.Run(WriteDiskIdentity(*disk, identity));
+  is_writing_identity = false;
+  co_return status;
 }
 
 void ServedDisk::StartBackgroundTasks() {

@@ -10,6 +10,7 @@
 #include "chunkserver/replica/replica_store.h"
 #include "chunkserver/replica/replica_writer.h"
 #include "chunkserver/resource_limits.h"
+#include "proto/chunkserver_storage.pb.h"
 #include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 
@@ -22,13 +23,16 @@ struct ServerContext;
 // Thread ownership: belongs to the server's runtime. Lifetime: must outlive Runtime::Shutdown().
 struct ServedDisk {
   ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk, std::string directory,
-             DiskId disk_id);
+             proto::DiskIdentity disk_identity);
 
   // Reads the fence and the inventory. The fence of the server is not changed.
   Task<absl::Status> LoadState();
 
   // Durably replaces the id of a disk that is a copy of another one.
   Task<absl::Status> RenewId(std::string cluster_id);
+
+  // Rewrites the identity file if it is damaged.
+  Task<absl::Status> VerifyIdentity();
 
   // Spawns the health checks and the retries of failed removals, which need the disk to stay alive.
   void StartBackgroundTasks();
@@ -46,6 +50,7 @@ struct ServedDisk {
 
   // Changed only by RenewId().
   DiskId id;
+  proto::DiskIdentity identity;
   const std::string path;
   // In bytes per second.
   const uint64_t bandwidth;
@@ -61,7 +66,7 @@ struct ServedDisk {
   FenceFile fence_file;
   DiskMonitor monitor;
   ReplicaStore store;
-  bool is_renewing_id = false;
+  bool is_writing_identity = false;
 };
 
 }  // namespace rackfs

@@ -61,6 +61,8 @@ struct ServerContext {
   RpcClient rpc_client;
   PeerMonitor peer_monitor{runtime, rpc_client};
   std::vector<std::unique_ptr<ServedDisk>> disks;
+  // Requests and repair jobs that started before the replacement may still use these.
+  std::vector<std::unique_ptr<ServedDisk>> replaced_disks;
 };
 
 }  // namespace rackfs

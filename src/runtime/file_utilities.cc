@@ -19,11 +19,13 @@ std::string FormatChecksumLine(std::string_view content) {
   return absl::StrFormat("%08x\n", ComputeCrc32c(content));
 }
 
+// Bypasses the page cache, which would hide damage on the device.
 Task<absl::StatusOr<std::string>> ReadWholeFile(Disk& disk, std::string path) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                      co_await disk.OpenFile(std::move(path), {}));
+                      co_await disk.OpenFile(std::move(path), {.use_direct_io = true}));
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->GetSize());
-  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await file->Read(0, size));
+  const uint64_t aligned_size = (size / Buffer::kAlignment + 1) * Buffer::kAlignment;
+  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await file->Read(0, aligned_size));
   co_return std::string(buffer.GetView());
 }
 

@@ -16,7 +16,11 @@ constexpr uint32_t kClientSlotCount = 16;
 constexpr uint32_t kThrottledSlotCount = 4;
 constexpr Duration kTargetDelay = 10ms;
 
-constexpr int kReadAttemptCount = 3;
+// Retries end at either limit: a drive that fails slowly has already retried internally.
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kRetryTimeout = 1s;
+
+constexpr Duration kBadSectorRetryInterval = 1h;
 
 bool IsEnoent(const absl::Status& status) {
   return GetDetail(status, ErrorDetail::kErrno) == ENOENT;
@@ -46,6 +50,28 @@ Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, O
   co_return file;
 }
 
+template <typename StartAttempt>
+std::invoke_result_t<StartAttempt> Device::RetryOperation(StartAttempt start_attempt) {
+  const TimePoint deadline = runtime_.GetTime() + kRetryTimeout;
+  for (int attempt = 0; attempt < kMaxAttemptCount && runtime_.GetTime() < deadline; ++attempt) {
+    auto result = co_await start_attempt();
+    if (!absl::IsInternal(result.status())) co_return result;
+  }
+  CO_RETURN_IF_ERROR(co_await CheckReadable());
+  // A failure of the whole disk may have ended just before that check.
+  auto result = co_await start_attempt();
+  if (absl::IsInternal(result.status())) co_return absl::DataLossError(result.status().message());
+  co_return result;
+}
+
+Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenStoredFile(std::string path) {
+  co_return co_await RetryOperation([&] { return OpenFile(path, OpenMode::kReadOnly); });
+}
+
+Task<absl::StatusOr<uint64_t>> Device::GetFileSize(File& file) {
+  co_return co_await RetryOperation([&] { return Run(file.GetSize()); });
+}
+
 Task<absl::Status> Device::RemoveFile(std::string path) {
   const absl::Status status = co_await Run(disk_.RemoveFile(std::move(path)));
   if (IsEnoent(status)) co_return co_await CheckReadable();
@@ -53,35 +79,40 @@ Task<absl::Status> Device::RemoveFile(std::string path) {
 }
 
 Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
-                                                 IoPriority priority) {
+                                                 IoPriority priority, BadSectorMap* bad_sectors) {
   IoScheduler::Slot slot;
   if (priority == IoPriority::kClient) {
     slot = co_await client_scheduler_.AcquireSlot(file, offset, length);
   }
-  absl::StatusOr<Buffer> data = co_await ReadWithRetries(file, offset, length);
-  if (!absl::IsInternal(data.status())) co_return data;
+  const auto is_known_bad = [&](uint64_t position) {
+    return bad_sectors != nullptr && bad_sectors->contains(position) &&
+           runtime_.GetTime() < bad_sectors->at(position);
+  };
+  uint64_t end = offset;
+  while (end < offset + length && !is_known_bad(end)) end += kSectorBytes;
+  if (end > offset) {
+    absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, end - offset));
+    if (!absl::IsInternal(data.status())) co_return data;
+  }
 
   std::vector<Buffer> sectors;
   for (uint64_t position = offset; position < offset + length; position += kSectorBytes) {
-    data = co_await ReadWithRetries(file, position, kSectorBytes);
-    if (absl::IsInternal(data.status())) {
-      CO_RETURN_IF_ERROR(co_await CheckReadable());
-      // A failure of the whole disk may have ended just before that check.
-      data = co_await Run(file.Read(position, kSectorBytes));
-      if (absl::IsInternal(data.status())) data = Buffer::AllocateZeroed(kSectorBytes);
+    const TimePoint start_time = runtime_.GetTime();
+    absl::StatusOr<Buffer> sector = absl::DataLossError("the sector is unreadable");
+    if (!is_known_bad(position)) {
+      sector = co_await RetryOperation([&] { return Run(file.Read(position, kSectorBytes)); });
     }
-    CO_RETURN_IF_ERROR(data.status());
-    sectors.push_back(*data);
-    if (data->size() < kSectorBytes) break;
+    if (absl::IsDataLoss(sector.status())) {
+      sector = Buffer::AllocateZeroed(kSectorBytes);
+      if (bad_sectors != nullptr && runtime_.GetTime() - start_time >= kRetryTimeout) {
+        (*bad_sectors)[position] = runtime_.GetTime() + kBadSectorRetryInterval;
+      }
+    }
+    CO_RETURN_IF_ERROR(sector.status());
+    sectors.push_back(*sector);
+    if (sector->size() < kSectorBytes || is_known_bad(position)) break;
   }
   co_return Buffer::Concatenate(sectors);
-}
-
-Task<absl::StatusOr<Buffer>> Device::ReadWithRetries(File& file, uint64_t offset, uint64_t length) {
-  for (int attempt = 1;; ++attempt) {
-    absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, length));
-    if (!absl::IsInternal(data.status()) || attempt == kReadAttemptCount) co_return data;
-  }
 }
 
 Task<absl::Status> Device::SyncReplicaDirectory() {

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
+#include <type_traits>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/status/statusor.h>
@@ -21,6 +23,9 @@ inline constexpr const char* kIdentityPath = "identity";
 // Client I/O waits in this process for one of a few slots, so the queue of the device stays short.
 // Background I/O, which is paced instead, bypasses that wait and so cannot be starved.
 enum class IoPriority { kClient, kBackground };
+
+// The sectors of one file whose reads fail slowly: for each offset, the time of the next attempt.
+using BadSectorMap = std::map<uint64_t, TimePoint>;
 
 // Schedules and monitors the I/O of one chunkserver disk.
 //
@@ -56,20 +61,34 @@ class Device {
   // Opens `path` for direct I/O. Returns NotFound only if the rest of the disk is accessible.
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode);
 
+  // Like OpenFile() for reading, but returns DataLoss if only this file keeps failing.
+  Task<absl::StatusOr<std::shared_ptr<File>>> OpenStoredFile(std::string path);
+
+  // Returns DataLoss if only this file keeps failing. `file` must outlive the call.
+  Task<absl::StatusOr<uint64_t>> GetFileSize(File& file);
+
   // Succeeds if the file is absent.
   Task<absl::Status> RemoveFile(std::string path);
 
   // Reads whole sectors of `file`, which must outlive the call. A sector that keeps failing while
   // the rest of the disk is readable is returned as zeros, for the checksums to reject. An error
   // therefore says nothing about the content of the file.
+  //
+  // If `bad_sectors` is set, a sector that fails slowly is recorded there and ends the result, so
+  // that a call waits for at most one such sector and later calls do not wait for it again.
   Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
-                                           IoPriority priority);
+                                           IoPriority priority,
+                                           BadSectorMap* bad_sectors = nullptr);
 
   // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
   Task<absl::Status> SyncReplicaDirectory();
 
   // Returns Unavailable unless the identity file can be read from the device.
   Task<absl::Status> CheckReadable();
+
+  // Ends the background tasks of a disk that has been replaced.
+  void MarkReplaced() { is_replaced_ = true; }
+  bool IsReplaced() const { return is_replaced_; }
 
   // The age of the oldest pending operation.
   Duration GetLongestDelay() const;
@@ -79,12 +98,17 @@ class Device {
  private:
   uint32_t GetClientSlotLimit() const;
   absl::Status HandleError(const absl::Status& error);
-  Task<absl::StatusOr<Buffer>> ReadWithRetries(File& file, uint64_t offset, uint64_t length);
+
+  // Repeats `start_attempt()` after I/O errors. Returns DataLoss if they persist while the rest of
+  // the disk is readable.
+  template <typename StartAttempt>
+  std::invoke_result_t<StartAttempt> RetryOperation(StartAttempt start_attempt);
 
   Runtime& runtime_;
   Disk& disk_;
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
+  bool is_replaced_ = false;
   IoScheduler client_scheduler_;
   TimePoint repair_end_time_;
   Semaphore directory_sync_mutex_;

@@ -12,28 +12,39 @@ constexpr Duration kCheckInterval = 1s;
 // A disk has failed when probes have failed for this multiple of the stall timeout.
 constexpr int kFailureTimeoutFactor = 12;
 
+// The longest time between probes, as a multiple of the stall timeout.
+constexpr int kProbeIntervalFactor = 2;
+
 constexpr uint64_t kMaxReservePercent = 2;
 
 }  // namespace
 
 DiskMonitor::DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence,
-                         std::string path, const ChunkserverSettings& settings)
+                         std::string path, const ChunkserverSettings& settings, Callbacks callbacks)
     : device_(device),
       runtime_(device.GetRuntime()),
       fence_file_(fence_file),
       fence_(fence),
       path_(std::move(path)),
       settings_(settings),
+      callbacks_(std::move(callbacks)),
       available_bytes_metric_(GetGauge("rackfs_chunkserver_disk_available_bytes",
                                        "Free space of the disk.", {{"disk", path_}})),
       unhealthy_metric_(GetGauge("rackfs_chunkserver_disk_unhealthy",
                                  "1 while the disk is stalled or failing.", {{"disk", path_}})) {}
 
 Task<> DiskMonitor::RunChecks() {
-  while (true) {
-    if (first_probe_failure_time_ || device_.GetErrorCount() != probed_error_count_ ||
+  next_probe_time_ = runtime_.GetTime() + kProbeIntervalFactor * settings_.stall_timeout;
+  while (!device_.IsReplaced()) {
+    if (!is_corrupting_writes_ && callbacks_.is_corrupting_writes()) {
+      spdlog::error("disk {} damages the replicas that repair writes; replace it", path_);
+      is_corrupting_writes_ = true;
+    }
+    if (runtime_.GetTime() >= next_probe_time_ || first_probe_failure_time_ ||
+        device_.GetErrorCount() != probed_error_count_ ||
         IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
       co_await ProbeDisk();
+      next_probe_time_ = runtime_.GetTime() + kProbeIntervalFactor * settings_.stall_timeout;
     }
     co_await runtime_.Sleep(kCheckInterval);
     co_await RefreshSpace();
@@ -48,6 +59,8 @@ Task<> DiskMonitor::RefreshSpace() {
 Task<> DiskMonitor::ProbeDisk() {
   probed_error_count_ = device_.GetErrorCount();
   absl::Status status = co_await device_.CheckReadable();
+  if (status.ok()) status = co_await device_.SyncReplicaDirectory();
+  if (status.ok()) status = co_await callbacks_.verify_identity();
   if (status.ok()) status = co_await fence_file_.PersistState();
   if (status.ok() || GetReason(status) == ErrorReason::kNoSpace) {
     if (first_probe_failure_time_) spdlog::info("disk {} has recovered", path_);
@@ -101,7 +114,8 @@ void DiskMonitor::ExportMetrics() const {
 
 bool DiskMonitor::IsUnhealthy() const {
   // A disk whose space could not be read must not count as full, which clients do not retry.
-  return first_probe_failure_time_ || space_.capacity_bytes == 0 || !CheckResponsive().ok();
+  return first_probe_failure_time_ || is_corrupting_writes_ || space_.capacity_bytes == 0 ||
+         !CheckResponsive().ok();
 }
 
 uint64_t DiskMonitor::GetReserveBytes() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -12,16 +13,23 @@
 
 namespace rackfs {
 
-// Tracks the free space and the health of one disk. An I/O error triggers a probe (a write, a sync
-// and a read), so a bad sector does not condemn a disk and a disk that recovers is used again.
+// Tracks the free space and the health of one disk. A probe (a read, a write and a sync) runs
+// periodically and after each I/O error, so a bad sector does not condemn a disk, an idle disk
+// cannot fail undetected, and a disk that recovers is used again.
 //
 // Thread ownership: belongs to the device's runtime. Lifetime: must outlive Runtime::Shutdown().
 class DiskMonitor {
  public:
-  DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence, std::string path,
-              const ChunkserverSettings& settings);
+  struct Callbacks {
+    // Part of each probe.
+    std::function<Task<absl::Status>()> verify_identity;
+    std::function<bool()> is_corrupting_writes;
+  };
 
-  // Periodically refreshes the free space, probes the disk and persists the fence. Never returns.
+  DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence, std::string path,
+              const ChunkserverSettings& settings, Callbacks callbacks);
+
+  // Refreshes the free space, probes the disk and persists the fence, until the disk is replaced.
   Task<> RunChecks();
   Task<> RefreshSpace();
 
@@ -50,10 +58,13 @@ class DiskMonitor {
   const StampFence& fence_;
   const std::string path_;
   const ChunkserverSettings settings_;
+  const Callbacks callbacks_;
   prometheus::Gauge& available_bytes_metric_;
   prometheus::Gauge& unhealthy_metric_;
   DiskSpace space_;
   uint64_t probed_error_count_ = 0;
+  TimePoint next_probe_time_;
+  bool is_corrupting_writes_ = false;
   std::optional<TimePoint> first_probe_failure_time_;
 };
 

@@ -13,7 +13,8 @@ constexpr uint64_t kMetadataReadBytes = 32 * kKiB;
 
 Task<absl::StatusOr<Buffer>> ReadMetadata(const ReplicaFile& replica, uint64_t offset,
                                           uint64_t length) {
-  return replica.device.ReadSectors(*replica.file, offset, length, IoPriority::kBackground);
+  return replica.device.ReadSectors(*replica.file, offset, length, IoPriority::kBackground,
+                                    replica.bad_sectors.get());
 }
 
 // Returns nullopt if the index is absent or damaged.
@@ -59,11 +60,12 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint6
 
 }  // namespace
 
-Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
+    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors) {
   auto replica = std::make_shared<ReplicaFile>(device, name.chunk_id);
-  CO_ASSIGN_OR_RETURN(replica->file,
-                      co_await device.OpenFile(name.FormatPath(), OpenMode::kReadOnly));
-  CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.Run(replica->file->GetSize()));
+  if (bad_sectors) replica->bad_sectors = std::move(bad_sectors);
+  CO_ASSIGN_OR_RETURN(replica->file, co_await device.OpenStoredFile(name.FormatPath()));
+  CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.GetFileSize(*replica->file));
   file_size = std::min(file_size, kMaxReplicaFileBytes);
   if (!name.is_sealed) {
     CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, kMaxChunkBytes));

@@ -30,11 +30,14 @@ struct ReplicaFile {
   bool has_damaged_index = false;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;
+  std::shared_ptr<BadSectorMap> bad_sectors = std::make_shared<BadSectorMap>();
 };
 
 // Opens a replica file for reading. Loads the stored index of a sealed replica, and otherwise, or
 // if that is damaged, rebuilds the index from the intact record headers. Returns NotFound if the
-// file is absent. `device` must outlive the result.
-Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(Device& device, ReplicaName name);
+// file is absent, and DataLoss if it cannot be opened. `bad_sectors`, if set, is that of an earlier
+// ReplicaFile of the same file. `device` must outlive the result.
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
+    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors = nullptr);
 
 }  // namespace rackfs

@@ -86,7 +86,8 @@ class Inspector {
 
   Task<> InspectBatch(Batch batch, [[maybe_unused]] Semaphore::Permit buffer_permit) {
     const absl::StatusOr<Buffer> sectors = co_await replica_.device.ReadSectors(
-        *replica_.file, batch.file_offset, batch.file_end - batch.file_offset, options_.priority);
+        *replica_.file, batch.file_offset, batch.file_end - batch.file_offset, options_.priority,
+        replica_.bad_sectors.get());
     status_.Update(sectors.status());
     while (status_.ok() && verified_offset_ < batch.chunk_offset) co_await progress_.Wait();
     if (status_.ok()) {

@@ -62,9 +62,10 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t
     if (blocks.empty()) break;
     const uint64_t file_offset = RoundDownToSector(blocks.front().file_offset);
     const uint64_t file_end = RoundUpToSector(blocks.back().GetFileEnd());
-    CO_ASSIGN_OR_RETURN(const Buffer sectors,
-                        co_await replica.device.ReadSectors(*replica.file, file_offset,
-                                                            file_end - file_offset, priority));
+    CO_ASSIGN_OR_RETURN(
+        const Buffer sectors,
+        co_await replica.device.ReadSectors(*replica.file, file_offset, file_end - file_offset,
+                                            priority, replica.bad_sectors.get()));
     parts.push_back(ExtractBlocks(blocks, sectors, offset, end, range));
     offset += parts.back().size();
     if (offset < blocks.back().GetChunkEnd() || offset == end) break;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -15,6 +16,9 @@ constexpr Duration kRemovalRetryInterval = 5s;
 
 // Further obsolete files stay until the next start-up.
 constexpr size_t kMaxDeferredRemovalCount = 1024;
+
+// The corruption score at which a disk counts as corrupting writes.
+constexpr uint32_t kMaxCorruptionScore = 8;
 
 }  // namespace
 
@@ -76,7 +80,13 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::GetReplica(Chun
 
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::ReloadReplica(ChunkId chunk_id) {
   const ChunkLock lock = co_await LockChunk(chunk_id);
-  if (auto replica = writable_replicas_.Find(chunk_id).replica) co_return replica;
+  if (auto replica = writable_replicas_.Find(chunk_id).replica) {
+    if (!replica->file) co_return replica;
+    const auto file = co_await device_.OpenStoredFile(inventory_.at(chunk_id).name.FormatPath());
+    RecordOpenResult(chunk_id, file.status());
+    CO_RETURN_IF_ERROR(file.status());
+    co_return replica;
+  }
   readable_replicas_.Erase(chunk_id);
   co_return co_await LoadLockedReplica(chunk_id);
 }
@@ -94,9 +104,33 @@ Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint6
       chunk_id, disk_id_, offset, replica->length));
 }
 
+Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& replica,
+                                                            uint64_t offset, uint64_t length,
+                                                            InspectionOptions options) {
+  const uint64_t initial_length = replica.length;
+  absl::StatusOr<Inspection> inspection = co_await InspectReplica(replica, offset, length, options);
+  if (!inspection.ok()) {
+    if (!replica.bad_sectors->empty()) ReportDamage(replica);
+    co_return inspection;
+  }
+  const std::vector<DamagedRange>& ranges = inspection->damaged_ranges;
+  if (inspection->has_damaged_metadata ||
+      (!ranges.empty() && ranges.front().offset < std::min(initial_length, replica.length))) {
+    ReportDamage(replica);
+  } else if (corruption_score_ > 0 && !IsCorruptingWrites() && length == replica.length &&
+             IsCurrent(replica) && inventory_.at(replica.chunk_id).name.placement_index > 0) {
+    --corruption_score_;
+  }
+  co_return inspection;
+}
+
+bool ReplicaStore::IsCorruptingWrites() const { return corruption_score_ >= kMaxCorruptionScore; }
+
 void ReplicaStore::ReportDamage(const ReplicaFile& replica) {
   if (!IsCurrent(replica)) return;
-  findings_.AddFinding(disk_id_, replica.chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
+  RecordDamage(replica.chunk_id);
+  if (!replica.bad_sectors->empty())
+    bad_sectors_.try_emplace(replica.chunk_id, replica.bad_sectors);
   // The index may have a gap from a read error that has passed.
   readable_replicas_.Erase(replica.chunk_id);
 }
@@ -190,7 +224,7 @@ Task<> ReplicaStore::RemoveObsoleteFile(std::string path) {
 }
 
 Task<> ReplicaStore::RetryRemovals() {
-  while (true) {
+  while (!device_.IsReplaced()) {
     co_await runtime_.Sleep(kRemovalRetryInterval);
     // The sync makes durable the renames that superseded the files, so it must follow them.
     const size_t path_count = deferred_removals_.size();
@@ -254,7 +288,27 @@ std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
   return writable_replicas_.Find(chunk_id).replica;
 }
 
+void ReplicaStore::RecordDamage(ChunkId chunk_id) {
+  findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
+  InventoryEntry& entry = inventory_.at(chunk_id);
+  if (entry.name.placement_index > 0 && !std::exchange(entry.is_damage_counted, true)) {
+    ++corruption_score_;
+  }
+}
+
+void ReplicaStore::RecordOpenResult(ChunkId chunk_id, const absl::Status& status) {
+  if (status.ok()) {
+    inventory_.at(chunk_id).is_missing = false;
+  } else if (absl::IsNotFound(status)) {
+    inventory_.at(chunk_id).is_missing = true;
+    findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_MISSING);
+  } else if (absl::IsDataLoss(status)) {
+    RecordDamage(chunk_id);
+  }
+}
+
 void ReplicaStore::ForgetReplica(ChunkId chunk_id) {
+  bad_sectors_.erase(chunk_id);
   inventory_.erase(chunk_id);
   readable_replicas_.Erase(chunk_id);
   findings_.RemoveFinding(disk_id_, chunk_id);
@@ -275,15 +329,10 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::LoadLockedRepli
     co_return absl::NotFoundError(
         absl::StrFormat("no such replica: chunk_id=%016x disk_id=%016x", chunk_id, disk_id_));
   }
-  auto replica = co_await LoadReplica(device_, inventory_.at(chunk_id).name);
-  InventoryEntry& entry = inventory_.at(chunk_id);
-  if (replica.ok()) {
-    entry.is_missing = false;
-    (*replica)->generation = entry.generation;
-  } else if (absl::IsNotFound(replica.status())) {
-    entry.is_missing = true;
-    findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_MISSING);
-  }
+  const auto bad_sectors = bad_sectors_.contains(chunk_id) ? bad_sectors_.at(chunk_id) : nullptr;
+  auto replica = co_await LoadReplica(device_, inventory_.at(chunk_id).name, bad_sectors);
+  RecordOpenResult(chunk_id, replica.status());
+  if (replica.ok()) (*replica)->generation = inventory_.at(chunk_id).generation;
   co_return replica;
 }
 

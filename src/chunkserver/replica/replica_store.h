@@ -12,6 +12,7 @@
 
 #include "chunkserver/finding_queue.h"
 #include "chunkserver/replica/replica_cache.h"
+#include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/replica/replica_reader.h"
 #include "chunkserver/replica/tombstone_set.h"
 #include "proto/chunkserver.pb.h"
@@ -41,12 +42,20 @@ class ReplicaStore {
 
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetReplica(ChunkId chunk_id);
 
-  // Like GetReplica(), but reads the directory entry and index of a sealed replica again.
+  // Like GetReplica(), but opens the file again, and reloads the index unless it is being written.
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReloadReplica(ChunkId chunk_id);
 
   // Returns a non-empty intact prefix of the range, and records damage as a finding.
   Task<absl::StatusOr<BlockRange>> ReadRange(ChunkId chunk_id, uint64_t offset, uint64_t length,
                                              IoPriority priority);
+
+  // Like InspectReplica(), and records damage as a finding, which reaches the leader even if a slow
+  // bad sector has delayed the call beyond its deadline. `replica` must outlive the call.
+  Task<absl::StatusOr<Inspection>> InspectRange(const ReplicaFile& replica, uint64_t offset,
+                                                uint64_t length, InspectionOptions options);
+
+  // True from the time that the disk has damaged most of the replicas that repair wrote to it.
+  bool IsCorruptingWrites() const;
 
   // Records a finding, unless `replica` has been replaced or deleted.
   void ReportDamage(const ReplicaFile& replica);
@@ -76,7 +85,7 @@ class ReplicaStore {
   // Removes a temporary or superseded file. If that fails, RetryRemovals() does it later.
   Task<> RemoveObsoleteFile(std::string path);
 
-  // Runs until the runtime shuts down.
+  // Runs until the disk is replaced.
   Task<> RetryRemovals();
 
  private:
@@ -85,6 +94,7 @@ class ReplicaStore {
     uint64_t generation = 0;
     // The file was absent at the last attempt to open it. The entry stays, since that may pass.
     bool is_missing = false;
+    bool is_damage_counted = false;
   };
 
   struct ChunkUnlocker {
@@ -95,6 +105,8 @@ class ReplicaStore {
 
   Task<ChunkLock> LockChunk(ChunkId chunk_id);
   std::shared_ptr<ReplicaFile> FindCachedReplica(ChunkId chunk_id);
+  void RecordDamage(ChunkId chunk_id);
+  void RecordOpenResult(ChunkId chunk_id, const absl::Status& status);
   void ForgetReplica(ChunkId chunk_id);
   void DeferRemoval(std::string path);
 
@@ -109,6 +121,10 @@ class ReplicaStore {
   FindingQueue& findings_;
   absl::btree_map<ChunkId, InventoryEntry> inventory_;
   uint64_t last_generation_ = 0;
+  // Outlives the cache entries of the damaged replicas.
+  absl::btree_map<ChunkId, std::shared_ptr<BadSectorMap>> bad_sectors_;
+  // Of the replicas that repair wrote, each damaged one adds 1 and each intact one subtracts 1.
+  uint32_t corruption_score_ = 0;
   std::deque<std::string> deferred_removals_;
   // Separate caches, so that reads of many replicas cannot end a write stream.
   ReplicaCache writable_replicas_;

@@ -235,7 +235,9 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
       const AdmittedRead read,
       co_await AdmitRead(server, context, header, kMaxChunkBytes, EstimateCheckBytes(header)));
   ReplicaStore& store = read.disk->store;
-  CO_ASSIGN_OR_RETURN(const auto replica, co_await store.GetReplica(read.chunk_id));
+  auto load =
+      header.verify_data() ? store.ReloadReplica(read.chunk_id) : store.GetReplica(read.chunk_id);
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await load);
   Message<proto::CheckRangeResponse> reply;
   if (!header.verify_data()) {
     const auto crc32c = co_await CombineStoredChecksums(*replica, header.offset(), header.length());
@@ -245,18 +247,17 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
       co_return reply;
     }
   }
-  const uint64_t initial_length = replica->length;
   Semaphore buffers(server.runtime, kCheckBufferBytes);
   const InspectionOptions options{
       .priority = IoPriority::kClient, .buffer_budget = &buffers, .deadline = context.deadline};
-  CO_ASSIGN_OR_RETURN(const Inspection inspection,
-                      co_await InspectReplica(*replica, header.offset(), header.length(), options));
+  CO_ASSIGN_OR_RETURN(
+      const Inspection inspection,
+      co_await store.InspectRange(*replica, header.offset(), header.length(), options));
   reply.header.set_crc32c(inspection.crc32c);
   for (const DamagedRange& damaged : inspection.damaged_ranges) {
     proto::ByteRange& range = *reply.header.add_damaged_ranges();
     range.set_offset(damaged.offset);
     range.set_length(damaged.length);
-    if (damaged.offset < std::min(initial_length, replica->length)) store.ReportDamage(*replica);
   }
   co_return reply;
 }

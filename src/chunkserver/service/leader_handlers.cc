@@ -210,7 +210,7 @@ Task<absl::Status> VerifyReplica(ServerContext& server, ServedDisk& disk, Inspec
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
                       co_await disk.store.ReloadReplica(committed.chunk_id()));
   CO_ASSIGN_OR_RETURN(const Inspection inspection,
-                      co_await InspectReplica(*replica, 0, committed.length(), options));
+                      co_await disk.store.InspectRange(*replica, 0, committed.length(), options));
   server.scrub_reads.AddBytes(committed.length());
   if (!disk.store.IsCurrent(*replica)) {
     co_return absl::AbortedError(absl::StrFormat(

@@ -127,6 +127,7 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
                                 .disk_directories = config.directories,
                                 .use_encryption = config.encryption,
                                 .format_empty_disks = format_empty_disks,
+                                .descriptor_limit = GetDescriptorLimit(),
                                 .bandwidth = settings.bandwidth,
                                 .settings = settings.chunkserver};
   for (const Member& master : config.masters) options.master_addresses.push_back(master.address);

@@ -58,7 +58,13 @@ RequestFailures& LeaderContext::GetRequestFailures(ServerIndex server) {
 void LeaderContext::AddSealedChunk(
     ChunkId chunk_id, google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const {
   const ChunkRecord* record = GetChunks().FindChunk(chunk_id);
-  if (record == nullptr || !record->is_sealed) return;
+  if (record != nullptr && record->is_sealed) AddCommittedChunk(chunk_id, chunks);
+}
+
+void LeaderContext::AddCommittedChunk(
+    ChunkId chunk_id, google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const {
+  const ChunkRecord* record = GetChunks().FindChunk(chunk_id);
+  if (record == nullptr) return;
   proto::ChunkSummary& summary = *chunks.Add();
   summary.set_chunk_id(chunk_id);
   summary.set_length(record->length);

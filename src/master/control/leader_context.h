@@ -131,6 +131,10 @@ class LeaderContext : public ControlEnvironment {
   void AddSealedChunk(ChunkId chunk_id,
                       google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
+  // Like AddSealedChunk(), but also adds the committed prefix of an open chunk.
+  void AddCommittedChunk(ChunkId chunk_id,
+                         google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
+
  private:
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);

@@ -321,6 +321,8 @@ class LinuxDisk : public Disk {
           struct statvfs usage{};
           RETURN_IF_ERROR(
               CheckResult(fstatvfs(root.descriptor.GetValue(), &usage), "statvfs", root.path));
+          // A file system that allocates inodes dynamically can report f_files as zero.
+          if (usage.f_files > 0 && usage.f_favail == 0) usage.f_bavail = 0;
           return DiskSpace{.capacity_bytes = usage.f_blocks * usage.f_frsize,
                            .available_bytes = usage.f_bavail * usage.f_frsize};
         });

@@ -1,6 +1,7 @@
 #include "runtime/simulated/simulated_disk.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "common/status.h"
@@ -34,6 +35,11 @@ class SimulatedDisk::FileHandle final : public File,
     CO_RETURN_IF_ERROR(ValidateAlignment(offset, length));
     disk_.SeekToRange(node_.get(), offset, length);
     CO_RETURN_IF_ERROR(co_await AccessDevice(std::min<uint64_t>(length, node_->inode.GetSize())));
+    if (const SimulatedInode::Faults faults = node_->inode.GetFaults();
+        faults.unreadable_offset >= offset && faults.unreadable_offset < offset + length) {
+      co_await runtime_.Sleep(faults.failure_delay);
+      co_return MakeSimulatedDiskError(EIO, path_);
+    }
     Buffer bytes = node_->inode.Read(offset, length, options_.use_direct_io);
     disk_.counters_.read_bytes += bytes.size();
     co_return bytes;
@@ -51,6 +57,11 @@ class SimulatedDisk::FileHandle final : public File,
       disk_.file_system_.ResizeFile(*node_, offset + length);
     }
     node_->inode.Write(offset, parts, options_.use_direct_io);
+    if (const std::optional<std::string>& prefix = disk_.conditions_.corrupted_path_prefix;
+        prefix && path_.starts_with(*prefix)) {
+      // The file may have been removed.
+      disk_.FlipBit(path_, offset + length / 2).IgnoreError();
+    }
     disk_.counters_.written_bytes += length;
     co_return absl::OkStatus();
   }
@@ -123,6 +134,7 @@ class SimulatedDisk::FileHandle final : public File,
   std::string path_;
   NodePointer node_;
   OpenOptions options_;
+  std::shared_ptr<void> descriptor_token_ = disk_.descriptor_token_;
 };
 
 class SimulatedDisk::DiskHandle final : public Disk {
@@ -134,7 +146,13 @@ class SimulatedDisk::DiskHandle final : public Disk {
                                                        OpenOptions options) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(path));
     if (options.mode != OpenMode::kReadOnly) CO_RETURN_IF_ERROR(CheckWritable(path));
+    if (std::cmp_greater(disk_.descriptor_token_.use_count(), disk_.conditions_.descriptor_limit)) {
+      co_return MakeSimulatedDiskError(EMFILE, path);
+    }
     absl::StatusOr<NodePointer> node = file_system_.FindFile(path);
+    if (node.ok() && (*node)->inode.GetFaults().is_unopenable) {
+      co_return MakeSimulatedDiskError(EBADMSG, path);
+    }
     if (options.mode == OpenMode::kCreateOrTruncate && node.ok()) {
       file_system_.ResizeFile(**node, 0);
     } else if (options.mode == OpenMode::kCreateNew && node.ok()) {
@@ -244,6 +262,12 @@ absl::Status SimulatedDisk::TruncateFile(const std::string& path, uint64_t size)
   ASSIGN_OR_RETURN(const NodePointer node, file_system_.FindFile(path));
   file_system_.ResizeFile(*node, size);
   node->inode.CompleteSync(node->inode.GetChangeCount());
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedDisk::SetFileFaults(const std::string& path, SimulatedInode::Faults faults) {
+  ASSIGN_OR_RETURN(const NodePointer node, file_system_.FindFile(path));
+  node->inode.GetFaults() = faults;
   return absl::OkStatus();
 }
 

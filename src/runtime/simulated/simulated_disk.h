@@ -34,6 +34,10 @@ struct DiskConditions {
   bool is_full = false;
   // Modifications fail with EROFS.
   bool is_read_only = false;
+  // Each write to a file with this path prefix stores one flipped bit.
+  std::optional<std::string> corrupted_path_prefix;
+  // Opening a file fails with EMFILE while this many are open.
+  uint64_t descriptor_limit = UINT64_MAX;
   // The probability that an operation fails with `error_number`: 1 for a failed disk.
   double error_probability = 0;
   int error_number = EIO;
@@ -75,6 +79,7 @@ class SimulatedDisk {
   absl::Status OverwriteBytes(const std::string& path, uint64_t offset, std::string_view bytes);
   absl::Status FlipBit(const std::string& path, uint64_t offset);
   absl::Status TruncateFile(const std::string& path, uint64_t size);
+  absl::Status SetFileFaults(const std::string& path, SimulatedInode::Faults faults);
   absl::Status RemoveFile(const std::string& path) { return file_system_.DestroyFile(path); }
 
   // Schedules `callback` once, at a random time during the `operation_count`-th operation from now
@@ -118,6 +123,8 @@ class SimulatedDisk {
   uint64_t head_offset_ = 0;
   uint64_t operations_until_trigger_ = 0;
   EventQueue::Callback trigger_;
+  // Each open file holds a reference, so use_count() exceeds their number by one.
+  std::shared_ptr<void> descriptor_token_ = std::make_shared<char>();
   std::weak_ptr<Disk> lock_holder_;
   const SimulatedRuntime* lock_holder_runtime_ = nullptr;
 };

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/clock.h"
 #include "rackfs/buffer.h"
 #include "runtime/simulated/seeded_random.h"
 
@@ -19,6 +20,15 @@ class SimulatedInode {
  public:
   static constexpr size_t kSectorBytes = Buffer::kAlignment;
 
+  // Faults of the medium, which last as long as the file.
+  struct Faults {
+    bool is_unopenable = false;
+    // Reads that include this offset fail with EIO after `failure_delay`.
+    std::optional<uint64_t> unreadable_offset;
+    Duration failure_delay{0};
+  };
+
+  Faults& GetFaults() { return faults_; }
   uint64_t GetSize() const { return current_.size; }
 
   // With `is_direct`, bypasses the cached sectors that a failed sync never wrote.
@@ -64,6 +74,7 @@ class SimulatedInode {
   void AddChange(Change change);
   Change TakeOldestChange();
 
+  Faults faults_;
   Content durable_;
   std::deque<Change> changes_;
   uint64_t first_change_number_ = 0;

@@ -53,7 +53,7 @@ Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::VerifyReplicas(DiskIndex d
                                                                      uint64_t bytes_per_second) {
   proto::VerifyReplicasRequest request;
   request.set_bytes_per_second(bytes_per_second);
-  for (const ChunkId id : chunk_ids) context_.AddSealedChunk(id, *request.mutable_chunks());
+  for (const ChunkId id : chunk_ids) context_.AddCommittedChunk(id, *request.mutable_chunks());
   uint64_t byte_count = 0;
   for (const proto::ChunkSummary& chunk : request.chunks()) byte_count += chunk.length();
   co_return co_await CheckReplicas(

@@ -22,7 +22,7 @@ OutcomesByChunk MatchOutcomes(const google::protobuf::RepeatedPtrField<proto::Ch
 Duration GetTransferTimeout(uint64_t byte_count, size_t chunk_count, uint64_t bytes_per_second);
 
 // Asks a disk about its replicas, and marks those that are damaged or missing in the log. The
-// results omit chunks that are open, no longer exist or were repaired meanwhile.
+// results omit chunks that no longer exist or were repaired meanwhile.
 class ReplicaChecker {
  public:
   // `on_bad_replica` is called for each good replica that gets marked.
@@ -30,9 +30,11 @@ class ReplicaChecker {
       : context_(context), on_bad_replica_(std::move(on_bad_replica)) {}
 
   // Seals the replicas if necessary, and compares their lengths and CRCs without reading the data.
+  // Omits open chunks.
   Task<absl::StatusOr<OutcomesByChunk>> SealReplicas(DiskIndex disk,
                                                      std::vector<ChunkId> chunk_ids);
 
+  // Reads the committed bytes of each replica, also of an open chunk.
   Task<absl::StatusOr<OutcomesByChunk>> VerifyReplicas(DiskIndex disk,
                                                        std::vector<ChunkId> chunk_ids,
                                                        uint64_t bytes_per_second);

@@ -81,7 +81,8 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
       !context_.GetServers().GetDisk(disk).is_reconciled) {
     co_return absl::OkStatus();
   }
-  CO_RETURN_IF_ERROR(co_await VerifyUrgentReplicas(disk));
+  co_await VerifyUrgentReplicas(disk);
+  CO_RETURN_IF_ERROR(context_.CheckCallable(disk));
   LoadProgress(disk);
   const size_t due_count = GetDueCount(disk);
   if (due_count == 0) co_return absl::OkStatus();
@@ -94,13 +95,17 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
+Task<> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
   // One chunk per request keeps each request short.
   for (const ChunkId chunk_id : absl::btree_set<ChunkId>(disks_[disk].urgent_chunk_ids)) {
     disks_[disk].urgent_chunk_ids.erase(chunk_id);
-    if (IsVerifiable(disk, chunk_id)) CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, {chunk_id}));
+    if (!IsVerifiable(disk, chunk_id)) continue;
+    if (const absl::Status status = co_await VerifyBatch(disk, {chunk_id}); !status.ok()) {
+      // The replica stays unverified, but must not stop the pass.
+      AddUrgentReplica(disk, chunk_id);
+      break;
+    }
   }
-  co_return absl::OkStatus();
 }
 
 Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids) {
@@ -192,7 +197,7 @@ void Scrubber::AddUrgentReplica(DiskIndex disk, ChunkId chunk_id) {
 
 bool Scrubber::IsVerifiable(DiskIndex disk, ChunkId chunk_id) const {
   return context_.GetChunks().FindReplica(chunk_id, disk) == ReplicaState::kGood &&
-         context_.GetChunks().FindChunk(chunk_id)->is_sealed;
+         context_.GetChunks().FindChunk(chunk_id)->length > 0;
 }
 
 double Scrubber::GetElapsedFraction(DiskIndex disk) const {

@@ -52,7 +52,7 @@ class Scrubber {
   };
 
   Task<absl::Status> ScrubDisk(DiskIndex disk);
-  Task<absl::Status> VerifyUrgentReplicas(DiskIndex disk);
+  Task<> VerifyUrgentReplicas(DiskIndex disk);
   Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids);
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
   void LoadProgress(DiskIndex disk);
