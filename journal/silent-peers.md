@@ -50,3 +50,6 @@ A server that only other chunkservers cannot reach made writes stall for a 3 s t
 ping on forwarded frames, the longest of 100 writes took 1.6 s. My first test still failed (7.6 s): with a partition in both
 directions, that server as the head of a chain blames its healthy successors one after another. The client now also avoids the
 rest of such a chain briefly, and the leader acts only on reports from two racks.
+
+Writers had their own probe on the control lane, which compared the three servers' answers. On 1 MB/s links the handshake of that
+probe queued behind data, and a write failed with "does not answer" while every link was delivering. The ping replaces that probe.

@@ -19,10 +19,8 @@ constexpr uint64_t kMinSlowWriteUs = 20'000;
 constexpr uint64_t kSlowWriteFactor = 8;
 constexpr int kSlowWriteLimit = 3;
 
-// Allows for one TCP retransmission.
-constexpr Duration kMinProbeTimeout = 300ms;
-
 constexpr Duration kInitialStallTimeout = 3s;
+// Longer than the detection of a silent server, which names the server.
 constexpr Duration kMinStallTimeout = 1s;
 constexpr int kMaxStallTimeoutDoublings = 4;
 
@@ -108,14 +106,9 @@ std::vector<DiskId> WriteHealth::GetAvoidedDisks() const {
   return disk_ids;
 }
 
-Duration WriteHealth::GetProbeTimeout() const {
-  return std::max(kMinProbeTimeout, probe_latency_.GetUpperBound());
-}
-
-Duration WriteHealth::GetStallTimeout(TimePoint progress_time, bool is_rewrite_cheap) const {
-  const Duration min_timeout = is_rewrite_cheap ? kMinStallTimeout / 2 : kMinStallTimeout;
+Duration WriteHealth::GetStallTimeout(TimePoint progress_time) const {
   const Duration timeout = latency_.HasSample()
-                               ? std::max(min_timeout, 2 * latency_.GetUpperBound())
+                               ? std::max(kMinStallTimeout, 2 * latency_.GetUpperBound())
                                : kInitialStallTimeout;
   if (HasCompletedSince(progress_time)) return timeout;
   return timeout * (1 << std::min(abandoned_chain_count_, kMaxStallTimeoutDoublings));

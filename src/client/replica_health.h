@@ -44,15 +44,10 @@ class WriteHealth {
   // Returns true if a frame that was sent after `time` has been acknowledged.
   bool HasCompletedSince(TimePoint time) const { return newest_completed_send_time_ > time; }
 
-  void RecordProbe(Duration latency) { probe_latency_.RecordLatency(latency); }
-  // The time that a live server has to answer a probe after another server did.
-  Duration GetProbeTimeout() const;
-
   // Returns how long a chain that last made progress at `progress_time` may stall. Unless a frame
   // sent since then has completed, the cause may be common to all chains, and so the result doubles
   // with each abandoned chain that is still transferring data.
-  // If `is_rewrite_cheap`, a false alarm costs little, and the minimum is halved.
-  Duration GetStallTimeout(TimePoint progress_time, bool is_rewrite_cheap) const;
+  Duration GetStallTimeout(TimePoint progress_time) const;
   void AddAbandonedChains(int count) { abandoned_chain_count_ += count; }
 
  private:
@@ -76,7 +71,6 @@ class WriteHealth {
   std::map<std::string, Avoidance> racks_;
   TimePoint last_avoidance_end_ = TimePoint::min();
   LatencyEstimator latency_{50ms};
-  LatencyEstimator probe_latency_{0ms};
   TimePoint newest_completed_send_time_ = TimePoint::min();
   int abandoned_chain_count_ = 0;
 };

@@ -8,36 +8,26 @@
 namespace rackfs {
 namespace {
 
-using ProbeMethod = Method<google::protobuf::Empty, google::protobuf::Empty>;
-
 constexpr Duration kCallTimeout = 5s;
 
 // The longest wait for any answer, and the lead over the first replica that indicates a queue.
 constexpr Duration kChoiceTimeout = 100ms;
 constexpr Duration kMinLead = 1ms;
 
-Task<bool> SendProbe(ClientContext& context, ProbeMethod method, Address address, uint32_t lane) {
+Task<bool> SendProbe(ClientContext& context, Address address) {
   const TimePoint deadline = context.runtime.GetTime() + kCallTimeout;
-  const auto reply = co_await context.rpc.Call(method, std::move(address), {},
-                                               {.deadline = deadline, .lane = lane});
+  const auto reply = co_await context.rpc.Call(kProbeLinkMethod, std::move(address), {},
+                                               {.deadline = deadline, .lane = kLargeReadLane});
   co_return !IsRetryable(reply.status());
 }
 
 }  // namespace
 
-Task<bool> ProbeServer(ClientContext& context, Address address) {
-  const TimePoint start_time = context.runtime.GetTime();
-  if (!co_await SendProbe(context, kPingMethod, std::move(address), kControlLane)) co_return false;
-  context.write_health.RecordProbe(context.runtime.GetTime() - start_time);
-  co_return true;
-}
-
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,
                                        std::vector<size_t> indexes) {
   AttemptSet<bool> probes(context.runtime);
   for (const size_t index : indexes) {
-    probes.StartAttempt(index, SendProbe(context, kProbeLinkMethod,
-                                         extent->replicas(index).address(), kLargeReadLane));
+    probes.StartAttempt(index, SendProbe(context, extent->replicas(index).address()));
   }
   std::optional<size_t> first_index;
   TimePoint deadline = context.runtime.GetTime() + kChoiceTimeout;

@@ -7,10 +7,6 @@
 
 namespace rackfs {
 
-// Returns true if the server at `address` answers, which it does without admission control or
-// disk I/O. Records the latency in `context.write_health`.
-Task<bool> ProbeServer(ClientContext& context, Address address);
-
 // Probes the replicas at `indexes`, and returns the index of the first to answer. That is the first
 // of `indexes` unless it answers clearly later.
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,

@@ -24,7 +24,7 @@ struct RpcClientOptions {
 };
 
 // The usual CallOptions::silence_timeout. It allows for two TCP retransmissions.
-inline constexpr Duration kDefaultSilenceTimeout = 750ms;
+inline constexpr Duration kDefaultSilenceTimeout = 600ms;
 
 struct CallOptions {
   // Required. The server receives the remaining time and drops the request once it has expired.

@@ -5,8 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "client/client_context.h"
-#include "client/masters/attempt_set.h"
-#include "client/server_probe.h"
 #include "client/write/frame_delivery.h"
 #include "common/crc32c.h"
 #include "common/units.h"
@@ -26,13 +24,11 @@ constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 // Far above the stall timeout, so that a late reply still corrects the latency estimate.
 constexpr Duration kWriteCallTimeout = 30s;
 
-// The time without progress before the replicas are probed. It does not follow the latency of
-// frames, which includes their queueing behind bulk data.
-constexpr Duration kProbeDelay = 150ms;
+// The stall timeout follows the other chains of the client, and so changes during a wait.
+constexpr Duration kProgressCheckInterval = 150ms;
 
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
 constexpr int kOverloadStallFactor = 5;
-constexpr uint64_t kMaxCheapRewriteBytes = 4 * kMiB;
 
 // A pause takes at most this fraction of the time for which an operation may make no progress.
 constexpr int kPauseTimeoutDivisor = 4;
@@ -155,9 +151,12 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   const TimePoint send_time = context_.runtime.GetTime();
   const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
   ++context_.pending_frame_count;
-  const auto reply = co_await DeliverFrame(
-      context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
-      {.deadline = send_time + kWriteCallTimeout, .lane = lane, .payload = std::move(data)});
+  const auto reply =
+      co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
+                            {.deadline = send_time + kWriteCallTimeout,
+                             .lane = lane,
+                             .payload = std::move(data),
+                             .silence_timeout = kDefaultSilenceTimeout});
   --context_.pending_frame_count;
   if (--pending_call_count_ == 0 && is_abandoned_for_stall_) {
     context_.write_health.AddAbandonedChains(-1);
@@ -286,12 +285,11 @@ void ChunkWriter::EndPause() {
 TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
-  if (pending_call_count_ == 0 && (is_frame_waiting_ || pause_end_)) return now + kProbeDelay;
+  if (pending_call_count_ == 0 && (is_frame_waiting_ || pause_end_))
+    return now + kProgressCheckInterval;
   const bool is_refusing = resend_time_ > progress_time_;
-  const bool is_rewrite_cheap = !is_refusing && GetPendingBytes() <= kMaxCheapRewriteBytes;
-  const TimePoint stall_time =
-      progress_time_ + health.GetStallTimeout(progress_time_, is_rewrite_cheap) *
-                           (is_refusing ? kOverloadStallFactor : 1);
+  const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_) *
+                                                    (is_refusing ? kOverloadStallFactor : 1);
   if (status_.ok() && now >= stall_time && now >= resend_time_) {
     health.RecordChainFailure(chunk_.replicas());
     is_abandoned_for_stall_ = pending_call_count_ > 0;
@@ -300,44 +298,7 @@ TimePoint ChunkWriter::CheckProgress() {
         "the replica chain is overloaded or stalled: chunk_id=%016x address=%s stall_time=%s",
         chunk_.chunk_id(), chunk_.replicas(0).address(), FormatDuration(now - progress_time_))));
   }
-  if (now >= std::max(progress_time_, probe_time_) + kProbeDelay) {
-    probe_time_ = now;
-    if (status_.ok() && pending_call_count_ > 0 && !std::exchange(is_probing_, true)) {
-      context_.runtime.Spawn(ProbeReplicas(shared_from_this()));
-    }
-  }
-  return std::min(std::max(stall_time, resend_time_),
-                  std::max(progress_time_, probe_time_) + kProbeDelay);
-}
-
-// Distinguishes a silent server, which is left at once, from a slow chain.
-Task<> ChunkWriter::ProbeReplicas([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
-  Runtime& runtime = context_.runtime;
-  const TimePoint start_time = runtime.GetTime();
-  AttemptSet<bool> probes(runtime);
-  for (int index = 0; index < chunk_.replicas_size(); ++index) {
-    probes.StartAttempt(index, ProbeServer(context_, chunk_.replicas(index).address()));
-  }
-  std::vector<bool> has_answered(chunk_.replicas_size());
-  TimePoint deadline = kNoDeadline;
-  while (probes.GetPendingCount() > 0) {
-    const auto completion = co_await probes.WaitForCompletion(deadline);
-    if (!completion) break;
-    has_answered[completion->target_index] = completion->result;
-    if (completion->result && deadline == kNoDeadline) {
-      deadline = runtime.GetTime() + std::max(context_.write_health.GetProbeTimeout(),
-                                              4 * (runtime.GetTime() - start_time));
-    }
-  }
-  is_probing_ = false;
-  // If no replica has answered, the problem is probably at this client.
-  if (deadline == kNoDeadline || progress_time_ > start_time) co_return;
-  for (int index = 0; index < chunk_.replicas_size(); ++index) {
-    if (has_answered[index]) continue;
-    context_.write_health.RecordServerFailure(chunk_.replicas(index));
-    Abandon(absl::UnavailableError(absl::StrFormat("the chunkserver does not answer: address=%s",
-                                                   chunk_.replicas(index).address())));
-  }
+  return std::min(std::max(stall_time, resend_time_), now + kProgressCheckInterval);
 }
 
 }  // namespace rackfs

@@ -78,7 +78,6 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
 
   // Returns the time of the next check.
   TimePoint CheckProgress();
-  Task<> ProbeReplicas(std::shared_ptr<ChunkWriter> self);
 
   ClientContext& context_;
   const proto::AllocatedChunk chunk_;
@@ -103,10 +102,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
 
   bool is_sender_running_ = false;
   bool is_continuation_ = false;
-  bool is_probing_ = false;
   bool is_abandoned_for_stall_ = false;
   TimePoint progress_time_;
-  TimePoint probe_time_;
   // Set from a refusal until all calls have returned.
   absl::Status refusal_;
   TimePoint resend_time_;

@@ -159,6 +159,15 @@ TEST_F(SlowWriteTest, SlowClientLinkCausesLittleRetransmission) {
   EXPECT_LT(WriteFilesConcurrently(8, 8 * kMiB), 1.3);
 }
 
+TEST_F(SlowWriteTest, SlowServerLinksAreNotTakenForSilence) {
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (node.is_master) continue;
+    node.host->GetInterface().ingress.bytes_per_second = 1'000'000;
+    node.host->GetInterface().egress.bytes_per_second = 1'000'000;
+  }
+  EXPECT_LT(WriteFilesConcurrently(8, 8 * kMiB), 1.3);
+}
+
 TEST_F(SlowWriteTest, UniformlySlowDisksCauseLittleRetransmission) {
   for (ServerNode& node : cluster_.GetNodes()) {
     if (!node.is_master) node.disks.front()->GetConditions().slowdown_factor = 30;
