@@ -1,4 +1,5 @@
 #include "client/testing.h"
+#include "common/metrics.h"
 
 namespace rackfs {
 namespace {
@@ -54,6 +55,27 @@ TEST_F(ClientSessionTest, BacklogOfAnElectionIsNotRepeatedAndCompletesAfterIt) {
   EXPECT_LT(GetSecondsSince(start_time), 3);
   EXPECT_LT(GetClientInterface().egress.transferred_bytes - start_bytes,
             2 * kCallCount * kMaxAttemptBytes);
+}
+
+TEST_F(ClientSessionTest, SteadyQueriesWithoutALeaderCauseFewerRequestsThanWithOne) {
+  constexpr int kQueryCount = 200;
+  const prometheus::Counter& requests = GetCounter(
+      "rackfs_rpc_admitted_requests_total", "Client requests that admission control admitted.");
+  const std::vector<ServerNode*> masters = cluster_.GetRunningMasters();
+  for (size_t first = 0; first < masters.size(); ++first) {
+    for (size_t second = 0; second < first; ++second) {
+      world_.GetNetwork().Partition({masters[first]->GetName()}, {masters[second]->GetName()});
+    }
+  }
+  const double initial_count = requests.Value();
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  for (int index = 0; index < kQueryCount; ++index) {
+    results.push_back(StartInBackground(core_.GetFileInfo("/first")));
+    world_.RunFor(20ms);
+  }
+  EXPECT_LT(requests.Value() - initial_count, kQueryCount / 4);
+  world_.GetNetwork().HealPartitions();
+  for (const auto& result : results) EXPECT_OK(WaitForResult(result));
 }
 
 TEST_F(ClientSessionTest, BatchWhoseReplyIsLostReturnsTheFirstResultOfEachMutation) {

@@ -1,6 +1,7 @@
 #include "client/masters/master_client.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "common/check.h"
@@ -22,8 +23,14 @@ constexpr Duration kMaxAttemptTimeout = 30s;
 
 constexpr Duration kQueryAvoidanceTime = 5s;
 
-// One call alone stays within this budget. journal/master-request-path.md has the measurements.
+// journal/master-request-path.md has the measurements.
 constexpr RequestBudget::Limits kProbeLimits = {.capacity = 16, .tokens_per_second = 20};
+// The pause after each consecutive probe. Tens of thousands of clients probe during an election,
+// which they must not delay. journal/many-clients.md has the measurements.
+constexpr std::array<Duration, 3> kProbePauses = {0ms, 100ms, 350ms};
+// While no leader is known, only one in this many probes changes the master and so needs a
+// handshake.
+constexpr size_t kProbesPerMaster = 4;
 constexpr Duration kMinPostponement = 50ms;
 constexpr Duration kMaxPostponement = 250ms;
 
@@ -88,14 +95,15 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
       rpc_(rpc),
       retry_budget_(retry_budget),
       timeout_(config.timeout),
-      query_batcher_(runtime,
+      query_batcher_(runtime, /*combines_backlog=*/true,
                      [this](proto::BatchRequest batch, MasterCallOptions options) {
                        return CallMasters(kQueryBatchMethod, std::move(batch),
                                           /*needs_leader=*/false, options);
                      }),
-      mutation_batcher_(runtime, [this](proto::BatchRequest batch, MasterCallOptions options) {
-        return CallLeader(kMutateBatchMethod, std::move(batch), options);
-      }) {
+      mutation_batcher_(runtime, /*combines_backlog=*/false,
+                        [this](proto::BatchRequest batch, MasterCallOptions options) {
+                          return CallLeader(kMutateBatchMethod, std::move(batch), options);
+                        }) {
   RACKFS_CHECK(!config.masters.empty());
   for (const Address& address : config.masters) AddMaster(address);
   leader_index_ = query_index_ = runtime_.GetRandomBelow(masters_.size());
@@ -120,9 +128,12 @@ Task<absl::StatusOr<proto::QueryResponse>> MasterClient::RunQuery(proto::QueryRe
   options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
   if (IsBatchable(request)) {
     CO_RETURN_IF_ERROR(ValidateStrings(request));
-    CO_ASSIGN_OR_RETURN(std::optional<proto::QueryResponse> response,
-                        co_await query_batcher_.SendRequest<proto::QueryResponse>(
-                            request, /*session_id=*/0, options));
+    auto result = co_await query_batcher_.SendRequest<proto::QueryResponse>(
+        request, /*session_id=*/0, options);
+    const bool has_expired_early = IsRetryable(result.status()) && !IsOverloaded(result.status()) &&
+                                   runtime_.GetTime() + kMinQueryFailoverDelay < *options.deadline;
+    if (!has_expired_early) CO_RETURN_IF_ERROR(result.status());
+    std::optional<proto::QueryResponse> response = std::move(result).value_or(std::nullopt);
     if (response && !response->has_error()) co_return *std::move(response);
     if (response) {
       const absl::Status error = DecodeError(response->error());
@@ -222,6 +233,18 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
 MasterClient::Route::Route(Runtime& runtime)
     : probe_budget(runtime, kProbeLimits), call_window(runtime, kCallWindowLimits) {}
 
+bool MasterClient::Route::AdmitProbe(Runtime& runtime) {
+  if (runtime.GetTime() < next_probe_time || !probe_budget.TryConsumeToken()) return false;
+  const Duration pause = kProbePauses[std::min(probe_count++, kProbePauses.size() - 1)];
+  next_probe_time = runtime.GetTime() + runtime.AddJitter(pause);
+  return true;
+}
+
+void MasterClient::Route::RecordAnswer() {
+  probe_count = 0;
+  next_probe_time = TimePoint::min();
+}
+
 MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options)
     : client_(client),
       needs_leader_(needs_leader),
@@ -265,7 +288,7 @@ bool MasterClient::Call::AdmitAttempt() {
     if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
     return true;
   }
-  is_postponed_ = is_queued || !route_.probe_budget.TryConsumeToken();
+  is_postponed_ = is_queued || !route_.AdmitProbe(client_.runtime_);
   if (is_postponed_) {
     const Duration delay = std::clamp((now - start_time_) / 8, kMinPostponement, kMaxPostponement);
     attempt_time_ = now + client_.runtime_.AddJitter(delay);
@@ -301,6 +324,7 @@ void MasterClient::Call::SkipTarget() {
 
 void MasterClient::Call::RecordSuccess(size_t master_index) {
   ++route_.success_count;
+  route_.RecordAnswer();
   route_.successful_master_index = master_index;
   if (needs_leader_) client_.leader_index_ = master_index;
   // The late reply of a master that was passed over does not count.
@@ -309,6 +333,7 @@ void MasterClient::Call::RecordSuccess(size_t master_index) {
 
 void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& error) {
   if (!IsRefusal(error)) is_in_doubt_ = true;
+  if (IsOverloaded(error) || GetReason(error) == ErrorReason::kTooFewRacks) route_.RecordAnswer();
   if (!final_error_.ok()) return;
   if (IsKeyMismatch(error)) key_mismatch_indexes_.insert(master_index);
   const bool is_final = IsKeyMismatch(error)
@@ -333,8 +358,9 @@ void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Statu
   const bool is_from_leader =
       needs_leader_ && (GetReason(error) == ErrorReason::kTooFewRacks ||
                         (IsOverloaded(error) && master_index == client_.leader_index_));
+  const bool lacks_leader = GetReason(error) == ErrorReason::kNotLeader && !GetLeaderHint(error);
   const std::string hint = needs_leader_ ? GetLeaderHint(error).value_or("") : "";
-  if (is_from_leader) {
+  if (is_from_leader || (lacks_leader && failure_count_ % kProbesPerMaster != 0)) {
     target_index_ = master_index;
   } else if (!hint.empty() && failure_count_ % 4 != 3) {
     // Some hints are passed over, so that two masters that name each other cannot trap the call.

@@ -68,7 +68,15 @@ class MasterClient {
   struct Route {
     explicit Route(Runtime& runtime);
 
+    // Returns true, and counts the probe, if another attempt may search for a working master.
+    bool AdmitProbe(Runtime& runtime);
+    // A master has executed a call, or has refused it for a reason that no other master would lack.
+    void RecordAnswer();
+
     RequestBudget probe_budget;
+    // The probes since the last answer, and the earliest time of the next one.
+    size_t probe_count = 0;
+    TimePoint next_probe_time = TimePoint::min();
     // Keeps a backlog in the client, where it costs the masters nothing. Each method is a flow.
     FairQueue call_window;
     LatencyEstimator latency{50ms};

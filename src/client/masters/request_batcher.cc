@@ -17,6 +17,12 @@ constexpr size_t kMaxUndelayedPendingCount = 1;
 constexpr Duration kMinDelay = 125us;
 constexpr size_t kMaxDoublingCount = 9;
 
+// After this time without progress, a batch of a combined backlog waits for a multiple of that
+// time.
+constexpr Duration kMinStallDuration = 50ms;
+constexpr int kDelayPerStallDuration = 4;
+constexpr Duration kMaxStallDelay = 2s;
+
 Duration ComputeDelay(size_t pending_count) {
   if (pending_count <= kMaxUndelayedPendingCount) return 0s;
   return kMinDelay *
@@ -34,7 +40,8 @@ std::shared_ptr<RequestBatcher::Batch> RequestBatcher::SelectBatch(
       batch->options.has_effect == options.has_effect &&
       batch->options.is_continuation == options.is_continuation &&
       *options.deadline >= *batch->options.deadline &&
-      *options.deadline - *batch->options.deadline <= kMaxDeadlineDifference) {
+      (combines_backlog_ ||
+       *options.deadline - *batch->options.deadline <= kMaxDeadlineDifference)) {
     return open_batch_;
   }
   open_batch_ = std::make_shared<Batch>(runtime_);
@@ -48,15 +55,21 @@ std::shared_ptr<RequestBatcher::Batch> RequestBatcher::SelectBatch(
 Task<> RequestBatcher::SendBatch(std::shared_ptr<Batch> batch) {
   const TimePoint start_time = runtime_.GetTime();
   while (batch == open_batch_) {
-    const TimePoint send_time =
-        std::min(start_time + ComputeDelay(pending_batch_count_), *batch->options.deadline);
+    Duration delay = ComputeDelay(pending_batch_count_);
+    if (const Duration stall = start_time - progress_time_;
+        combines_backlog_ && pending_batch_count_ > 0 && stall >= kMinStallDuration) {
+      delay = std::min({kDelayPerStallDuration * stall, kMaxStallDelay,
+                        (*batch->options.deadline - start_time) / 2});
+    }
+    const TimePoint send_time = std::min(start_time + delay, *batch->options.deadline);
     if (runtime_.GetTime() >= send_time) break;
     co_await change_.Wait(send_time);
   }
   if (batch == open_batch_) open_batch_.reset();
-  ++pending_batch_count_;
+  if (pending_batch_count_++ == 0) progress_time_ = runtime_.GetTime();
   batch->response = co_await sender_(std::move(batch->request), batch->options);
   --pending_batch_count_;
+  progress_time_ = runtime_.GetTime();
   if (batch->response.ok()) {
     batch->responses =
         SplitBatch(batch->response->responses()).value_or(std::vector<std::string_view>());

@@ -24,8 +24,13 @@ class RequestBatcher {
   using Sender = std::function<Task<absl::StatusOr<proto::BatchResponse>>(proto::BatchRequest,
                                                                           MasterCallOptions)>;
 
-  RequestBatcher(Runtime& runtime, Sender sender)
-      : runtime_(runtime), sender_(std::move(sender)), change_(runtime) {}
+  // With `combines_backlog`, the requests that start while no batch is being answered share a few
+  // batches. A batch can then time out before the deadline of a request, which must be repeatable.
+  RequestBatcher(Runtime& runtime, bool combines_backlog, Sender sender)
+      : runtime_(runtime),
+        combines_backlog_(combines_backlog),
+        sender_(std::move(sender)),
+        change_(runtime) {}
 
   // Returns the error of the batch, or else the response to `request`, which is nullopt if the
   // master omitted it. Requires `options.deadline`. `request` must outlive the call.
@@ -64,10 +69,13 @@ class RequestBatcher {
   Task<> SendBatch(std::shared_ptr<Batch> batch);
 
   Runtime& runtime_;
+  const bool combines_backlog_;
   const Sender sender_;
   // The only batch that accepts requests, or null.
   std::shared_ptr<Batch> open_batch_;
   size_t pending_batch_count_ = 0;
+  // The latest completion, or start of a batch while none was pending.
+  TimePoint progress_time_;
   // Notified when a batch completes, or when the open one is replaced.
   ConditionVariable change_;
 };
