@@ -233,8 +233,10 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
 MasterClient::Route::Route(Runtime& runtime)
     : probe_budget(runtime, kProbeLimits), call_window(runtime, kCallWindowLimits) {}
 
-bool MasterClient::Route::AdmitProbe(Runtime& runtime) {
+bool MasterClient::Route::AdmitProbe(Runtime& runtime, bool has_pending_attempt) {
   if (runtime.GetTime() < next_probe_time || !probe_budget.TryConsumeToken()) return false;
+  // Silence, unlike a refusal, can be overload.
+  if (has_pending_attempt) probe_count = kProbePauses.size();
   const Duration pause = kProbePauses[std::min(probe_count++, kProbePauses.size() - 1)];
   next_probe_time = runtime.GetTime() + runtime.AddJitter(pause);
   return true;
@@ -288,7 +290,7 @@ bool MasterClient::Call::AdmitAttempt() {
     if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
     return true;
   }
-  is_postponed_ = is_queued || !route_.AdmitProbe(client_.runtime_);
+  is_postponed_ = is_queued || !route_.AdmitProbe(client_.runtime_, awaited_index_.has_value());
   if (is_postponed_) {
     const Duration delay = std::clamp((now - start_time_) / 8, kMinPostponement, kMaxPostponement);
     attempt_time_ = now + client_.runtime_.AddJitter(delay);
@@ -349,7 +351,12 @@ void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& 
   if (absl::IsDeadlineExceeded(error)) {
     attempt_timeout_ = std::min(2 * attempt_timeout_, kMaxAttemptTimeout);
   }
-  if (master_index == awaited_index_) ChooseNextTarget(master_index, error);
+  // The hint of a master that was passed over is news if it names a master without an attempt.
+  const std::optional<std::string> hint = needs_leader_ ? GetLeaderHint(error) : std::nullopt;
+  const size_t hinted_index = hint ? client_.AddMaster(*hint) : master_index;
+  const bool has_new_hint =
+      hinted_index >= start_times_.size() || start_times_[hinted_index] == TimePoint();
+  if (master_index == awaited_index_ || has_new_hint) ChooseNextTarget(master_index, error);
 }
 
 void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Status& error) {

@@ -69,7 +69,7 @@ class MasterClient {
     explicit Route(Runtime& runtime);
 
     // Returns true, and counts the probe, if another attempt may search for a working master.
-    bool AdmitProbe(Runtime& runtime);
+    bool AdmitProbe(Runtime& runtime, bool has_pending_attempt);
     // A master has executed a call, or has refused it for a reason that no other master would lack.
     void RecordAnswer();
 
