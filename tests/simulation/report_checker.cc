@@ -1,7 +1,9 @@
 #include "simulation/report_checker.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include <absl/strings/str_format.h>
 
@@ -29,9 +31,15 @@ absl::Status ReportChecker::CheckLeader() {
     if (is_running || has_sent) running_times_[node.GetName()] = now;
   }
   const ServerNode* leader = cluster_.FindLeader();
-  if (leader == nullptr || !IsDetectable(stop_times_[leader->GetName()])) return absl::OkStatus();
-  const std::optional<proto::ClusterStatus> status = leader->master->GetController()->PeekStatus();
-  if (!status) return absl::OkStatus();
+  std::optional<proto::ClusterStatus> status;
+  if (leader != nullptr && IsDetectable(stop_times_[leader->GetName()])) {
+    status = leader->master->GetController()->PeekStatus();
+  }
+  if (!status) {
+    // A replica can return while it is not observed.
+    absence_times_.clear();
+    return absl::OkStatus();
+  }
   const ClusterState& state = leader->master->GetState()->GetClusterState();
   RecordAbsentReplicas(state);
   return CheckStatus(*status, state);
