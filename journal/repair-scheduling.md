@@ -82,6 +82,8 @@ The whole modelled run at width 200, including 30 million placements, used 85 s 
 
 ## The tail
 
+[repair-handover.md](repair-handover.md) replaced the rules of this section and the headroom of the next.
+
 The testbed loses about 100 chunks, so its whole repair is a tail: five rounds of 0.8 s fit the bound with a second to
 spare, six barely, and seven do not. A third of its servers share a host and copy at half the rate. The model got shared
 hosts and a task latency of 75 ms. The margin to the bound is in seconds, over 1,000 seeds.
