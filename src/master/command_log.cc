@@ -48,7 +48,6 @@ absl::Status CommandLog::CheckLeadership() const {
 template <typename Result>
 Task<absl::StatusOr<Result>> CommandLog::Propose(proto::Command command, TimePoint deadline) {
   if (!liveness_.HasClusterTime()) return RefuseWithoutClusterTime<Result>();
-  if (command.has_client()) last_client_proposal_time_ = runtime_.GetTime();
   command.set_format_version(std::max({state_.GetClusterState().GetFeatureLevel(),
                                        command.cluster().initialize_cluster().feature_level(),
                                        command.cluster().raise_feature_level().feature_level()}));

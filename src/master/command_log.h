@@ -28,8 +28,6 @@ class CommandLog : public MasterContext {
   // The time that a command proposed now would carry.
   int64_t GetCommandTimeMs() const { return liveness_.GetClusterTime().earliest_ms; }
 
-  TimePoint GetLastClientProposalTime() const override { return last_client_proposal_time_; }
-
   uint64_t GetClientRequestCount() const override { return client_request_count_; }
 
   void SetClusterObserver(ClusterObserver* observer) override {
@@ -64,7 +62,7 @@ class CommandLog : public MasterContext {
   ReplicatedLog& log_;
   MetadataState& state_;
   const LivenessMonitor& liveness_;
-  TimePoint last_client_proposal_time_ = TimePoint::min();
+
   uint64_t client_request_count_ = 0;
 };
 

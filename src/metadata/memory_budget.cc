@@ -188,7 +188,8 @@ absl::StatusOr<int64_t> MemoryBudget::CheckGrowth(TeamId team_id, int64_t added_
   return WithReason(absl::ResourceExhaustedError(absl::StrFormat(
                         "metadata budget of team %s exceeded: it needs %s of the masters' memory, "
                         "its limit is %s, "
-                        "and all teams use %s of %s; purge files, snapshots or the trash",
+                        "and all teams use %s of %s; this limit follows from the setting "
+                        "metadata.budget, not from the quota",
                         tables_.teams[team_id].name, FormatSize(team_bytes + added_bytes),
                         FormatSize(std::max<int64_t>(team_bytes + headroom, 0)),
                         FormatSize(GetClusterBytes()), FormatSize(limits_.cluster_bytes))),

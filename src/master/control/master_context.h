@@ -29,9 +29,6 @@ class MasterContext {
   // ReplicatedLog::Propose() or of the state machine.
   virtual Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) = 0;
 
-  // When this master last proposed a mutation of a client.
-  virtual TimePoint GetLastClientProposalTime() const = 0;
-
   // The client requests for the leader that this master has received, also while it did not lead.
   virtual uint64_t GetClientRequestCount() const = 0;
 
