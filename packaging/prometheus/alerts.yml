@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: The states of two masters differ.
 
+      - alert: RackfsMetadataBudgetLow
+        expr: max by (job) (rackfs_metadata_used_bytes / rackfs_metadata_budget_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Metadata uses over 80% of its budget in the memory of the masters.
+
       - alert: RackfsDiskFailed
         expr: |
           max by (job, server, disk) (rackfs_cluster_fault{disk!=""}

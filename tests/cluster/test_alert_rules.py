@@ -15,6 +15,8 @@ NONVOTING_MASTER = 'rackfs_cluster_nonvoting_master{master="master3"}'
 HEALTHY_LEADER = {
     "up": 1, "rackfs_paxos_is_leader": 1, "rackfs_paxos_is_voting": 1,
     "rackfs_paxos_state_divergences_total": 0, "rackfs_paxos_digest_conflict": 0,
+    "rackfs_metadata_used_bytes": 50,
+    "rackfs_metadata_budget_bytes": 100,
     "rackfs_cluster_lost_chunks": 0, "rackfs_cluster_single_replica_chunks": 0,
     "rackfs_cluster_under_replicated_chunks": 0, "rackfs_cluster_repair_held": 0,
     "rackfs_cluster_scrub_age_seconds": 100, "rackfs_cluster_scrub_period_seconds": 100,
@@ -45,6 +47,7 @@ FAULTS = [
     ({"rackfs_paxos_is_voting": 0}, ["RackfsMasterNotVoting"]),
     ({"rackfs_paxos_state_divergences_total": "0x120 1"}, ["RackfsMasterDiverged"]),
     ({"rackfs_paxos_digest_conflict": 1}, ["RackfsMasterDigestConflict"]),
+    ({"rackfs_metadata_used_bytes": 81}, ["RackfsMetadataBudgetLow"]),
     # The repair of a full disk takes hours.
     ({FAILED_DISK: 1, "rackfs_cluster_assured_racks": 2,
       "rackfs_cluster_under_replicated_chunks": "37000-150"}, ["RackfsDiskFailed"]),
