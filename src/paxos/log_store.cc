@@ -81,6 +81,13 @@ Task<absl::StatusOr<uint64_t>> LogStore::CommitSnapshot(LogIndex snapshot_index)
   co_return file_id;
 }
 
+std::optional<Manifest> LogStore::GetIntactFiles() const {
+  if (durable_integrity_ != wire::INTEGRITY_INTACT) return std::nullopt;
+  Manifest manifest = manifest_;
+  manifest.segments.back().length = manifest.segments.back().length.value_or(length_);
+  return manifest;
+}
+
 Task<absl::Status> LogStore::AllocateReserve() {
   const uint64_t reserve_bytes = 2 * segment_bytes_;
   if (reserve_bytes == 0) co_return absl::OkStatus();

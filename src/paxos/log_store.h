@@ -32,6 +32,9 @@ class LogStore {
   // Makes the next append start a segment, so that a snapshot can make the current one obsolete.
   void CloseSegment() { is_segment_closed_ = true; }
 
+  // Returns the live files with their durable lengths, or nullopt unless the log is intact.
+  std::optional<Manifest> GetIntactFiles() const;
+
   // True if the reserve is in use or could not be allocated.
   bool IsSpaceLow() const { return is_space_low_; }
 

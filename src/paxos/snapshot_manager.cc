@@ -7,6 +7,7 @@
 #include "common/metrics.h"
 #include "common/status.h"
 #include "paxos/snapshot_io.h"
+#include "paxos/storage_verifier.h"
 
 namespace rackfs::paxos {
 namespace {
@@ -17,7 +18,7 @@ constexpr uint64_t kSnapshotBytesPerLogByte = 8;
 // Keeps the log within the reserve of the log store.
 constexpr uint64_t kLowSpaceLogDivisor = 16;
 
-// A quiet group also compares digests, and replaces files that may have rotted.
+// A quiet group also compares digests.
 constexpr Duration kMaxCheckpointInterval = 1h;
 
 constexpr size_t kTransferPieceBytes = 1 * kMiB;
@@ -27,6 +28,9 @@ constexpr Duration kUploadIdleTimeout = 60s;
 prometheus::Counter& divergence_counter =
     GetCounter("rackfs_paxos_state_divergences_total",
                "Times that the state of this master differed from that of the majority");
+prometheus::Counter& verification_failure_counter =
+    GetCounter("rackfs_paxos_verification_failures_total",
+               "Times that a stored file of this master was damaged or unreadable");
 
 }  // namespace
 
@@ -45,6 +49,7 @@ SnapshotManager::SnapshotManager(CoreDriver& driver, Applier& applier, LogStore&
       checkpoint_time_(runtime_.GetTime()) {
   RecordDigest();
   runtime_.Spawn(RunMaintenanceLoop());
+  runtime_.Spawn(RunVerificationLoop());
 }
 
 void SnapshotManager::HandleControlEntry(const wire::ControlEntry& control) {
@@ -89,6 +94,22 @@ Task<> SnapshotManager::RunMaintenanceLoop() {
     if (!is_operation_running_ && now >= retry_time_) StartDueOperation();
     CompactLog();
     std::erase_if(uploads_, [&](const auto& upload) { return upload.second.expiry_time <= now; });
+  }
+}
+
+Task<> SnapshotManager::RunVerificationLoop() {
+  while (true) {
+    co_await runtime_.Sleep(driver_.GetOptions().settings.verification_interval);
+    const std::optional<Manifest> files = store_.GetIntactFiles();
+    if (!files || is_operation_running_ || applier_.GetAppliedIndex() == 0) continue;
+    const uint64_t verified_file_id = file_id_;
+    const absl::Status status = co_await VerifyStoredFiles(runtime_, disk_, *files);
+    // A concurrent snapshot removes the files that it replaces.
+    if (status.ok() || is_operation_running_ || file_id_ != verified_file_id) continue;
+    spdlog::error("stored state failed verification and will be rewritten: name={} cause={}",
+                  driver_.GetOptions().name, status.ToString());
+    verification_failure_counter.Increment();
+    is_file_damaged_ = true;
   }
 }
 

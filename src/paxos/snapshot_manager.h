@@ -13,7 +13,7 @@
 namespace rackfs::paxos {
 
 // Writes, fetches and serves snapshots, compares their digests, and truncates the log behind them.
-// One snapshot is written or fetched at a time.
+// A new snapshot replaces damaged files. One snapshot is written or fetched at a time.
 //
 // Thread ownership and lifetime: as for CoreDriver.
 class SnapshotManager {
@@ -35,6 +35,7 @@ class SnapshotManager {
   };
 
   Task<> RunMaintenanceLoop();
+  Task<> RunVerificationLoop();
   void StartDueOperation();
   void CompactLog();
   uint64_t GetLogBytesThreshold() const;

@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/check.h"
 #include "simulation/disk_damage.h"
 
 namespace rackfs {
@@ -110,6 +111,8 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     operator_.process->GetRuntime().Spawn(ReplaceMaster(duration_));
   } else if (kind >= kMakeDiskReadOnly && kind <= kCopyReplicas) {
     InjectSalvageFault(kind, node);
+  } else if (kind >= kMakeReplicaUnopenable && kind <= kDamageIdentity) {
+    InjectMediumFault(kind);
   } else if (burst_count_++ < kMaxBurstCount) {
     spdlog::info("fault: overload");
     for (size_t index = 0; index < clients_.size(); ++index) start_burst_(index);
@@ -288,6 +291,37 @@ void FaultInjector::InjectSalvageFault(FaultKind kind, ServerNode& other_node) {
     disk.RestoreImage(source_disk.SaveImage());
     if (kind == kCopyReplicas) disk.RemoveFile("identity").IgnoreError();
   }
+}
+
+void FaultInjector::InjectMediumFault(FaultKind kind) {
+  ServerNode& node = *damageable_nodes_[random_.GetBelow(damageable_nodes_.size() - 1)];
+  SimulatedDisk& disk = *random_.ChooseElement(node.disks);
+  record_.damaged_servers.insert(node.GetName());
+  if (kind == kCorruptWrites) {
+    spdlog::info("fault: corrupted writes: name={} seconds={}", node.GetName(),
+                 ToSeconds(duration_));
+    disk.GetConditions().corrupted_path_prefix = "replicas/";
+    ScheduleRecovery([&disk] { disk.GetConditions().corrupted_path_prefix.reset(); });
+    return;
+  }
+  if (kind == kDamageIdentity) {
+    spdlog::info("fault: damaged identity: name={}", node.GetName());
+    // A wiped disk has no identity file.
+    disk.FlipBit("identity", random_.GetBelow(16)).IgnoreError();
+    return;
+  }
+  std::vector<std::string> paths = disk.ListFiles();
+  std::erase_if(paths, [](const std::string& path) { return !path.starts_with("replicas/"); });
+  if (paths.empty()) return;
+  const std::string& path = random_.ChooseElement(paths);
+  SimulatedInode::Faults faults = {.is_unopenable = kind == kMakeReplicaUnopenable};
+  if (kind == kMakeSectorUnreadable) {
+    faults.unreadable_offset = random_.GetBelow(disk.ReadFile(path)->size() + 1);
+    faults.failure_delay = random_.ChooseValue<Duration>({0s, 1s, 7s});
+  }
+  spdlog::info("fault: unreadable replica: name={} path={} is_unopenable={} delay_seconds={}",
+               node.GetName(), path, faults.is_unopenable, ToSeconds(faults.failure_delay));
+  RACKFS_CHECK(disk.SetFileFaults(path, faults).ok());
 }
 
 void FaultInjector::RollBackAcceptor() {

@@ -55,6 +55,12 @@ enum class FaultKind {
   kCloneDisk,
   // Overwrites a disk with one of any rack, except for the identity file.
   kCopyReplicas,
+  kMakeReplicaUnopenable,
+  // Reads of the sector take up to several seconds to fail.
+  kMakeSectorUnreadable,
+  kCorruptWrites,
+  // Unlike kFlipIdentityBit, leaves the server running.
+  kDamageIdentity,
 };
 
 struct FaultOptions {
@@ -92,6 +98,7 @@ class FaultInjector {
   void InjectClientFault(FaultKind kind);
   void DestroyData(FaultKind kind);
   void InjectSalvageFault(FaultKind kind, ServerNode& other_node);
+  void InjectMediumFault(FaultKind kind);
   void RollBackAcceptor();
   void LoseRack();
   void DisconnectLeader();

@@ -63,6 +63,16 @@ void AddSalvageFaults(SeededRandom& random, Scenario& scenario) {
   scenario.cluster.master.control.dead_replica_retention = random.GetDuration(0s, 5s);
 }
 
+void AddMediumFaults(SeededRandom& random, Scenario& scenario) {
+  using enum FaultKind;
+  for (const FaultKind kind :
+       {kMakeReplicaUnopenable, kMakeSectorUnreadable, kCorruptWrites, kDamageIdentity}) {
+    if (random.DrawBernoulli(0.6)) scenario.faults.kinds.push_back(kind);
+  }
+  scenario.cluster.master.paxos.verification_interval = random.GetDuration(1s, 20s);
+  scenario.cluster.chunkserver_descriptor_limit = random.ChooseValue({64, 1024});
+}
+
 // The default thresholds of a writer are far above the size of any simulated file.
 WriteTuning DrawWriteTuning(SeededRandom& random) {
   const uint64_t commit_bytes = random.GetLogUniform(1 * kMiB);
@@ -98,6 +108,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (random.DrawBernoulli(0.2))
     scenario.cluster.master.control.initial_feature_level = kFeatureLevel1;
   if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
+  if (random.DrawBernoulli(0.4)) AddMediumFaults(random, scenario);
   for (const FaultKind kind : {FaultKind::kDisconnectLeader, FaultKind::kFlapRack}) {
     if (random.DrawBernoulli(0.4)) scenario.faults.kinds.push_back(kind);
   }

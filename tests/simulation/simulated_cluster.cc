@@ -162,6 +162,7 @@ Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
                                    .disk_directories = node.disk_directories,
                                    .use_encryption = options_.use_encryption,
                                    .format_empty_disks = true,
+                                   .descriptor_limit = options_.chunkserver_descriptor_limit,
                                    .bandwidth = options_.GetBandwidths(node.GetName()),
                                    .settings = options_.chunkserver};
   SimulatedProcess& process = *node.process;

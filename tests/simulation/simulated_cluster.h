@@ -34,6 +34,7 @@ struct SimulatedClusterOptions {
                                        .deletion_delay = 2s,
                                        .scrub_period = 30s}};
   ChunkserverSettings chunkserver;
+  uint64_t chunkserver_descriptor_limit = UINT64_MAX;
   WriteTuning write_tuning;
 
   const BandwidthSettings& GetBandwidths(const std::string& node_name) const {

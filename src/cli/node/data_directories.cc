@@ -7,6 +7,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "chunkserver/disk/device.h"
 #include "chunkserver/disk/disk_identity.h"
 #include "cli/exit_status.h"
 #include "cli/output.h"
@@ -42,7 +43,13 @@ absl::StatusOr<bool> FormatMasterIfNew(const std::string& path) {
 absl::StatusOr<bool> FormatDiskIfNew(const std::string& path, const std::string& cluster_id,
                                      bool allow_root_file_system) {
   LinuxRuntime runtime;
-  ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(path));
+  absl::StatusOr<std::shared_ptr<Disk>> locked_disk = runtime.OpenDisk(path);
+  // A running chunkserver holds the locks of the disks that it serves.
+  if (absl::IsFailedPrecondition(locked_disk.status()) &&
+      access((fs::path(path) / kIdentityPath).c_str(), F_OK) == 0) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, std::move(locked_disk));
   const absl::Cleanup shut_down_runtime = [&] { runtime.Shutdown(); };
   const absl::Status status = runtime.RunUntilComplete(ReadDiskIdentity(*disk)).status();
   if (status.ok()) return false;

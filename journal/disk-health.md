@@ -1,0 +1,33 @@
+# Finding damage that no read reports
+
+## Problem
+
+Reproductions against 0.1.0 showed that a replica counted as good whenever its verification ended without a result, and
+that some stored bytes were never verified at all.
+
+## Decisions
+
+| Fault | Choice | Rejected |
+|---|---|---|
+| `open` or `fstat` keeps failing | The rule of bad sectors: seven failures while `identity` is readable mean damage | A list of errno values: file systems differ (ELOOP, EBADMSG, EUCLEAN, EIO) |
+| A sector takes 7 s to fail | Retries end after 1 s, so a verdict takes three slow reads (21 s) instead of seven (49 s). It is queued as a finding, so it outlives the request. The sector is remembered for an hour, so repair and readers get DataLoss at once | Longer timeouts: no value covers a run of bad sectors |
+| Open chunks | The scrubber verifies the committed prefix, whose length and CRC the log already has | Sealing by age, which interrupts writers |
+| `fsck --deep` | Reopens the file and reloads the index, as the scrubber does | |
+| Idle disk, `identity` | The probe also runs every two stall timeouts, and rewrites a damaged `identity` from memory | Recreating an absent `identity`: an emptied disk would look healthy |
+| No inodes | Reported as no free space | |
+| A disk damages what it stores | A score over the replicas that repair wrote: +1 if damaged, -1 if intact, unhealthy at 8 | A count of all damaged replicas: one burst of rot on many disks would evacuate them all, which is a repair storm |
+| Master files | Verified with direct I/O every 10 minutes; damage triggers a snapshot from memory | Relying on the hourly checkpoint, which never reads what it wrote and reports nothing |
+| Descriptor limit | Each of the two replica caches gets a quarter of it | Refusing to start |
+| Disk replacement | The server tries to lock each configured path. That succeeds only if the path is another directory now | A new administration request |
+
+The rejected options were reasoned about, not measured.
+
+## Wrong guess
+
+After the fix the slow-sector reproduction still failed, and a stuck repair was suspected. The replica had been copied to
+another rack while its disk counted as stalled, and the old file was waiting for `gc.deletion_delay`.
+
+## Limits
+
+The corruption score is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
+unmount. A damaged last log segment is dropped only after the next log write.

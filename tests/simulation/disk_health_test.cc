@@ -1,0 +1,54 @@
+#include "simulation/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+using DiskHealthTest = ControlTest;
+
+TEST_F(DiskHealthTest, ScrubRepairsUnreadableReplicasAndContinuesAfterThem) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(12);
+  SimulatedDisk& disk = *FindReplicaFiles(0).front().first;
+  ASSERT_OK(disk.SetFileFaults(FindReplicaFiles(0).front().second,
+                               {.unreadable_offset = 65536, .failure_delay = 7s}));
+  ASSERT_OK(disk.SetFileFaults(FindReplicaFiles(5).front().second, {.is_unopenable = true}));
+  ASSERT_OK(disk.FlipBit(FindReplicaFiles(11).front().second, 8192));
+  GetWorld().RunFor(options_.master.control.scrub_period + 1min);
+  ExpectFullRedundancy();
+  EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 3);
+}
+
+TEST_F(DiskHealthTest, ScrubFindsDamageInAChunkThatAppendsKeepOpen) {
+  options_.master.control.scrub_period = 10s;
+  StartCluster(0);
+  const auto append_record = [&] {
+    ASSERT_OK(
+        client_.RunTask(client_.core->AppendRecord("/data/file", Buffer::CopyFrom("record"))));
+  };
+  append_record();
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  ASSERT_FALSE(path.ends_with(".sealed"));
+  ASSERT_OK(disk->FlipBit(path, 66));
+  for (int count = 0; count < 60; ++count) {
+    append_record();
+    GetWorld().RunFor(200ms);
+  }
+  EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 1);
+}
+
+TEST_F(DiskHealthTest, DiskThatCorruptsWritesIsReportedAndEvacuated) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(12);
+  const Nodes nodes = SelectNodes("chunkserver0-");
+  nodes.front()->disks.front()->GetConditions().corrupted_path_prefix = "replicas/";
+  ASSERT_OK(WriteFile("/data/other"));
+  GetWorld().RunFor(options_.master.control.scrub_period + 3min);
+  EXPECT_EQ(FetchStatus().faulty_disks(), 1);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  ExpectFullRedundancy();
+}
+
+}  // namespace
+}  // namespace rackfs
