@@ -38,8 +38,9 @@ Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& se
                                                                std::string path, bool may_format) {
   auto identity = co_await ReadDiskIdentity(disk);
   if (absl::IsDataLoss(identity.status())) {
-    spdlog::warn("repairing the damaged identity file of disk {}", path);
-    co_return co_await RepairIdentity(server, disk);
+    identity = co_await RepairIdentity(server, disk);
+    if (identity.ok()) spdlog::warn("repaired the damaged identity file of disk {}", path);
+    co_return identity;
   }
   if (!absl::IsNotFound(identity.status())) co_return identity;
   if (!may_format) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <thread>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -20,6 +21,9 @@ namespace rackfs {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kLockAttemptCount = 20;
+constexpr Duration kLockRetryDelay = 100ms;
 
 absl::Status CheckWriteAccess(const std::string& path) {
   if (access(path.c_str(), W_OK) == 0) return absl::OkStatus();
@@ -44,10 +48,13 @@ absl::StatusOr<bool> FormatDiskIfNew(const std::string& path, const std::string&
                                      bool allow_root_file_system) {
   LinuxRuntime runtime;
   absl::StatusOr<std::shared_ptr<Disk>> locked_disk = runtime.OpenDisk(path);
-  // A running chunkserver holds the locks of the disks that it serves.
-  if (absl::IsFailedPrecondition(locked_disk.status()) &&
-      access((fs::path(path) / kIdentityPath).c_str(), F_OK) == 0) {
-    return false;
+  // A running chunkserver holds the locks of the disks that it serves, and briefly takes the
+  // others.
+  for (int attempt = 1;
+       attempt < kLockAttemptCount && absl::IsFailedPrecondition(locked_disk.status()); ++attempt) {
+    if (access((fs::path(path) / kIdentityPath).c_str(), F_OK) == 0) return false;
+    std::this_thread::sleep_for(kLockRetryDelay);
+    locked_disk = runtime.OpenDisk(path);
   }
   ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, std::move(locked_disk));
   const absl::Cleanup shut_down_runtime = [&] { runtime.Shutdown(); };
