@@ -34,6 +34,7 @@ TEST_F(ReportTest, ChunksOfSuspectServersAreUnavailableAndTheCheckerRejectsABett
   options_.master.control.dead_timeout = 5min;
   StartCluster(8);
   ReportChecker checker(*cluster_);
+  EXPECT_OK(checker.CheckLeader());
   CutPower(SelectNodes());
   GetWorld().RunFor(7s);
 
