@@ -27,6 +27,11 @@ The rejected options were reasoned about, not measured.
 After the fix the slow-sector reproduction still failed, and a stuck repair was suspected. The replica had been copied to
 another rack while its disk counted as stalled, and the old file was waiting for `gc.deletion_delay`.
 
+## Found by the simulator
+
+Seed 67 cut the power 0.3 s after a disk's first registration, with two flipped bits in its `identity`. The disk held replicas
+but no leader stamp, so it could not get a new identity. The first listing now persists the stamp.
+
 ## Limits
 
 The corruption score is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
