@@ -105,6 +105,11 @@ void FaultInjector::InjectFault(FaultKind kind, ServerNode& node) {
     LoseRack();
   } else if (kind == kDisconnectLeader) {
     DisconnectLeader();
+  } else if (kind == kStopChunkservers) {
+    duration_ = random_.GetDuration(0s, 2 * cluster_.GetOptions().master.control.dead_timeout);
+    for (ServerNode& other : cluster_.GetNodes()) {
+      if (!other.is_master) StopServer(other, /*cut_power=*/true);
+    }
   } else if (kind == kFlapRack) {
     operator_.process->GetRuntime().Spawn(FlapRack(node.host->GetRack()));
   } else if (kind == kReplaceMaster) {

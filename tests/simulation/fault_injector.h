@@ -47,6 +47,8 @@ enum class FaultKind {
   kDisconnectLeader,
   // Stops the chunkservers of a rack several times, each for less than the dead timeout.
   kFlapRack,
+  // Stops all chunkservers while the masters keep running.
+  kStopChunkservers,
   // These affect the chunkservers of the rack in which kDamageFile does.
   kMakeDiskReadOnly,
   kFlipIdentityBit,

@@ -115,6 +115,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.cluster.master.control.handover = {
       .sample_size = random.ChooseValue<size_t>({2, 16}),
       .initial_cost = random.ChooseValue<Duration>({200ms, 2s})};
+  if (random.DrawBernoulli(0.1)) scenario.faults.kinds.push_back(FaultKind::kStopChunkservers);
   return scenario;
 }
 
