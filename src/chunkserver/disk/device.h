@@ -11,6 +11,7 @@
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk/io_scheduler.h"
+#include "common/constants.h"
 #include "common/status.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -89,6 +90,12 @@ class Device {
   // Ends the background tasks of a disk that has been replaced.
   void MarkReplaced() { is_replaced_ = true; }
   bool IsReplaced() const { return is_replaced_; }
+
+  // The size of a transfer that amortizes a seek: a power of two that never changes.
+  uint64_t GetTransferBytes() const { return kWriteBurstBytes; }
+
+  // The time for which a client transfer that arrives now is expected to wait.
+  Duration GetExpectedWait() const { return GetLongestDelay(); }
 
   // The age of the oldest pending operation.
   Duration GetLongestDelay() const;
