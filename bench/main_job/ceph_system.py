@@ -26,6 +26,8 @@ SETTINGS = {
     "bluestore_default_buffered_read": "false", "osd_memory_target": str(2 << 30),
     # With the defaults, recovery has a fifth of the rate of rackfs.
     "osd_recovery_sleep_hdd": "0", "osd_max_backfills": "4",
+    # Peering needs two OSD map epochs, and by default the monitor commits one each second.
+    "paxos_propose_interval": "0.05", "paxos_min_wait": "0.01",
     **{f"auth_{peer}_required": "none" for peer in ("cluster", "service", "client")},
     **{f"debug_{part}": "0/0" for part in ("ms", "osd", "bluestore", "bluefs", "bdev", "rocksdb")}}
 
@@ -101,7 +103,10 @@ class CephSystem(StorageSystem):
         return json.loads(output) if output.strip().startswith("{") else None
 
     def list_client_configs(self, host: Host) -> list[Path]:
-        return [self.directory / "ceph.conf"] * TEAM_COUNT
+        path = self.directory / f"{host.get_name()}.conf"
+        path.write_text((self.directory / "ceph.conf").read_text()
+                        + f"crush_location = root=default rack={host.get_rack()}\n")
+        return [path] * TEAM_COUNT
 
     def get_leader_rack(self) -> str:
         return self.monitor_host.get_rack()
@@ -115,7 +120,8 @@ class CephSystem(StorageSystem):
         self.network.drop_packets((rack, None), (None, rack))
         for index in indexes:
             self.processes[f"osd.{index}"].kill()
-        self.run_ceph("osd", "down", *indexes)
+        # Without the flag, each new interval waits up to 16 s for the read leases of these OSDs.
+        self.run_ceph("osd", "down", *indexes, "--definitely-dead")
         threading.Timer(DEAD_TIMEOUT_SECONDS, self.run_ceph, ["osd", "out", *indexes]).start()
 
     def is_clean(self) -> bool:

@@ -64,8 +64,7 @@ class RadosStore : public Store {
                          const DataSink& sink) override {
     return TransferRecords(length, [&](uint64_t offset) {
       const std::span<char> buffer = GetThreadBuffer();
-      const int result = rados_read(pool_, GetObjectName(path, start + offset).c_str(),
-                                    buffer.data(), buffer.size(), 0);
+      const int result = ReadObject(GetObjectName(path, start + offset), buffer);
       if (result > 0) sink(offset, {buffer.data(), static_cast<size_t>(result)});
       return result;
     });
@@ -74,6 +73,17 @@ class RadosStore : public Store {
  private:
   static std::string GetObjectName(const std::string& path, uint64_t offset) {
     return path + "." + std::to_string(offset / kRecordBytes);
+  }
+
+  // Prefers a replica in the client's rack, as rackfs does. Returns the byte count or -errno.
+  int ReadObject(const std::string& name, std::span<char> buffer) {
+    size_t byte_count = 0;
+    rados_read_op_t operation = rados_create_read_op();
+    rados_read_op_read(operation, 0, buffer.size(), buffer.data(), &byte_count, nullptr);
+    const int result =
+        rados_read_op_operate(operation, pool_, name.c_str(), LIBRADOS_OPERATION_LOCALIZE_READS);
+    rados_release_read_op(operation);
+    return result < 0 ? result : static_cast<int>(byte_count);
   }
 
   absl::Status WriteRange(const std::string& path, uint64_t start, uint64_t length,
