@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages for the binary, and with the argument "test", "package" or
 # "lint" also those for the tests, the Debian package, or the linters, sanitizers and model checker.
+# The argument "main-job" adds those for bench/main_job.
 set -euo pipefail
 
 packages=(
@@ -21,6 +22,10 @@ if [[ ${1:-} == test ]]; then
   packages+=(awscli openssl python3-boto3 rclone restic samtools)
   packages+=(chromium chromium-driver prometheus python3-selenium)
   command -v npm >/dev/null || packages+=(npm)
+fi
+if [[ ${1:-} == main-job ]]; then
+  packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev)
+  packages+=(e2fsprogs iproute2 nftables procps python3-nftables xfsprogs)
 fi
 
 installed_packages=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n')

@@ -99,10 +99,18 @@ class ClientLoad:
                  if host.get_rack() in self.racks]
         totals = {key: sum(disk[key] for disk in disks) for key in disks[0]}
         busy_fractions = [disk["busy_seconds"] / seconds for disk in disks]
+        user_bytes = dict.fromkeys(("read_bytes", "written_bytes"), 0)
+        for operation in self.operations:
+            if operation.kind in ("read", "cat"):
+                user_bytes["read_bytes"] += operation.byte_count
+            else:
+                user_bytes["written_bytes"] += 3 * operation.byte_count
         seek_count = totals["read_seek_count"] + totals["write_seek_count"]
         return {"disk_busy_min_mean_max": [round(fraction, 2) for fraction in (
                     min(busy_fractions), sum(busy_fractions) / len(disks), max(busy_fractions))],
-                "disk_read_write_mb_per_second": [round(totals[key] / seconds / 1e6)
-                                                  for key in ("read_bytes", "written_bytes")],
+                # Scrub, repair and journals. A negative read rate indicates cache hits.
+                "background_read_write_mb_per_second": [
+                    round((totals[key] - byte_count) / seconds / 1e6)
+                    for key, byte_count in user_bytes.items()],
                 "mib_per_seek": round((totals["read_bytes"] + totals["written_bytes"])
                                       / MIB / max(seek_count, 1), 2)}

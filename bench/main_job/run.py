@@ -1,7 +1,7 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Runs the main job on emulated spinning disks and shaped links, for builds of rackfs and for Ceph
 alternately. Each run stores the files on a new cluster and then executes the selected phases.
-It prints one line of JSON for each phase. Needs root; see docs/performance.md."""
+It prints one line of JSON for each phase. Needs root and install.sh; see docs/performance.md."""
 
 import argparse
 import contextlib
@@ -28,7 +28,7 @@ from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
 from shaped_network import ShapedNetwork  # noqa: E402
 from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, TEAM_COUNT,  # noqa: E402
                             StorageSystem)
-from topology import MEGABIT, Topology  # noqa: E402
+from topology import APPEND_FRACTION, MEGABIT, Topology  # noqa: E402
 from traffic_meter import TrafficMeter  # noqa: E402
 
 FILE_COUNT = TEAM_COUNT * FILES_PER_TEAM
@@ -41,6 +41,23 @@ MAX_REPAIR_SECONDS = 1800
 Report = dict[str, Any]
 
 
+def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) -> float:
+    """Returns the bytes on a disk after half of the appends and of the repair.
+
+    The scrub rate is proportional to them, and on a full disk they would hardly grow."""
+    rack_count = hardware.topology.rack_count
+    file_bytes: int = FILE_COUNT * arguments.file_mib * MIB
+    degraded_seconds = arguments.step_seconds
+    if len(arguments.degraded) == 1:
+        degraded_seconds = hardware.compute_copy_bound_seconds(3 * file_bytes // rack_count)
+    appended_bytes: float = APPEND_FRACTION * 1e6 * (
+        sum(arguments.fault_free) * arguments.step_seconds
+        + sum(arguments.degraded) * degraded_seconds)
+    repair_growth = bool(arguments.degraded or arguments.degraded_commands) / (rack_count - 1)
+    return (3 * (file_bytes + appended_bytes / 2) * (1 + repair_growth / 2)
+            / len(hardware.list_server_hosts()))
+
+
 @contextlib.contextmanager
 def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSystem]:
     link_bandwidth = arguments.link_mbit * MEGABIT
@@ -48,7 +65,7 @@ def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSyst
                         rack_count=5, chunkserver_counts=(1,) * arguments.servers_per_rack)
     hardware = Hardware(topology, arguments.disk_mb_per_second * 1e6, arguments.seek_ms / 1e3,
                         arguments.file_system)
-    disk_bytes = 3 * FILE_COUNT * arguments.file_mib * MIB / len(hardware.list_server_hosts())
+    disk_bytes = estimate_mean_disk_bytes(hardware, arguments)
     with contextlib.ExitStack() as stack:
         disks = EmulatedDisks(hardware, Path(stack.enter_context(
             tempfile.TemporaryDirectory(prefix="rackfs-disks-"))))
