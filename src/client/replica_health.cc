@@ -31,7 +31,9 @@ constexpr Duration kMinHedgeDelay = 5ms;
 constexpr uint64_t kMaxSmallReadBytes = 2 * kBlockBytes;
 constexpr double kRemoteRackCostFactor = 2;
 constexpr Duration kMinProbedReadLatency = 20ms;
-constexpr double kMaxProbedCostFactor = 3;
+constexpr double kMaxProbedRelativeLatency = 3;
+// A read on a congested uplink delays the others by about as much as it is delayed.
+constexpr int kUplinkPenaltyFactor = 2;
 constexpr double kSuspectCost = 1e12;
 
 }  // namespace
@@ -148,28 +150,40 @@ std::vector<size_t> ReadHealth::ListProbeCandidates(const ReplicaLocations& repl
     return {};
   }
   std::vector<size_t> indexes = RankReplicas(replicas, /*preferred_disk_id=*/0);
-  const proto::ReplicaLocation& best = replicas[static_cast<int>(indexes.front())];
-  const double max_cost = kMaxProbedCostFactor * EstimateCost(best, /*preferred_disk_id=*/0);
-  std::erase_if(indexes, [&](size_t index) {
+  std::erase_if(indexes, [&, best_index = indexes.front()](size_t index) {
     const proto::ReplicaLocation& replica = replicas[static_cast<int>(index)];
-    return &replica != &best && (best.rack() == local_rack_ ||
-                                 EstimateCost(replica, /*preferred_disk_id=*/0) > max_cost);
+    return index != best_index &&
+           (IsSuspect(replica) ||
+            EstimateRelativeLatency(disks_[replica.disk_id()]) > kMaxProbedRelativeLatency);
   });
   return indexes;
 }
 
-double ReadHealth::EstimateCost(const proto::ReplicaLocation& replica, DiskId preferred_disk_id) {
+Duration ReadHealth::GetUplinkPenalty(const proto::ReplicaLocation& replica) const {
+  if (replica.rack() == local_rack_ || !local_latency_.HasSample()) return {};
+  return kUplinkPenaltyFactor *
+         std::max(Duration::zero(), remote_latency_.GetMean() - local_latency_.GetMean());
+}
+
+bool ReadHealth::IsSuspect(const proto::ReplicaLocation& replica) {
+  return replica.is_suspect() || disks_[replica.disk_id()].avoided_until > runtime_.GetTime();
+}
+
+double ReadHealth::EstimateRelativeLatency(const Disk& disk) const {
   const TimePoint now = runtime_.GetTime();
-  const Disk& disk = disks_[replica.disk_id()];
-  const bool is_suspect = replica.is_suspect() || disk.avoided_until > now;
+  const double latency = disk.sample_time > now - kReadSampleLifetime ? disk.relative_latency : 1;
+  if (disk.pending_count == 0) return latency;
+  return std::max(latency, ToSeconds(now - disk.progress_time) /
+                               ToSeconds(large_read_latency_.GetMean() + 1us));
+}
+
+double ReadHealth::EstimateCost(const proto::ReplicaLocation& replica, DiskId preferred_disk_id) {
+  const bool is_suspect = IsSuspect(replica);
   if (!is_suspect && replica.disk_id() == preferred_disk_id) return 0;
 
-  const bool has_sample = disk.sample_time > now - kReadSampleLifetime;
-  double latency = has_sample ? disk.relative_latency : 1;
-  if (disk.pending_count > 0) {
-    latency = std::max(latency, ToSeconds(now - disk.progress_time) /
-                                    ToSeconds(large_read_latency_.GetMean() + 1us));
-  }
+  const Disk& disk = disks_[replica.disk_id()];
+  const bool has_sample = disk.sample_time > runtime_.GetTime() - kReadSampleLifetime;
+  const double latency = EstimateRelativeLatency(disk);
   const uint32_t load = std::max(disk.pending_count, has_sample ? disk.queue_length : 0);
   // The noise spreads clients over replicas that look alike.
   const double noise = 1 + static_cast<double>(runtime_.GetRandomBelow(256)) / 1024;
@@ -182,12 +196,17 @@ void ReadHealth::RecordStart(DiskId disk_id) {
   if (disk.pending_count++ == 0) disk.progress_time = runtime_.GetTime();
 }
 
-void ReadHealth::RecordSuccess(DiskId disk_id, uint64_t length, Duration latency,
-                               uint32_t queue_length) {
+void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length,
+                               Duration latency, uint32_t queue_length) {
   LatencyEstimator& estimator = GetEstimator(length);
   // The limit keeps one slow disk from raising the hedge delay to its own latency.
-  estimator.RecordLatency(std::min(latency, 2 * GetHedgeDelay(length)));
-  Disk& disk = disks_[disk_id];
+  const Duration limited_latency = std::min(latency, 2 * GetHedgeDelay(length));
+  estimator.RecordLatency(limited_latency);
+  if (length > kMaxSmallReadBytes) {
+    (replica.rack() == local_rack_ ? local_latency_ : remote_latency_)
+        .RecordLatency(limited_latency);
+  }
+  Disk& disk = disks_[replica.disk_id()];
   --disk.pending_count;
   disk.progress_time = disk.sample_time = runtime_.GetTime();
   disk.queue_length = queue_length;

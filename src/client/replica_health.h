@@ -88,13 +88,18 @@ class ReadHealth {
   // comes first unless it is suspect or has failed.
   std::vector<size_t> RankReplicas(const ReplicaLocations& replicas, DiskId preferred_disk_id);
 
-  // Returns the indexes of the best of `replicas` and of those that are nearly as good, if reads of
+  // Returns the indexes of the best of `replicas` and of the others that are not slow, if reads of
   // `length` bytes take so long that probing them first costs little. Otherwise returns none.
   std::vector<size_t> ListProbeCandidates(const ReplicaLocations& replicas, uint64_t length);
 
+  // The delay to charge a large read of `replica` for leaving the rack of this client. It is zero
+  // unless such reads are slower than local ones.
+  Duration GetUplinkPenalty(const proto::ReplicaLocation& replica) const;
+
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
-  void RecordSuccess(DiskId disk_id, uint64_t length, Duration latency, uint32_t queue_length);
+  void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency,
+                     uint32_t queue_length);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
   uint32_t GetPendingCount(DiskId disk_id) { return disks_[disk_id].pending_count; }
@@ -114,6 +119,8 @@ class ReadHealth {
     TimePoint avoided_until = TimePoint::min();
   };
 
+  bool IsSuspect(const proto::ReplicaLocation& replica);
+  double EstimateRelativeLatency(const Disk& disk) const;
   double EstimateCost(const proto::ReplicaLocation& replica, DiskId preferred_disk_id);
   LatencyEstimator& GetEstimator(uint64_t length);
 
@@ -122,6 +129,9 @@ class ReadHealth {
   absl::btree_map<DiskId, Disk> disks_;
   LatencyEstimator small_read_latency_{100ms};
   LatencyEstimator large_read_latency_{200ms};
+  // Of large reads.
+  LatencyEstimator local_latency_{0ms};
+  LatencyEstimator remote_latency_{0ms};
 };
 
 }  // namespace rackfs

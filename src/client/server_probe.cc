@@ -10,37 +10,49 @@ namespace {
 
 constexpr Duration kCallTimeout = 5s;
 
-// The longest wait for any answer, and the lead over the first replica that indicates a queue.
+// The longest wait for answers, and the lead over the first replica that indicates a queue.
 constexpr Duration kChoiceTimeout = 100ms;
 constexpr Duration kMinLead = 1ms;
 
-Task<bool> SendProbe(ClientContext& context, Address address) {
-  const TimePoint deadline = context.runtime.GetTime() + kCallTimeout;
-  const auto reply = co_await context.rpc.Call(kProbeLinkMethod, std::move(address), {},
-                                               {.deadline = deadline, .lane = kLargeReadLane});
-  co_return !IsRetryable(reply.status());
+// Returns the time until a read of `replica` would start to deliver, without its own disk time.
+Task<std::optional<Duration>> MeasureDelay(ClientContext& context, proto::ReplicaLocation replica) {
+  const TimePoint start_time = context.runtime.GetTime();
+  proto::ProbeLinkRequest request;
+  request.set_disk_id(replica.disk_id());
+  const auto reply =
+      co_await context.rpc.Call(kProbeLinkMethod, replica.address(), std::move(request),
+                                {.deadline = start_time + kCallTimeout, .lane = kLargeReadLane});
+  if (!reply.ok()) co_return std::nullopt;
+  co_return context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
 }
 
 }  // namespace
 
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,
                                        std::vector<size_t> indexes) {
-  AttemptSet<bool> probes(context.runtime);
+  const TimePoint start_time = context.runtime.GetTime();
+  AttemptSet<std::optional<Duration>> probes(context.runtime);
   for (const size_t index : indexes) {
-    probes.StartAttempt(index, SendProbe(context, extent->replicas(index).address()));
+    probes.StartAttempt(index, MeasureDelay(context, extent->replicas(index)));
   }
-  std::optional<size_t> first_index;
-  TimePoint deadline = context.runtime.GetTime() + kChoiceTimeout;
+  size_t best_index = indexes.front();
+  Duration best_delay = Duration::max();
   while (probes.GetPendingCount() > 0) {
-    const auto completion = co_await probes.WaitForCompletion(deadline);
+    // An answer after `best_delay` cannot win.
+    const auto completion =
+        co_await probes.WaitForCompletion(start_time + std::min(best_delay, kChoiceTimeout));
     if (!completion) break;
-    if (!completion->result) continue;
-    if (completion->target_index == indexes.front()) co_return indexes.front();
-    if (first_index) continue;
-    first_index = completion->target_index;
-    deadline = context.runtime.GetTime() + kMinLead;
+    const std::optional<Duration>& measured_delay = completion->result;
+    if (!measured_delay) continue;
+    const size_t index = completion->target_index;
+    const Duration delay = *measured_delay + (index == indexes.front() ? 0s : kMinLead) +
+                           context.read_health.GetUplinkPenalty(extent->replicas(index));
+    if (delay < best_delay) {
+      best_delay = delay;
+      best_index = index;
+    }
   }
-  co_return first_index.value_or(indexes.front());
+  co_return best_index;
 }
 
 }  // namespace rackfs

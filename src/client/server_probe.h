@@ -7,8 +7,8 @@
 
 namespace rackfs {
 
-// Probes the replicas at `indexes`, and returns the index of the first to answer. That is the first
-// of `indexes` unless it answers clearly later.
+// Probes the replicas at `indexes`, and returns the index of the one whose link and disk have the
+// shortest queues. That is the first of `indexes` unless another one is clearly better.
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,
                                        std::vector<size_t> indexes);
 

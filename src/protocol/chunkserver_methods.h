@@ -16,7 +16,7 @@ inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCh
 inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
     kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClientExempt};
 // Answers when the first bytes of a read reply would be sent, without disk I/O.
-inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kProbeLinkMethod{
+inline constexpr Method<proto::ProbeLinkRequest, proto::ProbeLinkResponse> kProbeLinkMethod{
     304, "ProbeLink", MethodAccess::kClientExempt};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>

@@ -7,6 +7,8 @@
 namespace rackfs {
 namespace {
 
+constexpr int kWaitSampleCount = 12;
+
 constexpr Duration kCheckInterval = 1s;
 
 // A disk has failed when probes have failed for this multiple of the stall timeout.
@@ -95,7 +97,7 @@ bool DiskMonitor::HasFailed() const {
                                           kFailureTimeoutFactor * settings_.stall_timeout;
 }
 
-proto::DiskHealth DiskMonitor::GetHealth() const {
+proto::DiskHealth DiskMonitor::GetHealth() {
   proto::DiskHealth health;
   health.set_capacity_bytes(space_.capacity_bytes);
   health.set_available_bytes(space_.available_bytes);
@@ -104,6 +106,8 @@ proto::DiskHealth DiskMonitor::GetHealth() const {
   health.set_accepts_writes(!health.is_unhealthy() &&
                             space_.available_bytes > 2 * GetReserveBytes());
   health.set_queue_length(device_.GetQueueLength());
+  mean_wait_ += (device_.GetExpectedWait() - mean_wait_) / kWaitSampleCount;
+  health.set_mean_wait_us(mean_wait_ / 1us);
   return health;
 }
 

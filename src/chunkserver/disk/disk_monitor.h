@@ -44,7 +44,8 @@ class DiskMonitor {
   bool HasFailed() const;
 
   // Sets all fields but the disk id.
-  proto::DiskHealth GetHealth() const;
+  // Call once for each heartbeat: it adds a sample to the mean wait.
+  proto::DiskHealth GetHealth();
   void ExportMetrics() const;
 
  private:
@@ -62,6 +63,7 @@ class DiskMonitor {
   prometheus::Gauge& available_bytes_metric_;
   prometheus::Gauge& unhealthy_metric_;
   DiskSpace space_;
+  Duration mean_wait_{};
   uint64_t probed_error_count_ = 0;
   TimePoint next_probe_time_;
   bool is_corrupting_writes_ = false;

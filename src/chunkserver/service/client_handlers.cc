@@ -262,10 +262,14 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
   co_return reply;
 }
 
-Task<absl::StatusOr<Message<google::protobuf::Empty>>> ProbeLink(
-    ServerContext& server, RequestContext /*context*/, Message<google::protobuf::Empty> request) {
+Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
+    ServerContext& server, RequestContext /*context*/, Message<proto::ProbeLinkRequest> request) {
   CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
-  co_return request;
+  Message<proto::ProbeLinkResponse> reply;
+  if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
+    reply.header.set_expected_wait_us((*disk)->device.GetExpectedWait() / 1us);
+  }
+  co_return reply;
 }
 
 }  // namespace

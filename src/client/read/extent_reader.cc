@@ -76,7 +76,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();
   }
-  health.RecordSuccess(replica.disk_id(), length, context.runtime.GetTime() - start_time,
+  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time,
                        reply->disk_queue_length);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();

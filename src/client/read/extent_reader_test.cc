@@ -109,6 +109,28 @@ TEST_F(ExtentReaderTest, SlowReadsProbeTheReplicasAndAvoidThoseThatDoNotAnswer) 
   for (int count = 0; count < 10; ++count) EXPECT_LT(measure_read_seconds(), 1.2 * healthy_seconds);
 }
 
+TEST_F(ExtentReaderTest, SlowReadsAvoidDisksThatAnotherClientKeepsBusy) {
+  GetClientInterface().ingress.bytes_per_second = 10'000'000;
+  for (int count = 0; count < 30; ++count) ASSERT_OK(RunTask(core_.ReadFile("/file", {0, kMiB})));
+  for (size_t round = 0; round < 6; ++round) {
+    const ClientNode other = cluster_.StartClient(absl::StrFormat("other%d", round));
+    // The hedges of the other client's read leave an operation pending on each disk.
+    for (const ReplicaInfo& replica : replicas_) GetDisk(replica).GetConditions().is_stalled = true;
+    StartTask(other.process->GetRuntime(), other.core->ReadFile("/file", {0, 100}));
+    world_.RunFor(2s);
+    GetDisk(replicas_[round % kReplicaCount]).GetConditions().is_stalled = false;
+    world_.RunFor(200ms);
+    const TimePoint start_time = world_.GetTime();
+
+    ASSERT_OK(RunTask(core_.ReadFile("/file", {0, kMiB})));
+
+    EXPECT_LT(GetSecondsSince(start_time), 0.15);
+    for (const ReplicaInfo& replica : replicas_)
+      GetDisk(replica).GetConditions().is_stalled = false;
+    world_.RunFor(1s);
+  }
+}
+
 TEST_F(ExtentReaderTest, TwoSilentReplicasStallForLessThanASecond) {
   MeasureSlowestRead(50);
   for (const size_t index : {0, 1}) world_.GetHost(replicas_[index].server_name).CutPower();

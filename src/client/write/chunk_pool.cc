@@ -97,6 +97,7 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   proto::MutationRequest request;
   proto::AllocateChunks& allocation = *request.mutable_allocate_chunks();
   allocation.set_count(std::clamp(waiter_count_ + spare_count, batch_size_, kMaxBatchSize));
+  allocation.set_rack(context_.config.rack);
   allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
   // Chunks whose reply is lost are sealed when they have been idle.
   auto response = co_await context_.session.ApplyMutation(

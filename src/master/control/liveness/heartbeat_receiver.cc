@@ -44,6 +44,7 @@ void ClearCounters(proto::Heartbeat& heartbeat) {
   for (proto::DiskHealth& disk : *heartbeat.mutable_disks()) {
     disk.clear_available_bytes();
     disk.clear_queue_length();
+    disk.clear_mean_wait_us();
   }
 }
 

@@ -48,6 +48,8 @@ struct DiskView {
   uint64_t stored_bytes = 0;
   // Open chunks and queued requests.
   uint32_t load = 0;
+  // Of client requests.
+  Duration mean_wait{};
   // Absent before the first heartbeat, and for release 0.1.0.
   std::optional<BandwidthSettings> reported_bandwidths;
 
@@ -79,7 +81,10 @@ class DiskCatalog {
   void PutDisk(DiskIndex index, const DiskView& view);
 
   // Counts one new open chunk until the next PutDisk().
-  void AddLoad(DiskIndex index) { ++disks_[index].load; }
+  void AddLoad(DiskIndex index) {
+    DiskView& disk = disks_[index];
+    disk.mean_wait += disk.mean_wait / ++disk.load;
+  }
 
   size_t GetDiskCount() const { return disks_.size(); }
   const DiskView& GetDisk(DiskIndex index) const { return disks_[index]; }

@@ -25,6 +25,9 @@ constexpr size_t kMaxUnrestrictedDiskCount = 32;
 // One open chunk or queued request costs as much as this fraction of a disk's capacity.
 constexpr double kLoadCost = 0.005;
 
+// The wait that is assumed for a disk that a client has found slow.
+constexpr Duration kSlowDiskWait = 1min;
+
 uint64_t CombineKeys(uint64_t first_key, uint64_t second_key) {
   return HashReplica(first_key, second_key);
 }
@@ -58,19 +61,20 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     std::span<const DiskIndex> avoided_disks, const std::function<bool(DiskIndex)>& is_slow) {
   RETURN_IF_ERROR(CheckWritableRacks());
-  const auto is_usable = [&](DiskIndex disk) {
-    return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
-  };
-  const auto get_rank = [&](const DiskList& copyset) {
-    return std::pair(is_slow && std::ranges::any_of(copyset, is_slow), GetCost(copyset));
+  const auto get_longest_wait = [&](const DiskList& copyset) {
+    Duration wait = copyset.empty() ? Duration::max() : Duration::zero();
+    for (const DiskIndex disk : copyset) {
+      wait = std::max(wait,
+                      is_slow && is_slow(disk) ? kSlowDiskWait : catalog_.GetDisk(disk).mean_wait);
+    }
+    return wait;
   };
   DiskList disks;
-  size_t choice_count = 0;
-  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
-       ++attempt) {
-    const std::optional<DiskList> copyset = SampleCopyset();
-    if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
-    if (choice_count++ == 0 || get_rank(*copyset) < get_rank(disks)) disks = *copyset;
+  for (size_t round = 0;
+       round < options_.max_round_count && get_longest_wait(disks) > options_.acceptable_wait;
+       ++round) {
+    DiskList copyset = ChooseCopyset(avoided_disks);
+    if (get_longest_wait(copyset) < get_longest_wait(disks)) disks = std::move(copyset);
   }
   AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
   AddDisksFromOtherRacks(random_(), {}, kReplicaCount, disks);
@@ -110,6 +114,21 @@ size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count
       catalog_.GetDisk(source).stored_bytes / (GetScatterWidth() / 2);
   const uint64_t part_bytes = mean_copyset_bytes / options_.substitute_count + 1;
   return std::min<size_t>(1 + byte_count / part_bytes, options_.substitute_count);
+}
+
+DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> avoided_disks) {
+  const auto is_usable = [&](DiskIndex disk) {
+    return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
+  };
+  DiskList disks;
+  size_t choice_count = 0;
+  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
+       ++attempt) {
+    const std::optional<DiskList> copyset = SampleCopyset();
+    if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
+    if (choice_count++ == 0 || GetCost(*copyset) < GetCost(disks)) disks = *copyset;
+  }
+  return disks;
 }
 
 std::optional<DiskList> PlacementPolicy::SampleCopyset() {

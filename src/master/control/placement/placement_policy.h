@@ -30,6 +30,11 @@ class PlacementPolicy {
     uint64_t scatter_width = 0;
     // The copysets that are compared for each chunk.
     size_t choice_count = 2;
+    // While the chosen copyset has a disk whose mean wait exceeds `acceptable_wait`, the choice is
+    // repeated, up to this many times in all, and the shortest wait wins. See
+    // journal/load-aware-choice.md.
+    size_t max_round_count = 4;
+    Duration acceptable_wait = 10ms;
     // The destinations among which the replacements of one copyset's replica are spread.
     size_t substitute_count = 3;
     // The disks from which a repair chooses those destinations when the first ones are busy.
@@ -64,6 +69,8 @@ class PlacementPolicy {
 
  private:
   DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
+  // Returns the best of `choice_count` usable copysets, or no disks if it finds none.
+  DiskList ChooseCopyset(std::span<const DiskIndex> avoided_disks);
   std::optional<DiskList> SampleCopyset();
 
   // Returns the member that `key` selects outside the racks of `disks`, with a probability

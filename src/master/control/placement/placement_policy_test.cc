@@ -127,6 +127,16 @@ TEST(PlacementPolicyTest, GivesAnEmptyDiskAtMostAboutTwiceItsShare) {
   EXPECT_LT(chunk_count, 750);
 }
 
+TEST(PlacementPolicyTest, AvoidsADiskWithALongWait) {
+  ClusterModel model({.rack_sizes = {2, 2, 2}});
+  ChangeDisk(model, 0, [](DiskView& view) { view.mean_wait = 200ms; });
+  size_t chunk_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    chunk_count += std::ranges::count(*model.GetPlacement().ChoosePlacement({}), 0);
+  }
+  EXPECT_LE(chunk_count, 2);
+}
+
 TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
   ClusterModel model({.rack_sizes = {2, 2, 2}});
   ChangeDisk(model, 0, [](DiskView& view) { view.load = 20; });
