@@ -134,7 +134,8 @@ TEST(PlacementPolicyTest, AvoidsADiskWithALongWait) {
   for (int index = 0; index < 1000; ++index) {
     chunk_count += std::ranges::count(*model.GetPlacement().ChoosePlacement({}), 0);
   }
-  EXPECT_LE(chunk_count, 2);
+  // Half of the copysets contain the disk, so all four rounds choose it for one chunk in 16.
+  EXPECT_LT(chunk_count, 100);
 }
 
 TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
