@@ -49,6 +49,19 @@ slice, so 450 million replicas need at least two minutes, and up to twenty while
 The modelled chunkservers never see the writes of the load. A disk that held an open chunk therefore reports a wrong digest after
 its restart and is listed, where a real one would name the chunk as unsealed. The registration scenario is harsher than reality.
 
+## One queue with a time limit
+
+The extended pauses left a p99 of 46 ms during registration, because they did not cover replies and each task paused by itself. They were
+replaced by one queue for all slices and chunkserver replies, which starts steps for 0.1 ms in each turn. The results of proposals do not
+wait in it, so that a task learns of its own command before others act on it.
+
+At full size on an idle machine (5f0b338), p99 was then 22.0, 18.9 and 19.2 ms, and registration took 18.8, 14.1 and 13.4 s instead of 18.
+The old figures are from an earlier run, and other changes lie between the two. The target of 10 ms is still missed, as it is during a
+snapshot in two of three runs (24.2, 24.1 and 6.3 ms).
+
+The queue cannot shorten a step. In a profile of an -O1 build under load, without registrations, the server refresh ran for up to
+4.5 ms at once and the status for the metrics for up to 8 ms. Ending those steps by time is the next thing to try.
+
 ## Failover
 
 One run at 60,000 operations/s had a longest wait of 2.6 s, but refused 40,269 operations as overloaded; the load generator and
