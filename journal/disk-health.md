@@ -32,6 +32,10 @@ another rack while its disk counted as stalled, and the old file was waiting for
 Seed 67 cut the power 0.3 s after a disk's first registration, with two flipped bits in its `identity`. The disk held replicas
 but no leader stamp, so it could not get a new identity. The first listing now persists the stamp.
 
+In seeds 141 and 287 a disk corrupted writes for some seconds and stayed unhealthy, which left two writable racks. That
+is intended: such a disk passes every probe, so nothing shows that the cause has ended. The simulated operator now restarts
+its server, as the manual requires; the checks are unchanged.
+
 ## Limits
 
 The corruption score is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy

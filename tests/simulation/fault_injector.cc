@@ -22,6 +22,9 @@ constexpr Duration kMaxLeaderDisconnectionTime = 20s;
 // Bounds the CPU time of a simulation.
 constexpr size_t kMaxBurstCount = 3;
 
+// A disk that is unhealthy in two polls with this interval has not recovered by itself.
+constexpr Duration kOperatorPollInterval = 5s;
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultOptions options, FaultRecord& record,
@@ -300,9 +303,14 @@ void FaultInjector::InjectSalvageFault(FaultKind kind, ServerNode& other_node) {
 
 void FaultInjector::InjectMediumFault(FaultKind kind) {
   ServerNode& node = *damageable_nodes_[random_.GetBelow(damageable_nodes_.size() - 1)];
-  SimulatedDisk& disk = *random_.ChooseElement(node.disks);
+  const size_t disk_index = random_.GetBelow(node.disks.size());
+  SimulatedDisk& disk = *node.disks[disk_index];
   record_.damaged_servers.insert(node.GetName());
   if (kind == kCorruptWrites) {
+    if (corrupting_disks_.insert(&disk).second) {
+      operator_.process->GetRuntime().Spawn(
+          ReturnDiskToService(node, node.disk_directories[disk_index]));
+    }
     spdlog::info("fault: corrupted writes: name={} seconds={}", node.GetName(),
                  ToSeconds(duration_));
     disk.GetConditions().corrupted_path_prefix = "replicas/";
@@ -393,6 +401,24 @@ Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
   request.set_is_cancellation(true);
   while (!(co_await operator_.core->DrainTarget(request)).ok())
     co_await operator_.process->GetRuntime().Sleep(1s);
+}
+
+Task<> FaultInjector::ReturnDiskToService(ServerNode& node, std::string disk_path) {
+  const auto names_disk = [&](const proto::ClusterStatus::Fault& fault) {
+    return fault.server() == node.GetName() && fault.disk_path() == disk_path &&
+           fault.state() == "unhealthy";
+  };
+  for (bool was_unhealthy = false;;) {
+    co_await operator_.process->GetRuntime().Sleep(kOperatorPollInterval);
+    if (next_fault_time_ != kNoDeadline) continue;
+    const auto status = co_await operator_.core->GetClusterStatus(proto::GetClusterStatusRequest());
+    const bool is_unhealthy = status.ok() && std::ranges::any_of(status->faults(), names_disk);
+    if (!std::exchange(was_unhealthy, is_unhealthy) || !is_unhealthy) continue;
+    spdlog::info("fault: restart after corrupted writes: name={}", node.GetName());
+    node.host->KillProcesses();
+    StartServer(node);
+    was_unhealthy = false;
+  }
 }
 
 void FaultInjector::LoseRack() {

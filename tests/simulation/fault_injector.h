@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -105,6 +106,9 @@ class FaultInjector {
   void LoseRack();
   void DisconnectLeader();
   Task<> FlapRack(std::string rack);
+  // A disk that has corrupted writes stays unhealthy until its server restarts. Does that, as an
+  // operator would, whenever the status names the disk after all faults have ended.
+  Task<> ReturnDiskToService(ServerNode& node, std::string disk_path);
   Task<> ReplaceMaster(Duration shutdown_delay);
   Task<> DrainServer(std::string name, Duration duration);
 
@@ -135,6 +139,7 @@ class FaultInjector {
   std::vector<ServerNode*> damageable_nodes_;
   // By server name and disk index.
   std::map<std::pair<std::string, size_t>, SimulatedDisk::Image> old_images_;
+  std::set<const SimulatedDisk*> corrupting_disks_;
   std::map<uint64_t, std::function<void()>> pending_recoveries_;
   uint64_t recovery_count_ = 0;
   // The duration of the fault that is being injected.
