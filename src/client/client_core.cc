@@ -101,11 +101,11 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buff
 Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
   absl::StatusOr<FileInfo> info = co_await GetFileInfo(file);
   if (absl::IsNotFound(info.status()) && file.file_id == 0) {
-    co_return CreateStreamWriter(*context_, AppendTarget{.path = std::move(file.path)});
+    co_return CreateStreamWriter(*context_, AppendTarget{.reference = std::move(file)});
   }
   CO_RETURN_IF_ERROR(info.status());
   CO_RETURN_IF_ERROR(RequireRegularFile(*info));
-  co_return CreateStreamWriter(*context_, AppendTarget{*std::move(info)});
+  co_return CreateStreamWriter(*context_, AppendTarget{*std::move(info), std::move(file)});
 }
 
 Task<absl::StatusOr<uint64_t>> ClientCore::AppendRecord(FileReference file, Buffer record) {

@@ -200,18 +200,23 @@ class FileStreamWriter : public StreamWriter,
   Task<absl::Status> CommitPrefix(uint64_t minimum_bytes) {
     if (IsNewFile() && !has_staging_file_) CO_RETURN_IF_ERROR(co_await CreateStagingFile());
     proto::Commit commit;
-    commit.mutable_file()->set_file_id(file_.file_id);
     if (IsAppendTargetMissing()) {
-      commit.mutable_create()->set_path(std::get<AppendTarget>(target_).path);
-    } else if (std::holds_alternative<AppendTarget>(target_)) {
+      commit.mutable_create()->set_path(std::get<AppendTarget>(target_).reference.path);
+    } else if (const auto* append = std::get_if<AppendTarget>(&target_)) {
+      *commit.mutable_file() = EncodeFileReference(append->reference);
       commit.mutable_append()->set_expected_size(file_.size);
       commit.mutable_append()->set_expected_version(file_.version);
     } else if (const auto* target = std::get_if<OffsetTarget>(&target_)) {
-      if (file_.file_id == 0) *commit.mutable_file() = EncodeFileReference(target->file);
+      *commit.mutable_file() = EncodeFileReference(target->file);
       commit.mutable_write_at()->set_offset(target->offset + committed_bytes_);
       commit.mutable_write_at()->set_expects_no_data(target->options.expects_no_data);
     } else {
       commit.mutable_write_at()->set_offset(committed_bytes_);
+    }
+    // The id replaces only the path: the conditions of the reference apply to every commit.
+    if (file_.file_id != 0) {
+      commit.mutable_file()->clear_path();
+      commit.mutable_file()->set_file_id(file_.file_id);
     }
 
     CO_ASSIGN_OR_RETURN(const auto result,

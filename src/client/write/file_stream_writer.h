@@ -16,10 +16,10 @@ struct NewFileTarget {
 };
 
 // Appends on condition that nobody else changes `file`. If `file.file_id` is zero, the first commit
-// creates the file at `path`.
+// creates the file at `reference.path`.
 struct AppendTarget {
   FileInfo file;
-  std::string path;
+  FileReference reference;
 };
 
 struct OffsetTarget {
