@@ -113,6 +113,9 @@ Task<> ExpiryManager::MaintainNamespace() {
   proto::MaintainNamespace& maintenance = *command.mutable_maintain_namespace();
   maintenance.set_trash_lifetime_ms(ToMilliseconds(settings_.trash_lifetime));
   maintenance.set_staging_lifetime_ms(ToMilliseconds(settings_.staging_lifetime));
+  const auto get_used_bytes = [this] {
+    return log_.GetState().GetMemoryBudget(memory_limits_).GetClusterBytes();
+  };
   while (true) {
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
     if (is_paused && !maintenance.is_copying_paused()) {
@@ -125,7 +128,12 @@ Task<> ExpiryManager::MaintainNamespace() {
     const bool is_allowed = !is_paused || log_.GetClusterState().HasFeatureLevel(kFeatureLevel2);
     const bool is_needed = log_.GetLog().GetLeadership() && is_allowed &&
                            log_.GetState().NeedsMaintenance(log_.GetCommandTimeMs(), maintenance);
-    if (is_needed && (co_await log_.ProposeInternalCommand(command)).ok()) continue;
+    const int64_t previous_bytes = get_used_bytes();
+    // Paused snapshots need maintenance indefinitely, so only freed memory counts as progress.
+    if (is_needed && (co_await log_.ProposeInternalCommand(command)).ok() &&
+        (!is_paused || get_used_bytes() < previous_bytes)) {
+      continue;
+    }
     co_await runtime_.Sleep(kMaintenancePollInterval);
   }
 }

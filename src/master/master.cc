@@ -131,7 +131,7 @@ Task<absl::Status> Master::Start() {
 
 const ReplicatedLog* Master::GetLog() const { return components_ ? &components_->paxos : nullptr; }
 
-const ClusterController* Master::GetController() const {
+ClusterController* Master::GetController() {
   return components_ ? &components_->controller : nullptr;
 }
 

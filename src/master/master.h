@@ -29,7 +29,7 @@ class Master {
   // These return null until Start() has opened the data directory.
   const ReplicatedLog* GetLog() const;
   MetadataState* GetState();
-  const ClusterController* GetController() const;
+  ClusterController* GetController();
 
  private:
   struct Components;

@@ -83,6 +83,8 @@ class SimulatedCluster {
 
   SimulatedWorld& GetWorld() { return world_; }
   const SimulatedClusterOptions& GetOptions() const { return options_; }
+  // Applies to the masters that start later.
+  void SetMasterSettings(const MasterSettings& settings) { options_.master = settings; }
 
   // The initial masters come first.
   std::deque<ServerNode>& GetNodes() { return nodes_; }

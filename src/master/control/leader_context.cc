@@ -23,8 +23,13 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
 
 Task<bool> LeaderContext::EndSlice() {
   co_await runtime.Sleep(kMinSlicePause);
-  co_await background_queue_.WaitForTurn();
+  co_await WaitForTurn();
   co_return IsActive();
+}
+
+Task<> LeaderContext::WaitForTurn() {
+  // The caller may be the last owner of an ended term, which the task of the queue would outlive.
+  if (IsActive()) co_await background_queue_.WaitForTurn();
 }
 
 Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand command) {

@@ -97,7 +97,7 @@ class LeaderContext : public ControlEnvironment {
                                            {.deadline = GetTime() + timeout}));
     while (true) {
       auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
-      if (reply) co_await background_queue_.WaitForTurn();
+      if (reply) co_await WaitForTurn();
       CO_RETURN_IF_ERROR(CheckActive());
       if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
       if (!reply) continue;
@@ -136,6 +136,7 @@ class LeaderContext : public ControlEnvironment {
                          google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
  private:
+  Task<> WaitForTurn();
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
   proto::LeaderStamp CreateStamp() const;
