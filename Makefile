@@ -1,4 +1,4 @@
-# PRESET is release, asan or tsan. CTEST_FLAGS and PYTEST_PATHS narrow `make test`.
+# PRESET is release, asan or tsan. CTEST_FLAGS and PYTEST_PATHS narrow the test targets.
 PRESET ?= release
 JOBS ?= $(shell nproc)
 CTEST_FLAGS ?=
@@ -14,8 +14,12 @@ PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # A shell starts background jobs with SIGINT ignored, and tests send that signal to commands.
 PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs \
   /usr/bin/python3 -m pytest
+PARALLEL_PYTEST := $(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS)
+CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
+UNTIMED_MARKERS := not large and not timed and not upgrade
 
-.PHONY: all configure test test-large test-marginal test-upgrade package test-package lint demo clean
+.PHONY: all configure build-tests test test-long test-programs test-browser test-untimed test-timed \
+  test-large test-marginal test-upgrade package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -24,15 +28,33 @@ configure:
 	@scripts/install_dependencies.sh
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
 
-test: configure
+build-tests: configure
 	@scripts/install_dependencies.sh test
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-	$(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS) -m "not large and not timed and not upgrade"
-# Tests that assert a time or memory bound run alone, and not under a sanitizer.
-ifeq ($(PRESET),release)
-	$(PYTEST) tests --ignore tests/package -m "timed and not large and not marginal"
-endif
+
+test: build-tests
+	$(CTEST) --label-exclude long
+	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and not long and not programs and not browser"
+
+test-long: build-tests
+	@scripts/install_dependencies.sh testbed
+	$(CTEST) --label-regex long
+	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and long"
+
+test-programs test-browser: test-%: all
+	@scripts/install_dependencies.sh test $*
+	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and $*"
+
+# The four targets above in one run.
+test-untimed: build-tests
+	@scripts/install_dependencies.sh testbed programs browser
+	$(CTEST)
+	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS)"
+
+# These assert a time or memory bound, so they need PRESET=release and an otherwise idle machine.
+test-timed: build-tests
+	@scripts/install_dependencies.sh testbed
+	$(PYTEST) $(PYTEST_PATHS) -m "timed and not large and not marginal"
 
 test-large test-marginal: all
 	@scripts/install_dependencies.sh test
@@ -55,7 +77,7 @@ package: configure
 
 # Includes a second build, from a clone of the last commit.
 test-package: package
-	@scripts/install_dependencies.sh test
+	@scripts/install_dependencies.sh test package-test
 	/usr/bin/python3 -m pytest tests/package
 
 lint: configure

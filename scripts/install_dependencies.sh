@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages for the binary, and with the argument "test", "package" or
-# "lint" also those for the tests, the Debian package, or the linters, sanitizers and model checker.
-# The argument "main-job" adds those for bench/main_job.
+# Usage: install_dependencies.sh [GROUP...]
+# Installs the missing Debian 12 packages for the binary and for each GROUP of the `case` below.
 set -euo pipefail
+cd "$(dirname "$0")/.."
 
 packages=(
   clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
@@ -10,24 +10,32 @@ packages=(
   libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev
 )
-if [[ ${1:-} == lint ]]; then
-  packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
-    libcurl4-openssl-dev librados-dev shellcheck spin)
-fi
-[[ ${1:-} != package ]] || packages+=(dpkg-dev file)
-if [[ ${1:-} == test ]]; then
-  packages+=(e2fsprogs python3-pytest python3-pytest-xdist time ffmpeg fio liburing2 rsync)
-  packages+=(g++ git systemd)
-  packages+=(iproute2 nftables procps python3-nftables)
-  packages+=(awscli openssl python3-boto3 rclone restic samtools)
-  packages+=(chromium chromium-driver prometheus python3-selenium)
-  command -v npm >/dev/null || packages+=(npm)
-fi
-if [[ ${1:-} == main-job ]]; then
-  packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev)
-  packages+=(e2fsprogs iproute2 nftables procps python3-nftables xfsprogs)
-fi
+for group; do
+  case $group in
+    test)
+      packages+=(e2fsprogs iproute2 liburing2 openssl procps time
+        python3-boto3 python3-pytest python3-pytest-xdist) ;;
+    testbed) packages+=(nftables python3-nftables) ;;
+    programs)
+      packages+=(awscli ffmpeg fio rclone restic rsync samtools)
+      command -v npm >/dev/null || packages+=(npm) ;;
+    browser) packages+=(chromium chromium-driver python3-selenium) ;;
+    package) packages+=(dpkg-dev file) ;;
+    package-test) packages+=(g++ git systemd) ;;
+    lint)
+      packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
+        libcurl4-openssl-dev librados-dev shellcheck spin) ;;
+    main-job)
+      packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev
+        e2fsprogs iproute2 nftables procps python3-nftables xfsprogs) ;;
+    *)
+      echo "unknown package group '$group'" >&2
+      exit 2 ;;
+  esac
+done
 
+apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet)
+((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
 installed_packages=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n')
 missing_packages=()
 for package in "${packages[@]}"; do
@@ -36,13 +44,23 @@ for package in "${packages[@]}"; do
 done
 if ((${#missing_packages[@]} > 0)); then
   echo "Installing ${missing_packages[*]}"
-  apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet)
-  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
   "${apt_get[@]}" update
   "${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
 fi
 
-sdk_directory=$(dirname "$0")/../tests/cluster/s3_sdk
-if [[ ${1:-} =~ test|lint && ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
+[[ " $* " == *" programs "* ]] || exit 0
+
+sdk_directory=tests/cluster/s3_sdk
+if [[ ! $sdk_directory/node_modules -nt $sdk_directory/package-lock.json ]]; then
   npm ci --prefix "$sdk_directory" --prefer-offline --ignore-scripts --no-audit --no-fund
+fi
+
+# promtool is only extracted, because installing its package starts a Prometheus server.
+if ! command -v promtool >/dev/null && [[ ! -x build/tools/promtool ]]; then
+  mkdir -p build/tools
+  cd build/tools
+  "${apt_get[@]}" update
+  apt-get --quiet download prometheus
+  dpkg-deb --fsys-tarfile prometheus_*.deb | tar --extract --strip-components=3 ./usr/bin/promtool
+  rm prometheus_*.deb
 fi

@@ -1,6 +1,5 @@
 """A short audit: a cluster power cut with replaced disks, then a rack loss with bit flips."""
 
-import os
 import subprocess
 from pathlib import Path
 
@@ -9,7 +8,6 @@ import pytest
 
 @pytest.mark.root
 @pytest.mark.timed
-@pytest.mark.skipif(os.geteuid() != 0, reason="loop mounts and namespaces need root")
 def test_every_guarantee_holds_under_faults(tmp_path):
     process = subprocess.run(
         [Path(__file__).with_name("run.py"), "--duration", "60s", "--output", tmp_path],

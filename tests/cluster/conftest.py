@@ -1,6 +1,4 @@
 import contextlib
-import os
-import re
 import shutil
 import tempfile
 import uuid
@@ -9,30 +7,12 @@ from pathlib import Path
 import pytest
 from botocore.exceptions import ClientError
 
+from cluster_removal import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import GIB, CommandLine, LocalCluster
 from loop_file_system import LoopFileSystem
 from mounts import run_mount
 from s3_gateway import Gateway
-
-CRASH_PATTERN = re.compile(
-    r"Sanitizer|runtime error:|[Cc]heck failed|invariant violated|terminate called")
-
-
-def pytest_runtest_setup(item):
-    if item.get_closest_marker("root") and os.geteuid() != 0:
-        pytest.skip("needs root")
-
-
-def remove_cluster(cluster):
-    """Stops `cluster`, deletes its data, and fails if one of its nodes has crashed."""
-    cluster.stop_nodes()
-    # pytest shows this output only for a failed test.
-    print(cluster.format_logs())
-    crashes = [line for line in cluster.format_logs(line_count=1000).splitlines()
-               if CRASH_PATTERN.search(line)]
-    shutil.rmtree(cluster.directory, ignore_errors=True)
-    assert not crashes
 
 
 @pytest.fixture(autouse=True)

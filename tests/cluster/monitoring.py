@@ -2,6 +2,7 @@
 
 import base64
 import http.client
+import shutil
 import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -10,6 +11,8 @@ from typing import Any
 from local_cluster import REPOSITORY
 
 ALERT_RULES = REPOSITORY / "packaging/prometheus/alerts.yml"
+# scripts/install_dependencies.sh extracts promtool unless it is on the PATH.
+PROMTOOL = shutil.which("promtool") or REPOSITORY / "build/tools/promtool"
 
 
 @dataclass

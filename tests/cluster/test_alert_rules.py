@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
-from monitoring import ALERT_RULES
+from monitoring import ALERT_RULES, PROMTOOL
+
+pytestmark = pytest.mark.programs
 
 FAILED_DISK = 'rackfs_cluster_fault{server="store2",disk="/mnt/disk1",state="failed"}'
 DEAD_SERVER = 'rackfs_cluster_fault{server="store1",state="dead"}'
@@ -69,7 +71,7 @@ def check_firing_alerts(directory, input_series, expected_alerts):
 def run_rule_test(directory, test):
     path = directory / "test.json"
     path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
-    subprocess.run(["promtool", "test", "rules", path], check=True)
+    subprocess.run([PROMTOOL, "test", "rules", path], check=True)
 
 
 def add_target_labels(metric, instance):
@@ -84,7 +86,7 @@ def build_series(instance, initial_values, changed_values):
 
 
 def test_rules_are_valid():
-    subprocess.run(["promtool", "check", "rules", "--lint-fatal", ALERT_RULES], check=True)
+    subprocess.run([PROMTOOL, "check", "rules", "--lint-fatal", ALERT_RULES], check=True)
 
 
 @pytest.mark.parametrize("changed_values, expected_alerts", FAULTS)

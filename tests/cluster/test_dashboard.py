@@ -8,12 +8,11 @@ import shutil
 import threading
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
 
 from local_cluster import MIB, REPOSITORY, generate_bytes, wait_until
 from monitoring import get_metrics, send_request
+
+pytestmark = pytest.mark.browser
 
 MARKUP = '<img src="x" onerror="document.title=1">'
 
@@ -45,6 +44,10 @@ class Page:
 
 @pytest.fixture
 def page():
+    # The other targets collect this module without Selenium installed.
+    from selenium import webdriver
+    from selenium.webdriver.chrome.service import Service
+
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
@@ -68,7 +71,7 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     page.open_dashboard(cluster, follower)
     page.wait_for_text("#headline", "every chunk is in three racks")
     wait_until(lambda: len(page.get_texts(".rack.live")) == 5)
-    page.driver.find_element(By.CSS_SELECTOR, f'.rack[title^="{leader.rack}:"]').click()
+    page.driver.find_element("css selector", f'.rack[title^="{leader.rack}:"]').click()
 
     # The page polls, so it can miss a repair at the full rate, which takes a few seconds.
     cluster.run_command("background", "--set", "repair=5%")
@@ -131,7 +134,7 @@ def test_dashboard_shows_400_racks_and_keeps_markup_as_text(shared_cluster, page
         page.wait_for_text("#rack-faults", "rack137: 0 live, 0 suspect, 30 dead")
         page.save_screenshot("400_racks")
 
-        cells = page.driver.find_elements(By.CLASS_NAME, "rack")
+        cells = page.driver.find_elements("css selector", ".rack")
         assert len(cells) == 400
         assert cells[-1].rect["width"] >= 16 and cells[-1].rect["y"] < 500
         assert len(page.get_texts("#rack-faults li")) == 3

@@ -66,6 +66,7 @@ def inject_faults(cluster, generator):
         cluster.signal_nodes(signal.SIGCONT)
 
 
+@pytest.mark.long
 def test_histories_under_faults_are_linearizable_and_survive_a_restart(cluster):
     cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB", settings={
         "liveness.dead_timeout": "2s", "gc.deletion_delay": "2m", "scrub.period": "5s",

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
-from monitoring import ALERT_RULES, get_metrics, send_request
+from monitoring import ALERT_RULES, PROMTOOL, get_metrics, send_request
 from s3_gateway import Gateway
 from mounts import run_mount
 
@@ -52,23 +52,25 @@ def test_leader_exports_every_metric_of_the_alert_rules(cluster):
     assert rule_names - {series.split("{")[0] for series in get_metrics(address)} == set()
 
 
+@pytest.mark.programs
 def test_metrics_of_every_node_pass_promtool_and_hold_no_key(shared_cluster, directory):
     shared_cluster.write_file(f"{directory}/file", b"content")
     key = shared_cluster.get_config()
     for node in shared_cluster.get_nodes():
         text = send_request(node.http_address, "/metrics").text
-        subprocess.run(["promtool", "check", "metrics"], input=text.encode(), check=True)
+        subprocess.run([PROMTOOL, "check", "metrics"], input=text.encode(), check=True)
         assert f'role="{node.role}"' in text
         assert key["secret_key"] not in text and key["access_key"] not in text
 
 
+@pytest.mark.programs
 def test_disk_path_stays_one_label_value(cluster):
     cluster.directory = cluster.directory.with_name('a"} 1 \\b')
     cluster.start_nodes(*SMALL_CLUSTER)
 
     text = send_request(cluster.get_nodes(role="chunkserver")[0].http_address, "/metrics").text
 
-    subprocess.run(["promtool", "check", "metrics"], input=text.encode(), check=True)
+    subprocess.run([PROMTOOL, "check", "metrics"], input=text.encode(), check=True)
     assert r'a\"} 1 \\b' in text
 
 

@@ -331,6 +331,7 @@ def run_fio(local, mount, wait_for_fault):
     run_program("fio", "--verify_only", *arguments, cwd=local)
 
 
+@pytest.mark.programs
 @pytest.mark.parametrize("run_workload", [run_cp, run_rsync, run_tar, run_ffmpeg, run_fio])
 def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
     cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")

@@ -14,6 +14,8 @@ import pytest
 from local_cluster import KIB, MIB, generate_bytes
 from s3_gateway import Gateway
 
+pytestmark = pytest.mark.programs
+
 # Debian's packages, whatever else is on the PATH.
 SYSTEM_PATH = "/usr/bin:/bin"
 SDK_DIRECTORY = Path(__file__).parent / "s3_sdk"
@@ -134,7 +136,7 @@ def test_aws_cli(cluster, tools, source_tree, tmp_path):
 
 def test_javascript_sdk(cluster, tools, source_tree, tmp_path):
     if not (SDK_DIRECTORY / "node_modules").exists() and "CI" not in os.environ:
-        pytest.skip("the SDK is missing; run `scripts/install_dependencies.sh test`")
+        pytest.skip("the SDK is missing; run `scripts/install_dependencies.sh programs`")
     script = SDK_DIRECTORY / "transfer.js"
     tools.run_tool_with_rack_loss("node", script, "upload", "bucket", "source/large.bin")
     tools.run_tool_with_rack_loss("node", script, "download", "bucket", "copy")

@@ -7,7 +7,7 @@ import re
 
 import pytest
 
-from conftest import remove_cluster
+from cluster_removal import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
 from mounts import run_mount, run_program

@@ -1,6 +1,5 @@
 """The Debian package and a build from a clone, used outside the checkout: `make test-package`."""
 
-import os
 import re
 import subprocess
 
@@ -113,7 +112,7 @@ def test_completion_offers_commands_and_options(prefix, words, expected_words):
     assert output.split() == expected_words
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.root
 def test_installation_creates_user_and_valid_units(package_file, tmp_path):
     """Installs into overlays in a private mount namespace, which leaves the machine unchanged."""
     output = run_program("unshare", "--mount", "bash", "-euc", f"""

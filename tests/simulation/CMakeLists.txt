@@ -20,6 +20,7 @@ set_tests_properties(simulation_test PROPERTIES ENVIRONMENT GTEST_FILTER=-${reco
 if(NOT RACKFS_SANITIZERS)
   # Too slow under AddressSanitizer, and the seeds below append records too.
   add_test(NAME simulation_record_test COMMAND simulation_test --gtest_filter=${record_test})
+  set_tests_properties(simulation_record_test PROPERTIES LABELS long)
 endif()
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
@@ -27,6 +28,8 @@ if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   foreach(variant three-masters rollback)
     add_test(NAME simulation_${variant} COMMAND rackfs_simulate --seeds 1..20 --variant ${variant})
   endforeach()
+  set_tests_properties(simulation_model_test simulation_fixed_seeds simulation_three-masters
+                       simulation_rollback PROPERTIES LABELS long)
 
   # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
   foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654 36093)

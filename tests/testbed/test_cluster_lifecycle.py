@@ -1,7 +1,6 @@
 """Every planned change to a cluster, under checked load, with TLS and on shaped links."""
 
 import contextlib
-import os
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -14,6 +13,8 @@ from shaped_network import CLIENTS, ShapedNetwork
 from topology import MEGABIT, REPAIR_SHARE, Topology
 from traffic_meter import TrafficMeter
 from workload import Workload
+
+pytestmark = [pytest.mark.long, pytest.mark.root]
 
 TOPOLOGY = Topology(host_bandwidth=400 * MEGABIT, rack_bandwidth=600 * MEGABIT, rack_count=6,
                     chunkserver_counts=(1, 1))
@@ -28,8 +29,6 @@ def list_addresses(rack):
 
 @pytest.fixture
 def network():
-    if os.geteuid() != 0:
-        pytest.skip("needs root")
     new_network = ShapedNetwork(TOPOLOGY, MEMORY_DIRECTORY)
     try:
         new_network.create_links()

@@ -13,8 +13,7 @@ from shaped_cluster import run_testbed
 from topology import MEGABIT, REPAIR_SHARE, Topology
 from traffic_meter import TrafficMeter, TrafficRecord
 
-pytestmark = [pytest.mark.timed, pytest.mark.root,
-              pytest.mark.skipif(os.geteuid() != 0, reason="needs root")]
+pytestmark = [pytest.mark.timed, pytest.mark.root]
 
 FIFO_TOPOLOGY = Topology(host_bandwidth=50 * MEGABIT, rack_bandwidth=100 * MEGABIT)
 QUEUED_TOPOLOGY = replace(FIFO_TOPOLOGY, has_repair_queue=True)

@@ -1,14 +1,11 @@
 """A firewall rule that only blocks the leader's port."""
 
-import os
-
 import pytest
 
 from shaped_cluster import run_testbed
 from topology import MEGABIT, Topology
 
-pytestmark = [pytest.mark.timed, pytest.mark.root,
-              pytest.mark.skipif(os.geteuid() != 0, reason="needs root")]
+pytestmark = [pytest.mark.timed, pytest.mark.root]
 
 
 def test_leader_that_nobody_can_call_is_replaced():
