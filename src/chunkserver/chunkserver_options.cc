@@ -8,6 +8,8 @@ void ChunkserverSettings::Register(SettingsRegistry& registry) {
   registry.AddDuration("chunkserver.stall_timeout", &stall_timeout,
                        "Time without progress after which a disk or an event loop is reported as "
                        "stalled and receives no new chunks.");
+  registry.AddDuration("disk.seek_time", &seek_time,
+                       "Time of a random access to one disk. A shorter one is detected.");
   registry.AddSize("chunkserver.memory_limit", &memory_limit_bytes, 64 * kMiB, 1024 * kGiB,
                    "Bound on the buffers and caches of one chunkserver.");
   registry.AddSize("chunkserver.disk_reserve", &disk_reserve_bytes, 0, 1024 * kGiB,

@@ -11,14 +11,6 @@
 namespace rackfs {
 namespace {
 
-// The cost is the size of a request, and at least one block.
-constexpr FairQueue::Limits kQueueLimits = {.base_cost = 4 * kMiB, .target_delay = 100ms};
-
-struct ClientAdmission {
-  AdmissionController::Ticket ticket;
-  FairQueue::Permit permit;
-};
-
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
@@ -34,6 +26,12 @@ uint64_t ComputeClientBufferLimit(const ServerContext& server, const ServedDisk&
   return free_bytes / 2;
 }
 
+DiskSchedulerOptions MakeSchedulerOptions(const ChunkserverSettings& settings, uint64_t bandwidth) {
+  return {.bandwidth = bandwidth,
+          .max_seek_time = settings.seek_time,
+          .repair_share = settings.enable_pacing ? kBackgroundBandwidthFraction : 0};
+}
+
 }  // namespace
 
 ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
@@ -43,10 +41,9 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       path(std::move(directory)),
       bandwidth(server.options.GetDiskBandwidth(path)),
       disk(std::move(opened_disk)),
-      device(server.runtime, *disk),
+      device(server.runtime, *disk, MakeSchedulerOptions(server.options.settings, bandwidth)),
       client_buffers(server.runtime,
                      {.max_running_count = server.limits.request_bytes / kSectorBytes}),
-      client_queue(server.runtime, kQueueLimits),
       stream_pacer(bandwidth),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
@@ -99,23 +96,16 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
   CO_RETURN_IF_ERROR(monitor.CheckResponsive());
   const uint64_t max_bytes = ComputeClientBufferLimit(server, *this);
   client_buffers.SetMaxBytes(max_bytes);
-  auto admission = std::make_shared<ClientAdmission>();
+  auto ticket = std::make_shared<AdmissionController::Ticket>();
   if (!client_buffers
-           .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server,
-                    admission->ticket)
+           .Reserve(context.team_id, bytes, /*is_forwarded=*/context.principal.is_server, *ticket)
            .ok()) {
     co_return MakeOverloadedError(
         absl::StrFormat("disk is overloaded: path=%s queued_bytes=%d", path,
                         client_buffers.GetBytesInFlight()),
         std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
   }
-  // The pacer is fair to teams by itself, and a smaller window would split its bursts.
-  client_queue.SetBaseCost(
-      stream_pacer.IsActive(server.runtime.GetTime()) ? max_bytes * 3 / 4 : kQueueLimits.base_cost);
-  CO_ASSIGN_OR_RETURN(admission->permit,
-                      co_await client_queue.Acquire(context.team_id, std::max(bytes, kBlockBytes),
-                                                    context.deadline));
-  co_return admission;
+  co_return ticket;
 }
 
 uint32_t ServedDisk::ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id) {
@@ -127,7 +117,6 @@ uint32_t ServedDisk::ScheduleBurst(const ServerContext& server, TeamId team_id, 
 
 Task<absl::StatusOr<RateLimiter::Permit>> ServedDisk::AdmitRepairIo(uint64_t bytes,
                                                                     TimePoint deadline) {
-  device.PrioritizeRepair();
   return background_cap.Acquire(bytes, deadline);
 }
 

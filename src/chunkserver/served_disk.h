@@ -11,7 +11,6 @@
 #include "chunkserver/replica/replica_writer.h"
 #include "chunkserver/resource_limits.h"
 #include "proto/chunkserver_storage.pb.h"
-#include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace rackfs {
@@ -38,7 +37,6 @@ struct ServedDisk {
   void StartBackgroundTasks();
 
   // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
-  // Then waits in `client_queue`. The calls of one team return in order.
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
                                                         RequestContext context, uint64_t bytes);
 
@@ -57,7 +55,6 @@ struct ServedDisk {
   const std::shared_ptr<Disk> disk;
   Device device;
   AdmissionController client_buffers;
-  FairQueue client_queue;
   StreamPacer stream_pacer;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;

@@ -1,5 +1,6 @@
 #include "chunkserver/disk/device.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <vector>
 
@@ -9,12 +10,6 @@
 
 namespace rackfs {
 namespace {
-
-constexpr uint32_t kClientSlotCount = 16;
-
-// During a repair, clients have this many slots while the device's delay exceeds the target.
-constexpr uint32_t kThrottledSlotCount = 4;
-constexpr Duration kTargetDelay = 10ms;
 
 // Retries end at either limit: a drive that fails slowly has already retried internally.
 constexpr int kMaxAttemptCount = 6;
@@ -28,17 +23,8 @@ bool IsEnoent(const absl::Status& status) {
 
 }  // namespace
 
-Device::Device(Runtime& runtime, Disk& disk)
-    : runtime_(runtime),
-      disk_(disk),
-      client_scheduler_(runtime, [this] { return GetClientSlotLimit(); }),
-      directory_sync_mutex_(runtime, 1) {}
-
-uint32_t Device::GetClientSlotLimit() const {
-  const bool is_throttled =
-      runtime_.GetTime() < repair_end_time_ && GetLongestDelay() > kTargetDelay;
-  return is_throttled ? kThrottledSlotCount : kClientSlotCount;
-}
+Device::Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options)
+    : runtime_(runtime), disk_(disk), queue_(runtime, options), directory_sync_mutex_(runtime, 1) {}
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
   const OpenOptions options{.mode = mode, .use_direct_io = true};
@@ -79,10 +65,20 @@ Task<absl::Status> Device::RemoveFile(std::string path) {
 }
 
 Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
-                                                 IoPriority priority, BadSectorMap* bad_sectors) {
-  IoScheduler::Slot slot;
-  if (priority == IoPriority::kClient) {
-    slot = co_await client_scheduler_.AcquireSlot(file, offset, length);
+                                                 IoContext context, BadSectorMap* bad_sectors) {
+  IoQueue::Slot slot;
+  if (context.priority != IoPriority::kBackground) {
+    const IoRequest request{.priority = context.priority,
+                            .team_id = context.team_id,
+                            .file = &file,
+                            .offset = offset,
+                            .length = length};
+    slot = co_await queue_.AcquireSlot(request, context.deadline);
+    if (!slot) {
+      co_return MakeOverloadedError(
+          absl::StrFormat("read expired in the disk queue: queue_length=%d", GetQueueLength()),
+          GetLongestDelay());
+    }
   }
   const auto is_known_bad = [&](uint64_t position) {
     return bad_sectors != nullptr && bad_sectors->contains(position) &&
@@ -140,8 +136,13 @@ Duration Device::GetLongestDelay() const {
   return start_times_.empty() ? Duration::zero() : runtime_.GetTime() - start_times_.front();
 }
 
+Duration Device::GetExpectedWait() const {
+  // The cost model does not cover a disk that is stalled or slower than configured.
+  return std::max(queue_.GetScheduler().GetExpectedWait(), GetLongestDelay());
+}
+
 uint32_t Device::GetQueueLength() const {
-  return static_cast<uint32_t>(start_times_.size()) + client_scheduler_.GetWaiterCount();
+  return static_cast<uint32_t>(start_times_.size()) + queue_.GetScheduler().GetWaitingCount();
 }
 
 absl::Status Device::HandleError(const absl::Status& error) {

@@ -10,8 +10,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/status/statusor.h>
 
-#include "chunkserver/disk/io_scheduler.h"
-#include "common/constants.h"
+#include "chunkserver/disk/io_queue.h"
 #include "common/status.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -21,9 +20,18 @@ namespace rackfs {
 
 inline constexpr const char* kIdentityPath = "identity";
 
-// Client I/O waits in this process for one of a few slots, so the queue of the device stays short.
-// Background I/O, which is paced instead, bypasses that wait and so cannot be starved.
-enum class IoPriority { kClient, kBackground };
+// On whose behalf a read is scheduled.
+struct IoContext {
+  // NOLINTNEXTLINE(google-explicit-constructor): only clients have a team.
+  IoContext(IoPriority io_priority) : priority(io_priority) {}
+  IoContext(TeamId client_team_id, TimePoint client_deadline)
+      : priority(IoPriority::kClient), team_id(client_team_id), deadline(client_deadline) {}
+
+  IoPriority priority;
+  TeamId team_id = 0;
+  // A read that is still queued at this time fails with ErrorReason::kOverloaded.
+  TimePoint deadline = kNoDeadline;
+};
 
 // The sectors of one file whose reads fail slowly: for each offset, the time of the next attempt.
 using BadSectorMap = std::map<uint64_t, TimePoint>;
@@ -33,7 +41,7 @@ using BadSectorMap = std::map<uint64_t, TimePoint>;
 // Thread ownership: belongs to `runtime`. Lifetime: `disk` must outlive it, and it its operations.
 class Device {
  public:
-  Device(Runtime& runtime, Disk& disk);
+  Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options = {});
 
   Runtime& GetRuntime() const { return runtime_; }
   Disk& GetDisk() const { return disk_; }
@@ -53,11 +61,8 @@ class Device {
     }
   }
 
-  IoScheduler& GetClientScheduler() { return client_scheduler_; }
-
-  // For the next second, admits fewer client operations whenever the device is slow to complete
-  // them. The rate that a repair achieves within its cap falls with the latency of its I/O.
-  void PrioritizeRepair() { repair_end_time_ = runtime_.GetTime() + 1s; }
+  IoQueue& GetQueue() { return queue_; }
+  const DiskCostModel& GetCostModel() const { return queue_.GetScheduler().GetCostModel(); }
 
   // Opens `path` for direct I/O. Returns NotFound only if the rest of the disk is accessible.
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode);
@@ -78,8 +83,7 @@ class Device {
   // If `bad_sectors` is set, a sector that fails slowly is recorded there and ends the result, so
   // that a call waits for at most one such sector and later calls do not wait for it again.
   Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
-                                           IoPriority priority,
-                                           BadSectorMap* bad_sectors = nullptr);
+                                           IoContext context, BadSectorMap* bad_sectors = nullptr);
 
   // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
   Task<absl::Status> SyncReplicaDirectory();
@@ -92,10 +96,10 @@ class Device {
   bool IsReplaced() const { return is_replaced_; }
 
   // The size of a transfer that amortizes a seek: a power of two that never changes.
-  uint64_t GetTransferBytes() const { return kWriteBurstBytes; }
+  uint64_t GetTransferBytes() const { return queue_.GetScheduler().GetTransferBytes(); }
 
   // The time for which a client transfer that arrives now is expected to wait.
-  Duration GetExpectedWait() const { return GetLongestDelay(); }
+  Duration GetExpectedWait() const;
 
   // The age of the oldest pending operation.
   Duration GetLongestDelay() const;
@@ -103,7 +107,6 @@ class Device {
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
-  uint32_t GetClientSlotLimit() const;
   absl::Status HandleError(const absl::Status& error);
 
   // Repeats `start_attempt()` after I/O errors. Returns DataLoss if they persist while the rest of
@@ -116,8 +119,7 @@ class Device {
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
   bool is_replaced_ = false;
-  IoScheduler client_scheduler_;
-  TimePoint repair_end_time_;
+  IoQueue queue_;
   Semaphore directory_sync_mutex_;
   // The result of the next directory sync to start, shared by the callers that wait for it.
   std::shared_ptr<std::optional<absl::Status>> next_directory_sync_;

@@ -69,39 +69,6 @@ TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
   EXPECT_TRUE(absl::IsUnavailable(ReadThreeSectors(UINT64_MAX).status()));
 }
 
-class IoSchedulerTest : public DeviceTest {
- protected:
-  // Starts one transfer for each offset and length, and returns the offsets in the order of their
-  // slots. Each transfer holds its slot for 10 ms.
-  std::vector<uint64_t> RunTransfers(std::vector<std::pair<uint64_t, uint64_t>> ranges) {
-    std::vector<uint64_t> offsets;
-    const BadSectorFile file(0);
-    const auto transfer = [&](uint64_t offset, uint64_t length) -> Task<bool> {
-      const auto slot = co_await device_.GetClientScheduler().AcquireSlot(file, offset, length);
-      offsets.push_back(offset);
-      co_await process_.GetRuntime().Sleep(10ms);
-      co_return true;
-    };
-    std::vector<Task<bool>> transfers;
-    transfers.reserve(ranges.size());
-    for (const auto& [offset, length] : ranges) transfers.push_back(transfer(offset, length));
-    world_.RunTask(process_, WaitForAll(process_.GetRuntime(), std::move(transfers)));
-    return offsets;
-  }
-};
-
-TEST_F(IoSchedulerTest, SmallTransferOvertakesWaitingBulk) {
-  EXPECT_THAT(RunTransfers({{0, 8 * kMiB}, {100 * kMiB, kMiB}, {200 * kMiB, kBlockBytes}}),
-              testing::ElementsAre(0, 200 * kMiB, 100 * kMiB));
-}
-
-TEST_F(IoSchedulerTest, AdjacentTransferOvertakesOnlyWithinTheRunLimit) {
-  EXPECT_THAT(
-      RunTransfers(
-          {{0, 8 * kMiB}, {100 * kMiB, 8 * kMiB}, {8 * kMiB, 8 * kMiB}, {16 * kMiB, 8 * kMiB}}),
-      testing::ElementsAre(0, 8 * kMiB, 100 * kMiB, 16 * kMiB));
-}
-
 class ReplicaCacheTest : public DeviceTest {
  protected:
   OpenReplica InsertReplica(ChunkId chunk_id) {

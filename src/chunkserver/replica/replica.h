@@ -27,6 +27,8 @@ struct ReplicaFile {
   // True if this process wrote and synced every byte below `length` through `file`.
   bool is_synced = false;
   Trailer trailer = Trailer::kNone;
+  // The file offset up to which a writer has preallocated space, or zero.
+  uint64_t preallocated_end = 0;
   bool has_damaged_index = false;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;

@@ -53,7 +53,7 @@ Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, ui
 }  // namespace
 
 Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t offset,
-                                            uint64_t length, IoPriority priority) {
+                                            uint64_t length, IoContext context) {
   const uint64_t end = std::min(offset + length, replica.length);
   BlockRange range;
   std::vector<Buffer> parts;
@@ -65,7 +65,7 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
         co_await replica.device.ReadSectors(*replica.file, file_offset, file_end - file_offset,
-                                            priority, replica.bad_sectors.get()));
+                                            context, replica.bad_sectors.get()));
     parts.push_back(ExtractBlocks(blocks, sectors, offset, end, range));
     offset += parts.back().size();
     if (offset < blocks.back().GetChunkEnd() || offset == end) break;

@@ -21,7 +21,7 @@ struct BlockRange {
 // Returns the bytes [offset, offset + length), or their part before the first damaged block or the
 // end of the replica. The blocks at both ends are trimmed to the range. An error is transient.
 Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t offset,
-                                            uint64_t length, IoPriority priority);
+                                            uint64_t length, IoContext context);
 
 // Returns the CRC32C of a range from the stored checksums, reading only blocks that the range
 // covers in part. Returns DataLoss if such a block is damaged or the replica lacks any of the

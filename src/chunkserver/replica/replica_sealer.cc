@@ -58,7 +58,11 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
   // The index was written together with the last record, which is durable if it is committed.
   if (replica.trailer == Trailer::kIndex && committed.length() == replica.index.GetChunkEnd()) {
-    co_return absl::OkStatus();
+    if (replica.preallocated_end == 0) co_return absl::OkStatus();
+    // Truncation releases the preallocated space even if the size stays the same.
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await device.Run(replica.file->GetSize()));
+    CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Truncate(size)));
+    co_return co_await device.Run(replica.file->Sync());
   }
   std::shared_ptr<File> file = replica.file;
   if (!replica.is_synced) {
@@ -72,7 +76,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
       replica.length == 0
           ? 0
           : replica.index.GetRecords()[replica.index.FindRecord(replica.length - 1)].GetFileEnd();
-  if (!replica.is_synced || replica.trailer != Trailer::kNone ||
+  if (!replica.is_synced || replica.trailer != Trailer::kNone || replica.preallocated_end > 0 ||
       replica.index.GetFileEnd() > file_end) {
     CO_RETURN_IF_ERROR(co_await device.Run(file->Truncate(file_end)));
     replica.index.Truncate(replica.length);

@@ -92,11 +92,11 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::ReloadReplica(C
 }
 
 Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint64_t offset,
-                                                         uint64_t length, IoPriority priority) {
+                                                         uint64_t length, IoContext context) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica, co_await GetReplica(chunk_id));
   // Bytes beyond the end are not damage: they can be in flight, or discarded by a seal.
   const uint64_t expected_end = std::min(offset + length, replica->length);
-  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, priority));
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, context));
   if (offset + range.data.size() < std::min(expected_end, replica->length)) ReportDamage(*replica);
   if (!range.data.empty()) co_return range;
   co_return absl::DataLossError(absl::StrFormat(

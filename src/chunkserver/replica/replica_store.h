@@ -47,7 +47,7 @@ class ReplicaStore {
 
   // Returns a non-empty intact prefix of the range, and records damage as a finding.
   Task<absl::StatusOr<BlockRange>> ReadRange(ChunkId chunk_id, uint64_t offset, uint64_t length,
-                                             IoPriority priority);
+                                             IoContext context);
 
   // Like InspectReplica(), and records damage as a finding, which reaches the leader even if a slow
   // bad sector has delayed the call beyond its deadline. `replica` must outlive the call.

@@ -14,7 +14,17 @@ constexpr uint64_t kMaxBatchBytes = kWriteBurstBytes;
 constexpr size_t kMaxBatchPartCount = 512;
 
 // The time for which a batch waits for the next frame of a burst.
-constexpr Duration kMaxFrameInterval = 50ms;
+constexpr Duration kMaxFrameInterval = 100ms;
+
+// A preallocation is at most this multiple of the file's size, and of the size that amortizes a
+// seek. Without it, concurrent replicas interleave on the disk. See journal/few-seeks.md.
+constexpr uint64_t kPreallocationFactor = 8;
+constexpr uint64_t kMinPreallocatedFileBytes = 2 * kMiB;
+
+// A preallocation takes at most this fraction of the free space above 1/20 of the capacity, so it
+// never brings a disk near its reserve, which is at most 1/50.
+constexpr uint64_t kFreeSpaceDivisor = 64;
+constexpr uint64_t kCapacityDivisor = 20;
 
 // A batch up to this size is synced by the operation that writes it, unless more records wait. A
 // larger one is probably part of a stream, whose next write should overlap the sync.
@@ -25,6 +35,11 @@ constexpr uint64_t kMaxSyncedBatchBytes = 256 * kKiB;
 constexpr uint64_t kMaxZeroFilledBatchBytes = 96 * kKiB;
 constexpr uint64_t kMinSmallRunBytes = 32 * kKiB;
 constexpr uint64_t kMaxZeroFillBytes = 512 * kKiB;
+
+uint64_t GetEfficientWriteBytes(const Device& device) {
+  const DiskCostModel& model = device.GetCostModel();
+  return model.GetAmortizingBytes(model.GetSeekTime());
+}
 
 }  // namespace
 
@@ -112,8 +127,8 @@ Task<> ReplicaWriter::WaitUntilIdle() {
 }
 
 void ReplicaWriter::UpdateBatchBytes() {
-  batch_bytes_ = std::min(kMaxBatchBytes,
-                          queue_.back().record.GetFileEnd() - queue_.front().record.file_offset);
+  next_write_.length = std::min(
+      kMaxBatchBytes, queue_.back().record.GetFileEnd() - queue_.front().record.file_offset);
 }
 
 void ReplicaWriter::StartSyncing() {
@@ -130,9 +145,7 @@ Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> 
   while (!queue_.empty()) {
     Task<absl::Status> step = replica_->file ? WriteBatch() : CreateFile();
     const absl::Status status = co_await step;
-    if (status.ok()) {
-      StartSyncing();
-    } else {
+    if (!status.ok()) {
       spdlog::warn("write of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
       Stop(status);
     }
@@ -143,6 +156,10 @@ Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> 
 
 Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
   while (!IsStopped() && synced_length_ < written_length_) {
+    const IoRequest request{.operation = IoOperation::kSync,
+                            .length = written_length_ - synced_length_};
+    const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(request);
+    if (IsStopped()) break;
     const uint64_t length = written_length_;
     if (const absl::Status status = co_await device_.Run(replica_->file->Sync()); status.ok()) {
       synced_length_ = length;
@@ -192,16 +209,34 @@ Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
   return Buffer::AllocateZeroed(length);
 }
 
+Task<> ReplicaWriter::PreallocateSpace(uint64_t file_offset, uint64_t file_end) {
+  const uint64_t unit_bytes = std::min(file_end, GetEfficientWriteBytes(device_));
+  // Small files and disks without seeks gain nothing.
+  if (unit_bytes < kMinPreallocatedFileBytes || replica_->trailer == Trailer::kIndex) co_return;
+  const absl::StatusOr<DiskSpace> space = co_await device_.Run(device_.GetDisk().GetSpace());
+  if (!space.ok() || space->available_bytes <= space->capacity_bytes / kCapacityDivisor) co_return;
+  const uint64_t spare_bytes = space->available_bytes - space->capacity_bytes / kCapacityDivisor;
+  const uint64_t start = std::max(file_offset, replica_->preallocated_end);
+  replica_->preallocated_end =
+      file_end + std::min(kPreallocationFactor * unit_bytes, spare_bytes / kFreeSpaceDivisor);
+  // After a failure, the write allocates its own space or reports the error.
+  (co_await device_.Run(replica_->file->Preallocate(start, replica_->preallocated_end - start)))
+      .IgnoreError();
+}
+
 Task<absl::Status> ReplicaWriter::WriteBatch() {
   // The batch is formed after this wait, so a busy disk gets fewer and larger writes.
   const uint64_t file_offset = queue_.front().record.file_offset;
+  next_write_ = {.operation = IoOperation::kWrite,
+                 .team_id = team_id_,
+                 .file = replica_->file.get(),
+                 .offset = file_offset};
   UpdateBatchBytes();
-  while (!IsStopped() && batch_bytes_ < kMaxBatchBytes &&
+  while (!IsStopped() && next_write_.length < GetEfficientWriteBytes(device_) &&
          device_.GetRuntime().GetTime() < batch_deadline_) {
     co_await progress_.Wait(batch_deadline_);
   }
-  const IoScheduler::Slot slot =
-      co_await device_.GetClientScheduler().AcquireSlot(*replica_->file, file_offset, batch_bytes_);
+  const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(next_write_);
   if (queue_.empty()) co_return absl::OkStatus();
   std::vector<QueuedRecord> batch;
   std::vector<Buffer> parts;
@@ -215,6 +250,9 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   if (Buffer zeros = PlanZeroFill(file_offset, last_record.GetFileEnd()); !zeros.empty()) {
     parts.push_back(std::move(zeros));
   }
+  if (last_record.GetFileEnd() > replica_->preallocated_end) {
+    co_await PreallocateSpace(file_offset, last_record.GetFileEnd());
+  }
   // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
   const bool should_sync = !is_syncing_ && queue_.empty() &&
                            last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
@@ -227,6 +265,8 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
     synced_length_ = written_length_;
     PublishDurableLength();
   }
+  // Precedes the release of `slot`, so that the sync joins those that wait for this write.
+  StartSyncing();
   co_return absl::OkStatus();
 }
 

@@ -39,7 +39,11 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // chunk is full. A seal at that length then needs no write and no sync of the file.
   void AppendIndex();
 
-  // Call after Append(). If `has_more_frames`, the write waits briefly for the next append.
+  // Charges the disk time of later writes to `team_id`.
+  void SetTeam(TeamId team_id) { team_id_ = team_id; }
+
+  // Call after Append(). If `has_more_frames`, a write that is too short to amortize a seek waits
+  // briefly for the next append.
   void ExpectFrames(bool has_more_frames);
 
   // Returns OK once the first `length` bytes and the directory entry are durable.
@@ -73,13 +77,16 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Task<> SyncDirectory(std::shared_ptr<ReplicaWriter> self);
 
   Task<absl::Status> CreateFile();
+  // Reserves contiguous space for a batch that covers [file_offset, file_end), and for later ones.
+  Task<> PreallocateSpace(uint64_t file_offset, uint64_t file_end);
   Task<absl::Status> WriteBatch();
 
   const std::shared_ptr<ReplicaFile> replica_;
   Device& device_;
   std::deque<QueuedRecord> queue_;
-  // The file bytes of the next batch, for the scheduler.
-  uint64_t batch_bytes_ = 0;
+  TeamId team_id_ = 0;
+  // The next batch. Its length grows while it waits in the scheduler.
+  IoRequest next_write_;
   TimePoint batch_deadline_ = TimePoint::min();
   uint64_t written_length_ = 0;
   uint64_t synced_length_ = 0;

@@ -100,6 +100,7 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaWriter>>> QueueFrame(
   CO_RETURN_IF_ERROR(disk.monitor.ReserveSpace(request.payload.size() + kSectorBytes));
   CO_ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer,
                       disk.store.GetWriter(chunk_id, offset));
+  writer->SetTeam(context.team_id);
   CO_RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
   if (offset + request.payload.size() == grant.offset() + grant.length()) writer->AppendIndex();
   writer->ExpectFrames(request.header.has_more_frames());
@@ -221,9 +222,9 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
   CO_ASSIGN_OR_RETURN(
       const AdmittedRead read,
       co_await AdmitRead(server, context, header, kMaxFrameBytes, EstimateReadBytes(header)));
-  CO_ASSIGN_OR_RETURN(BlockRange range,
-                      co_await read.disk->store.ReadRange(read.chunk_id, header.offset(),
-                                                          header.length(), IoPriority::kClient));
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await read.disk->store.ReadRange(
+                                            read.chunk_id, header.offset(), header.length(),
+                                            IoContext(context.team_id, context.deadline)));
   server.client_reads.AddBytes(range.data.size());
   co_return MakeReadReply(*read.disk, read.chunk_id, header.offset(), std::move(range));
 }

@@ -111,6 +111,11 @@ void ChunkWriter::SendNextFrame() {
     is_last_frame_fanned_out_ = ShouldFanOut(*frame);
     request.set_is_fan_out(is_last_frame_fanned_out_);
     request.set_is_stream(length_ - frame->GetEnd() >= kWriteBurstBytes);
+    // The frames that can follow without an acknowledgement form one disk write.
+    if (frame->offset >= burst_end_) {
+      burst_end_ =
+          std::min({length_, frame->offset + kWriteBurstBytes, durable_length_ + window_bytes_});
+    }
     request.set_has_more_frames(frame->GetEnd() < burst_end_);
     sent_length_ = frame->GetEnd();
     is_frame_waiting_ = true;

@@ -91,13 +91,16 @@ class SimulatedDisk::FileHandle final : public File,
     // A hole needs no space.
     CO_RETURN_IF_ERROR(ValidateModification(std::min(size, node_->inode.GetSize())));
     disk_.file_system_.ResizeFile(*node_, size);
+    node_->preallocated_end = 0;
     co_return absl::OkStatus();
   }
 
   Task<absl::Status> Preallocate(uint64_t offset, uint64_t length) override {
     const auto self = shared_from_this();
     CO_RETURN_IF_ERROR(co_await AccessDevice(0));
-    co_return ValidateModification(offset + length);
+    CO_RETURN_IF_ERROR(ValidateModification(offset + length));
+    node_->preallocated_end = std::max(node_->preallocated_end, offset + length);
+    co_return absl::OkStatus();
   }
 
   Task<absl::StatusOr<uint64_t>> GetSize() override {
@@ -338,6 +341,14 @@ void SimulatedDisk::SeekToRange(const void* file, uint64_t offset, uint64_t leng
   }
   head_file_ = file;
   head_offset_ = offset + length;
+}
+
+uint64_t SimulatedDisk::GetPreallocatedBytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [path, node] : file_system_.ListFiles()) {
+    bytes += node->preallocated_end - std::min(node->preallocated_end, node->inode.GetSize());
+  }
+  return bytes;
 }
 
 uint64_t SimulatedDisk::GetAvailableBytes() const {

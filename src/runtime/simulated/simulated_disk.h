@@ -68,6 +68,8 @@ class SimulatedDisk {
   DiskConditions& GetConditions() { return conditions_; }
   const DiskCounters& GetCounters() const { return counters_; }
   uint64_t GetUsedBytes() const { return file_system_.GetUsedBytes(); }
+  // The space reserved beyond the ends of files, which GetUsedBytes() does not include.
+  uint64_t GetPreallocatedBytes() const;
 
   // Returns the sorted paths of all files, such as "directory/name".
   std::vector<std::string> ListFiles() const;

@@ -38,6 +38,7 @@ class SimulatedFileSystem {
     bool is_directory = false;
     bool is_linked = true;
     SimulatedInode inode;
+    uint64_t preallocated_end = 0;
     Entries entries;
     Entries durable_entries;
     std::deque<DirectoryChange> changes;

@@ -1,0 +1,227 @@
+#include "chunkserver/disk/disk_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <utility>
+
+namespace rackfs {
+namespace {
+
+// With a second request in its queue, the device does not idle between two of them.
+constexpr uint32_t kMinRunningCount = 2;
+
+// A sync writes the file system's journal and then its commit record.
+constexpr int kSeeksPerSync = 2;
+
+// Even without seeks, a transfer must amortize its system call. It takes at most 50 ms.
+uint64_t GetMinTransferBytes(uint64_t bandwidth) {
+  return std::clamp(std::bit_floor(bandwidth / 20), kBlockBytes, kMiB);
+}
+
+bool IsClientTransfer(const IoRequest& request) {
+  return request.priority == IoPriority::kClient && request.operation != IoOperation::kSync;
+}
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(const DiskSchedulerOptions& options)
+    : options_(options),
+      model_(options.bandwidth, options.max_seek_time),
+      transfer_bytes_(std::max(GetMinTransferBytes(options.bandwidth),
+                               model_.GetAmortizingBytes(options.max_seek_time))) {}
+
+void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
+  const IoRequest& request = entry.request;
+  entry.arrival_time = now;
+  entry.estimated_cost = EstimateCost(request.length);
+  entry.is_small = IsSmall(request);
+  ++waiting_count_;
+  if (IsClientTransfer(request)) {
+    Lane& lane = GetLane(entry);
+    Flow& flow = lane.flows[request.team_id];
+    if (flow.entries.empty()) {
+      flow.start_tag = std::max(virtual_time_, lane.finish_tags[request.team_id]);
+    }
+    flow.entries.push_back(entry);
+    pending_cost_ += entry.estimated_cost;
+  } else if (request.operation == IoOperation::kSync) {
+    const TimePoint deadline =
+        entry.is_small ? now : now + options_.sync_delay_factor * model_.GetSeekTime();
+    sync_deadline_ = syncs_.empty() ? deadline : std::min(sync_deadline_, deadline);
+    syncs_.push_back(entry);
+  } else {
+    (request.priority == IoPriority::kRepair ? repairs_ : scrubs_).push_back(entry);
+  }
+}
+
+void DiskScheduler::RemoveEntry(Entry& entry) {
+  entry.unlink();
+  --waiting_count_;
+  if (!IsClientTransfer(entry.request)) return;
+  pending_cost_ -= entry.estimated_cost;
+  std::map<TeamId, Flow>& flows = GetLane(entry).flows;
+  if (flows.at(entry.request.team_id).entries.empty()) flows.erase(entry.request.team_id);
+}
+
+DiskScheduler::Decision DiskScheduler::StartNextEntry(TimePoint now) {
+  const TimePoint repair_time = GetRepairStartTime();
+  const TimePoint sync_time = GetSyncStartTime();
+  const TimePoint scrub_time = GetScrubStartTime();
+  Entry* entry = nullptr;
+  if (sync_time <= now) {
+    entry = &syncs_.front();
+  } else if (repair_time <= now) {
+    entry = &repairs_.front();
+  } else if (scrub_time <= now) {
+    entry = &scrubs_.front();
+  } else {
+    entry = ChooseClientEntry();
+  }
+  if (entry == nullptr) return {.wakeup_time = std::min({repair_time, sync_time, scrub_time})};
+  return {.entry = entry, .grant = StartEntry(now, *entry)};
+}
+
+void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
+  const IoRequest& request = grant.request;
+  Load& load = GetLoad(request);
+  --load.count;
+  load.cost -= grant.cost;
+  pending_cost_ -= grant.cost;
+  // A repair slot does not say whether it was used for a read or a write.
+  if (request.priority == IoPriority::kRepair) return;
+  if (request.operation == IoOperation::kWrite) {
+    --running_write_count_;
+  } else if (grant.needs_seek) {
+    model_.RecordLatency(request.operation == IoOperation::kSync ? 0 : request.length,
+                         now - grant.start_time);
+  }
+}
+
+Duration DiskScheduler::GetExpectedWait() const {
+  return std::chrono::duration_cast<Duration>(pending_cost_ * model_.GetDurationRatio());
+}
+
+TimePoint DiskScheduler::GetRepairStartTime() const {
+  // Requests that a stall has delayed complete together, so their number is bounded.
+  return !repairs_.empty() && HasCapacity(repair_load_) ? next_repair_time_ : kNoDeadline;
+}
+
+TimePoint DiskScheduler::GetSyncStartTime() const {
+  if (syncs_.empty()) return kNoDeadline;
+  if (!bulk_lane_.flows.empty() || !HasCapacity(bulk_lane_.load) || sync_load_.count > 0) {
+    return sync_deadline_;
+  }
+  if (running_write_count_ == 0) return TimePoint::min();
+  // A running write is worth waiting for as long as its own sync would take.
+  return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSeekTime());
+}
+
+TimePoint DiskScheduler::GetScrubStartTime() const {
+  if (scrubs_.empty() || !HasCapacity(scrub_load_)) return kNoDeadline;
+  if (IsIdle()) return TimePoint::min();
+  const Entry& entry = scrubs_.front();
+  return std::max(entry.arrival_time, last_scrub_time_) +
+         options_.scrub_delay_factor * entry.estimated_cost;
+}
+
+DiskScheduler::Entry* DiskScheduler::ChooseClientEntry() {
+  Flow* const small = FindNextFlow(small_lane_);
+  Flow* const bulk = FindNextFlow(bulk_lane_);
+  if (small == nullptr && bulk == nullptr) return nullptr;
+  virtual_time_ = std::min(small != nullptr ? small->start_tag : Duration::max(),
+                           bulk != nullptr ? bulk->start_tag : Duration::max());
+  // The tag keeps the few teams of one lane from taking the time of the many in the other.
+  const auto may_start = [&](const Lane& lane, const Flow* flow) {
+    return flow != nullptr && HasCapacity(lane.load) &&
+           flow->start_tag <= virtual_time_ + EstimateCost(transfer_bytes_) &&
+           (lane.load.count < kMinRunningCount ||
+            small_lane_.load.count + bulk_lane_.load.count < options_.max_client_transfer_count);
+  };
+  if (may_start(small_lane_, small)) return &small->entries.front();
+  if (!may_start(bulk_lane_, bulk)) return nullptr;
+  for (auto& [team_id, flow] : bulk_lane_.flows) {
+    for (Entry& entry : flow.entries) {
+      if (ContinuesRun(entry.request)) return &entry;
+    }
+  }
+  return &bulk->entries.front();
+}
+
+DiskScheduler::Flow* DiskScheduler::FindNextFlow(Lane& lane) {
+  const auto next = std::ranges::min_element(lane.flows, {}, [](const auto& team_flow) {
+    return std::pair(team_flow.second.start_tag, team_flow.second.entries.front().arrival_time);
+  });
+  return next == lane.flows.end() ? nullptr : &next->second;
+}
+
+DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
+  const IoRequest& request = entry.request;
+  Grant grant{.request = request, .start_time = now, .cost = EstimateCost(request.length)};
+  if (IsClientTransfer(request)) {
+    grant.needs_seek = !ContinuesRun(request);
+    if (!grant.needs_seek) grant.cost -= model_.GetSeekTime();
+    if (!IsSmall(request)) {
+      if (grant.needs_seek) run_start_ = request.offset;
+      run_file_ = request.file;
+      run_end_ = request.offset + request.length;
+    }
+    if (request.operation == IoOperation::kWrite) {
+      ++running_write_count_;
+      last_write_time_ = now;
+    }
+    ChargeTeam(entry, grant.cost);
+  } else if (request.operation == IoOperation::kSync) {
+    sync_deadline_ = now;
+    // The group shares one journal commit, which its last member pays for.
+    grant.needs_seek = &entry == &syncs_.back();
+    grant.cost = grant.needs_seek ? kSeeksPerSync * model_.GetSeekTime() : Duration::zero();
+  } else if (request.priority == IoPriority::kScrub) {
+    last_scrub_time_ = now;
+  } else if (options_.repair_share > 0) {
+    next_repair_time_ = std::max(next_repair_time_, now - options_.repair_burst_duration) +
+                        std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
+  }
+  RemoveEntry(entry);
+  Load& load = GetLoad(request);
+  ++load.count;
+  load.cost += grant.cost;
+  pending_cost_ += grant.cost;
+  return grant;
+}
+
+void DiskScheduler::ChargeTeam(const Entry& entry, Duration cost) {
+  Lane& lane = GetLane(entry);
+  Flow& flow = lane.flows.at(entry.request.team_id);
+  flow.start_tag += cost;
+  lane.finish_tags[entry.request.team_id] = flow.start_tag;
+}
+
+bool DiskScheduler::ContinuesRun(const IoRequest& request) const {
+  return request.file != nullptr && request.file == run_file_ && request.offset >= run_end_ &&
+         request.offset - run_end_ <= options_.max_gap_bytes &&
+         run_end_ - run_start_ < options_.max_run_bytes;
+}
+
+bool DiskScheduler::HasCapacity(const Load& load) const {
+  return load.count < kMinRunningCount || load.cost < EstimateCost(kWriteBurstBytes);
+}
+
+// Scrub reads do not count.
+bool DiskScheduler::IsIdle() const {
+  return small_lane_.flows.empty() && bulk_lane_.flows.empty() &&
+         small_lane_.load.count + bulk_lane_.load.count + sync_load_.count + repair_load_.count ==
+             0;
+}
+
+Duration DiskScheduler::EstimateCost(uint64_t length) const {
+  return model_.GetSeekTime() + model_.GetTransferTime(length);
+}
+
+DiskScheduler::Load& DiskScheduler::GetLoad(const IoRequest& request) {
+  if (IsClientTransfer(request)) return IsSmall(request) ? small_lane_.load : bulk_lane_.load;
+  if (request.operation == IoOperation::kSync) return sync_load_;
+  return request.priority == IoPriority::kRepair ? repair_load_ : scrub_load_;
+}
+
+}  // namespace rackfs

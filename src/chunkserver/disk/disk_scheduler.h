@@ -1,0 +1,183 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+#include <boost/intrusive/list.hpp>
+
+#include "chunkserver/disk/disk_cost_model.h"
+#include "common/constants.h"
+#include "common/identifiers.h"
+
+namespace rackfs {
+
+enum class IoPriority {
+  kClient,
+  kRepair,
+  kScrub,
+  // Not scheduled: the caller already holds a slot, or reads a few sectors of metadata.
+  kBackground,
+};
+
+enum class IoOperation { kRead, kWrite, kSync };
+
+struct IoRequest {
+  IoOperation operation = IoOperation::kRead;
+  IoPriority priority = IoPriority::kClient;
+  TeamId team_id = 0;
+  // Only compared for equality. A request without a file always costs a seek.
+  const void* file = nullptr;
+  uint64_t offset = 0;
+  // For a sync, the bytes that it makes durable.
+  uint64_t length = 0;
+};
+
+struct DiskSchedulerOptions {
+  // In bytes per second.
+  uint64_t bandwidth = 150'000'000;
+  Duration max_seek_time = 8ms;
+
+  // The fraction of the disk's time that repair gets. Zero removes the limit.
+  double repair_share = 0;
+  // Repair may make up for this much time in which it had no request waiting.
+  Duration repair_burst_duration = 50ms;
+  // A scrub read waits for an idle disk for at most this multiple of its cost.
+  int scrub_delay_factor = 4;
+  // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
+  int sync_delay_factor = 16;
+
+  // A longer client transfer is bulk.
+  uint64_t max_small_bytes = 256 * kKiB;
+  uint32_t max_client_transfer_count = 16;
+  // Adjacent transfers overtake others only up to this length. Record headers cause the gaps.
+  uint64_t max_run_bytes = 16 * kMiB;
+  uint64_t max_gap_bytes = 16 * kKiB;
+};
+
+// Decides when each operation of one disk starts, and performs no I/O. Its unit is disk time.
+// Repair gets a fixed share, scrub the idle time, and teams equal shares of the rest. Only about
+// two bulk transfers run at once, so that the queue forms here, where writes merge, syncs are
+// shared and small transfers overtake. See journal/disk-scheduler.md.
+//
+// Thread ownership: not thread-safe.
+class DiskScheduler {
+ public:
+  // A waiting request. Its length may grow until it starts.
+  struct Entry : boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    explicit Entry(const IoRequest& waiting_request) : request(waiting_request) {}
+
+    const IoRequest& request;
+    // The scheduler sets the rest.
+    TimePoint arrival_time;
+    Duration estimated_cost{};
+    bool is_small = false;
+  };
+
+  // A started request.
+  struct Grant {
+    IoRequest request;
+    TimePoint start_time;
+    Duration cost{};
+    bool needs_seek = true;
+  };
+
+  struct Decision {
+    // The request to start, which has left the queue, or null.
+    Entry* entry = nullptr;
+    Grant grant;
+    // Without an entry: when one may start, unless a request arrives or completes earlier.
+    TimePoint wakeup_time = kNoDeadline;
+  };
+
+  explicit DiskScheduler(const DiskSchedulerOptions& options);
+
+  // `entry` must stay alive until it starts or is removed. Its priority is not kBackground.
+  void AddEntry(TimePoint now, Entry& entry);
+  void RemoveEntry(Entry& entry);
+  Decision StartNextEntry(TimePoint now);
+  void CompleteRequest(TimePoint now, const Grant& grant);
+
+  uint32_t GetWaitingCount() const { return waiting_count_; }
+  // The duration of the running operations and of the waiting client transfers.
+  Duration GetExpectedWait() const;
+  // The size that amortizes the configured seek time.
+  uint64_t GetTransferBytes() const { return transfer_bytes_; }
+  const DiskCostModel& GetCostModel() const { return model_; }
+
+ private:
+  using EntryList = boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>>;
+
+  // The running requests of one kind.
+  struct Load {
+    uint32_t count = 0;
+    Duration cost{};
+  };
+
+  // Tags are the virtual times of start-time fair queueing.
+  struct Flow {
+    Duration start_tag{};
+    EntryList entries;
+  };
+
+  // The small or the bulk transfers of clients.
+  struct Lane {
+    // Only teams that have waiting entries.
+    std::map<TeamId, Flow> flows;
+    absl::flat_hash_map<TeamId, Duration> finish_tags;
+    Load load;
+  };
+
+  // These return kNoDeadline if no such request waits, or if only a completion can start it.
+  TimePoint GetRepairStartTime() const;
+  TimePoint GetSyncStartTime() const;
+  TimePoint GetScrubStartTime() const;
+
+  // Returns null if no client transfer may start.
+  Entry* ChooseClientEntry();
+  static Flow* FindNextFlow(Lane& lane);
+  Grant StartEntry(TimePoint now, Entry& entry);
+  void ChargeTeam(const Entry& entry, Duration cost);
+
+  bool IsSmall(const IoRequest& request) const {
+    return request.length <= options_.max_small_bytes;
+  }
+  bool ContinuesRun(const IoRequest& request) const;
+  bool HasCapacity(const Load& load) const;
+  bool IsIdle() const;
+  Duration EstimateCost(uint64_t length) const;
+  Lane& GetLane(const Entry& entry) { return entry.is_small ? small_lane_ : bulk_lane_; }
+  Load& GetLoad(const IoRequest& request);
+
+  const DiskSchedulerOptions options_;
+  DiskCostModel model_;
+  const uint64_t transfer_bytes_;
+  uint32_t waiting_count_ = 0;
+  Duration pending_cost_{};
+
+  Lane small_lane_;
+  Lane bulk_lane_;
+  Duration virtual_time_{};
+  // The sequence of adjacent bulk transfers that started last.
+  const void* run_file_ = nullptr;
+  uint64_t run_start_ = 0;
+  uint64_t run_end_ = 0;
+
+  // All waiting syncs start together, at `sync_deadline_` at the latest.
+  EntryList syncs_;
+  Load sync_load_;
+  TimePoint sync_deadline_ = kNoDeadline;
+  uint32_t running_write_count_ = 0;
+  TimePoint last_write_time_;
+
+  EntryList repairs_;
+  Load repair_load_;
+  TimePoint next_repair_time_ = TimePoint::min();
+
+  EntryList scrubs_;
+  Load scrub_load_;
+  TimePoint last_scrub_time_ = TimePoint::min();
+};
+
+}  // namespace rackfs

@@ -1,0 +1,178 @@
+#include "chunkserver/disk/disk_scheduler.h"
+
+#include <deque>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+namespace rackfs {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr Duration kSeekTime = 8ms;
+constexpr uint64_t kBulkBytes = 4 * kMiB;
+
+// Drives a scheduler with a disk that serves the started requests in order.
+class DiskSchedulerTest : public ::testing::Test {
+ protected:
+  void AddRequests(const IoRequest& request, int count = 1) {
+    for (int index = 0; index < count; ++index) {
+      scheduler_.AddEntry(now_, entries_.emplace_back(requests_.emplace_back(request)));
+    }
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      const DiskScheduler::Decision decision = scheduler_.StartNextEntry(now_);
+      if (decision.entry != nullptr) {
+        busy_until_ = std::max(busy_until_, now_) + GetServiceTime(decision.grant.request);
+        running_.emplace_back(busy_until_, decision.grant);
+        grants_.push_back(decision.grant);
+        continue;
+      }
+      now_ = std::min(decision.wakeup_time, end_time);
+      if (!running_.empty() && running_.front().first <= now_) {
+        now_ = running_.front().first;
+        scheduler_.CompleteRequest(now_, running_.front().second);
+        running_.pop_front();
+      }
+    }
+  }
+
+  Duration GetServiceTime(const IoRequest& request) const {
+    if (request.operation == IoOperation::kSync) return seek_time_;
+    return seek_time_ + FromSeconds(static_cast<double>(request.length) / bandwidth_);
+  }
+
+  // Returns the fraction of the elapsed time that the disk has spent on these requests.
+  double GetShare(IoPriority priority, TeamId team_id = 0) const {
+    Duration time{};
+    for (const DiskScheduler::Grant& grant : grants_) {
+      if (grant.request.priority == priority && grant.request.team_id == team_id) {
+        time += GetServiceTime(grant.request);
+      }
+    }
+    return ToSeconds(time) / ToSeconds(now_.time_since_epoch());
+  }
+
+  std::vector<uint64_t> GetStartedOffsets() const {
+    std::vector<uint64_t> offsets;
+    offsets.reserve(grants_.size());
+    for (const DiskScheduler::Grant& grant : grants_) offsets.push_back(grant.request.offset);
+    return offsets;
+  }
+
+  std::vector<Duration> GetSyncTimes() const {
+    std::vector<Duration> times;
+    for (const DiskScheduler::Grant& grant : grants_) {
+      if (grant.request.operation != IoOperation::kSync) continue;
+      times.push_back(grant.start_time.time_since_epoch());
+    }
+    return times;
+  }
+
+  Duration seek_time_ = kSeekTime;
+  double bandwidth_ = 150e6;
+  DiskScheduler scheduler_{{.repair_share = 0.25}};
+  std::deque<IoRequest> requests_;
+  std::deque<DiskScheduler::Entry> entries_;
+  std::deque<std::pair<TimePoint, DiskScheduler::Grant>> running_;
+  std::vector<DiskScheduler::Grant> grants_;
+  TimePoint now_;
+  TimePoint busy_until_;
+};
+
+TEST_F(DiskSchedulerTest, RunsTwoBulkTransfersAndLetsASmallOneOvertakeTheRest) {
+  AddRequests({.offset = 1, .length = kBulkBytes}, 4);
+  RunFor(1ms);
+  AddRequests({.offset = 2, .length = kBlockBytes});
+  RunFor(1s);
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(1, 1, 2, 1, 1));
+}
+
+TEST_F(DiskSchedulerTest, AdjacentTransferOvertakesOnlyWithinTheRunLimit) {
+  for (const uint64_t offset_mib : {0, 100, 8, 16}) {
+    AddRequests({.file = this, .offset = offset_mib * kMiB, .length = 8 * kMiB});
+  }
+  RunFor(1s);
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 8 * kMiB, 100 * kMiB, 16 * kMiB));
+}
+
+TEST_F(DiskSchedulerTest, TeamsGetEqualTimeWhateverTheirRequestSizes) {
+  AddRequests({.team_id = 0, .length = kBlockBytes}, 2000);
+  for (TeamId team_id = 1; team_id < 5; ++team_id) {
+    AddRequests({.team_id = team_id, .length = team_id * kMiB}, 1000);
+  }
+  RunFor(10s);
+  for (TeamId team_id = 0; team_id < 5; ++team_id) {
+    EXPECT_NEAR(GetShare(IoPriority::kClient, team_id), 0.2, 0.015) << team_id;
+  }
+}
+
+TEST_F(DiskSchedulerTest, RepairGetsItsShareOfAnIdleDiskAndOfASaturatedOne) {
+  AddRequests({.priority = IoPriority::kRepair, .length = kMiB}, 1000);
+  RunFor(10s);
+  EXPECT_NEAR(GetShare(IoPriority::kRepair), 0.25, 0.003);
+  AddRequests({.length = kBulkBytes}, 1000);
+  AddRequests({.length = kBlockBytes}, 1000);
+  RunFor(10s);
+  EXPECT_NEAR(GetShare(IoPriority::kRepair), 0.25, 0.003);
+}
+
+TEST_F(DiskSchedulerTest, ScrubUsesAllIdleTime) {
+  AddRequests({.priority = IoPriority::kScrub, .length = 8 * kMiB}, 1000);
+  RunFor(10s);
+  EXPECT_GT(GetShare(IoPriority::kScrub), 0.99);
+}
+
+TEST_F(DiskSchedulerTest, ScrubYieldsToClientsWithoutStarving) {
+  AddRequests({.priority = IoPriority::kScrub, .length = 8 * kMiB}, 1000);
+  AddRequests({.length = kBulkBytes}, 1000);
+  RunFor(200ms);
+  EXPECT_EQ(GetShare(IoPriority::kScrub), 0);
+  RunFor(10s);
+  EXPECT_NEAR(GetShare(IoPriority::kScrub), 0.25, 0.01);
+}
+
+TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
+  const IoRequest sync{.operation = IoOperation::kSync, .length = kBulkBytes};
+  AddRequests(sync);
+  RunFor(1s);
+  AddRequests({.length = kBulkBytes}, 100);
+  for (int index = 0; index < 3; ++index) {
+    AddRequests(sync);
+    RunFor(50ms);
+  }
+  AddRequests({.operation = IoOperation::kSync, .length = kBlockBytes});
+  RunFor(1ms);
+  EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1128ms, 1128ms, 1128ms, 1150ms));
+}
+
+TEST_F(DiskSchedulerTest, ExpectedWaitIsTheQueuedDiskTime) {
+  AddRequests({.length = kBulkBytes}, 11);
+  scheduler_.RemoveEntry(entries_.back());
+  EXPECT_NEAR(ToSeconds(scheduler_.GetExpectedWait()), 0.36, 0.001);
+  RunFor(1s);
+  EXPECT_EQ(grants_.size(), 10);
+  EXPECT_EQ(scheduler_.GetExpectedWait(), 0s);
+  EXPECT_EQ(scheduler_.GetWaitingCount(), 0);
+}
+
+TEST_F(DiskSchedulerTest, DetectsFlashAndUsesItsWholeQueueDepth) {
+  seek_time_ = 50us;
+  bandwidth_ = 2e9;
+  AddRequests({.length = kBlockBytes}, 1000);
+  RunFor(20ms);
+  EXPECT_LT(scheduler_.GetCostModel().GetSeekTime(), 1ms);
+  EXPECT_EQ(running_.size(), DiskSchedulerOptions().max_client_transfer_count);
+}
+
+TEST_F(DiskSchedulerTest, TransferSizeFollowsFromSeekTimeAndBandwidth) {
+  EXPECT_EQ(scheduler_.GetTransferBytes(), 8 * kMiB);
+  EXPECT_EQ(DiskScheduler({.bandwidth = 30'000'000}).GetTransferBytes(), 2 * kMiB);
+  EXPECT_EQ(DiskScheduler({.max_seek_time = 100us}).GetTransferBytes(), kMiB);
+}
+
+}  // namespace
+}  // namespace rackfs
