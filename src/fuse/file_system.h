@@ -49,8 +49,10 @@ class FileSystem {
     open_files_->Start(session);
   }
 
-  // Must precede each operation.
-  void WaitForCapacity() { replies_.WaitForCapacity(); }
+  RequestAdmission GetAdmission() {
+    return {.has_capacity = [this] { return replies_.HasCapacity(); },
+            .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); }};
+  }
 
   // Names, in namespace_operations.cc.
   absl::Status LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name);

@@ -25,9 +25,7 @@ FileSystem* GetFileSystem(fuse_req_t request) {
 // Adapts a FileSystem method to its fuse_lowlevel_ops member, from which `Parameters` are deduced.
 template <auto kOperation, typename... Parameters>
 void DispatchOperation(fuse_req_t request, Parameters... parameters) {
-  FileSystem* file_system = GetFileSystem(request);
-  file_system->WaitForCapacity();
-  const absl::Status status = (file_system->*kOperation)(request, parameters...);
+  const absl::Status status = (GetFileSystem(request)->*kOperation)(request, parameters...);
   if (!status.ok()) ReplyWithError(request, status);
 }
 
@@ -109,7 +107,7 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
   file_system.AttachSession(session, mount_path, makedev(root.stx_dev_major, root.stx_dev_minor));
   if (options.on_mounted) options.on_mounted();
 
-  absl::Status status = ServeRequests(session);
+  absl::Status status = ServeRequests(session, file_system.GetAdmission());
   status.Update(file_system.CompleteOperations());
   return status;
 }

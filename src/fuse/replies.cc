@@ -19,9 +19,14 @@ void ReplyWithError(fuse_req_t request, const absl::Status& error) {
   fuse_reply_err(request, error_number);
 }
 
-void PendingReplies::WaitUntilBelow(int limit) {
+bool PendingReplies::HasCapacity() {
+  const MutexLock lock(mutex_);
+  return pending_count_ < kMaxPendingCount;
+}
+
+void PendingReplies::WaitUntilEmpty() {
   MutexLock lock(mutex_);
-  while (pending_count_ >= limit) completion_.wait(lock);
+  while (pending_count_ > 0) completion_.wait(lock);
 }
 
 void PendingReplies::ChangeCount(int difference) {

@@ -43,15 +43,14 @@ class PendingReplies {
                 });
   }
 
-  // Waits until another request may start. The others then stay in the kernel's queue, because the
-  // client would refuse a large backlog, and the mount has no retryable errno.
-  void WaitForCapacity() { WaitUntilBelow(kMaxPendingCount); }
-  void WaitUntilEmpty() { WaitUntilBelow(1); }
+  // Further requests must wait while this is false, because the client would refuse a large
+  // backlog, and the mount has no retryable errno.
+  bool HasCapacity();
+  void WaitUntilEmpty();
 
  private:
   static constexpr int kMaxPendingCount = 64;
 
-  void WaitUntilBelow(int limit);
   void ChangeCount(int difference);
 
   Mutex mutex_;

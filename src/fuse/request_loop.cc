@@ -1,6 +1,7 @@
 #include "fuse/request_loop.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -10,6 +11,7 @@
 #include <condition_variable>
 #include <csignal>
 #include <cstdlib>
+#include <deque>
 #include <thread>
 #include <vector>
 
@@ -19,8 +21,11 @@
 namespace rackfs {
 namespace {
 
-// Further requests wait in the kernel while this many operations are blocked.
+// One of them stays the receiver, because blocked operations can depend on exempt requests.
 constexpr size_t kMaxThreadCount = 64;
+// Further requests wait in the kernel.
+constexpr size_t kMaxDeferredBytes = size_t{64} << 20;
+constexpr timespec kAdmissionCheckPeriod = {.tv_nsec = 200'000};
 // A signal whose handler runs on another thread does not interrupt the wait of the first one.
 constexpr int kExitCheckPeriodMs = 500;
 
@@ -31,7 +36,8 @@ thread_local RequestLoop* receiving_loop = nullptr;
 
 class RequestLoop {
  public:
-  explicit RequestLoop(fuse_session* session) : session_(session) {}
+  RequestLoop(fuse_session* session, RequestAdmission admission)
+      : session_(session), admission_(std::move(admission)) {}
 
   absl::Status Run() {
     if (!stop_event_.IsValid() || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
@@ -72,9 +78,13 @@ class RequestLoop {
     while (AcquireReceiverRole()) {
       receiving_loop = this;
       while (receiving_loop != nullptr && !is_stopping_) {
+        if (!deferred_requests_.empty() && CanStartOperation()) {
+          ProcessDeferredRequest();
+          continue;
+        }
         const int result = ReceiveRequest(buffer);
         if (result > 0) {
-          fuse_session_process_buf(session_, &buffer);
+          AdmitRequest(buffer);
         } else if (result != -EAGAIN && result != -EINTR) {
           // Zero means that the file system is unmounted.
           RequestStop(-result);
@@ -94,8 +104,37 @@ class RequestLoop {
     return !is_stopping_;
   }
 
+  bool CanStartOperation() {
+    if (!admission_.has_capacity()) return false;
+    const MutexLock lock(mutex_);
+    return idle_thread_count_ > 0 || threads_.size() < kMaxThreadCount;
+  }
+
+  void AdmitRequest(const fuse_buf& buffer) {
+    const auto thread_id = static_cast<pid_t>(static_cast<const fuse_in_header*>(buffer.mem)->pid);
+    if ((deferred_requests_.empty() && CanStartOperation()) || admission_.is_exempt(thread_id)) {
+      fuse_session_process_buf(session_, &buffer);
+      return;
+    }
+    const char* bytes = static_cast<const char*>(buffer.mem);
+    deferred_requests_.emplace_back(bytes, bytes + buffer.size);
+    deferred_bytes_ += buffer.size;
+  }
+
+  void ProcessDeferredRequest() {
+    std::vector<char> bytes = std::move(deferred_requests_.front());
+    deferred_requests_.pop_front();
+    deferred_bytes_ -= bytes.size();
+    const fuse_buf buffer = {.size = bytes.size(), .mem = bytes.data()};
+    fuse_session_process_buf(session_, &buffer);
+  }
+
   // Has the result of fuse_session_receive_buf().
   int ReceiveRequest(fuse_buf& buffer) {
+    if (deferred_bytes_ >= kMaxDeferredBytes) {
+      nanosleep(&kAdmissionCheckPeriod, nullptr);
+      return -EAGAIN;
+    }
     int result = -EAGAIN;
     const auto try_receiving = [&] {
       result = fuse_session_receive_buf(session_, &buffer);
@@ -104,7 +143,8 @@ class RequestLoop {
     polling_.WaitForWork(kNoDeadline, try_receiving, [&] {
       std::array<pollfd, 2> requests = {{{.fd = fuse_session_fd(session_), .events = POLLIN},
                                          {.fd = stop_event_.GetValue(), .events = POLLIN}}};
-      poll(requests.data(), requests.size(), /*timeout=*/-1);
+      ppoll(requests.data(), requests.size(),
+            deferred_requests_.empty() ? nullptr : &kAdmissionCheckPeriod, nullptr);
       try_receiving();
     });
     return result;
@@ -118,9 +158,12 @@ class RequestLoop {
   }
 
   fuse_session* const session_;
+  const RequestAdmission admission_;
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
-  // Belongs to the receiver.
+  // These belong to the receiver.
   AdaptivePolling polling_;
+  std::deque<std::vector<char>> deferred_requests_;
+  size_t deferred_bytes_ = 0;
 
   Mutex mutex_;
   std::condition_variable role_change_;
@@ -134,7 +177,9 @@ class RequestLoop {
 
 }  // namespace
 
-absl::Status ServeRequests(fuse_session* session) { return RequestLoop(session).Run(); }
+absl::Status ServeRequests(fuse_session* session, RequestAdmission admission) {
+  return RequestLoop(session, std::move(admission)).Run();
+}
 
 void ReleaseReceiverRole() {
   if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 
 #include <absl/status/status.h>
 
@@ -17,8 +18,15 @@
 
 namespace rackfs {
 
+// Requests are deferred, in order, while all threads are blocked or `has_capacity` is false.
+struct RequestAdmission {
+  std::function<bool()> has_capacity;
+  // Selects the senders whose requests are never deferred. Their operations must not block.
+  std::function<bool(pid_t)> is_exempt;
+};
+
 // Serves `session` until it is unmounted or fuse_session_exit() is called from a signal handler.
-absl::Status ServeRequests(fuse_session* session);
+absl::Status ServeRequests(fuse_session* session, RequestAdmission admission);
 
 // Lets another thread receive requests. Has no effect unless the calling thread is the receiver.
 void ReleaseReceiverRole();

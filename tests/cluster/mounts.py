@@ -35,11 +35,11 @@ def run_mount(cluster, mount_point, *options):
 
 @contextlib.contextmanager
 def pause_process(process):
-    process.send_signal(signal.SIGSTOP)
+    os.kill(process.pid, signal.SIGSTOP)
     try:
         yield
     finally:
-        process.send_signal(signal.SIGCONT)
+        os.kill(process.pid, signal.SIGCONT)
 
 
 @contextlib.contextmanager

@@ -16,6 +16,7 @@ import pytest
 
 import io_uring
 from local_cluster import generate_bytes, wait_until
+from monitoring import get_metrics
 from mounts import get_errno, open_descriptor, pause_process, run_mount_process, run_program
 
 
@@ -230,3 +231,42 @@ def test_killed_mount_exits_during_recalls(shared_cluster, directory, mount, tmp
     finally:
         process.kill()
         run_program("fusermount3", "-uz", mount_point)
+
+
+@pytest.mark.parametrize("stride", [100, 500], ids=["sequential", "sparse"])
+def test_reads_do_not_each_ask_the_masters(shared_cluster, mount, stride):
+    def count_requests():
+        return sum(get_metrics(node.http_address)["rackfs_rpc_admitted_requests_total"]
+                   for node in shared_cluster.get_nodes(role="master"))
+
+    read_count = 5000
+    content = generate_bytes(read_count * stride)
+    (mount / "file").write_bytes(content)
+    with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
+        initial_count = count_requests()
+        for offset in range(0, len(content), stride):
+            assert os.pread(descriptor, 100, offset) == content[offset:offset + 100]
+        assert count_requests() - initial_count < read_count / 2
+
+
+def test_recall_is_answered_while_all_threads_are_blocked(memory_cluster, tmp_path):
+    thread_count = 100
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with (run_mount_process(memory_cluster, tmp_path / "busy") as process,
+          run_mount_process(memory_cluster, tmp_path / "other"),
+          open_descriptor(tmp_path / "busy/file", os.O_CREAT | os.O_RDONLY) as reader,
+          contextlib.ExitStack() as stack):
+        writers = [
+            stack.enter_context(open_descriptor(tmp_path / f"busy/{index}",
+                                                os.O_CREAT | os.O_WRONLY | os.O_SYNC))
+            for index in range(thread_count)]
+        with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as pauses:
+            # pause_nodes() ends with a command, whose process would block in closing `writers`.
+            for node in memory_cluster.get_nodes(role="chunkserver"):
+                pauses.enter_context(pause_process(node))
+            results = executor.map(os.write, writers, [b"x"] * thread_count)
+            wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/task")) > 64)
+            for size in range(1, 6):
+                os.truncate(tmp_path / "other/file", size)
+                assert get_kernel_size(reader) == size
+        assert sum(results) == thread_count
