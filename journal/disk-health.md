@@ -34,7 +34,10 @@ but no leader stamp, so it could not get a new identity. The first listing now p
 
 In seeds 141 and 287 a disk corrupted writes for some seconds and stayed unhealthy, which left two writable racks. That
 is intended: such a disk passes every probe, so nothing shows that the cause has ended. The simulated operator now restarts
-its server, as the manual requires; the checks are unchanged.
+its server, as the manual requires; the checks are unchanged. Old damage then made the disk unhealthy again, so the score
+counts only replicas that the running process wrote.
+
+In seed 690 a failed seal dropped its record of a slow bad sector, so every repetition timed out and stalled the disk.
 
 ## Limits
 

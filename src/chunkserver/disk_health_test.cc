@@ -52,6 +52,17 @@ TEST_F(DiskHealthTest, SlowBadSectorIsReportedAfterTheDeadlineAndNotReadAgain) {
   EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
 }
 
+TEST_F(DiskHealthTest, RepeatedSealDoesNotWaitForASlowBadSectorAgain) {
+  const TestChunk chunk = WriteChunk(chain_, MakeChunk(200'000));
+  RestartNode(first_);
+  ASSERT_OK(disk_.SetFileFaults(first_.FindReplicaPath(chunk),
+                                {.unreadable_offset = 100'000, .failure_delay = 7s}));
+  timeout_ = 5s;
+  EXPECT_EQ(Await(Seal(first_, chunk)), kRetry);
+  world_.RunFor(20s);
+  EXPECT_EQ(Await(Seal(first_, chunk)), kDamaged);
+}
+
 TEST_F(DiskHealthTest, DeepCheckIgnoresCachedDescriptors) {
   for (const TestChunk& chunk :
        {WriteSealedChunk(chain_, 1000), WriteChunk(chain_, MakeChunk(1000))}) {
@@ -112,6 +123,18 @@ TEST_F(DiskHealthTest, DiskIsUnhealthyOnlyIfItDamagesMostRepairedReplicas) {
     ASSERT_EQ(RepairAndVerifyChunk(/*should_damage=*/true), kDamaged);
   }
   EXPECT_TRUE(IsUnhealthy());
+}
+
+TEST_F(DiskHealthTest, DamageToReplicasOfAnEarlierProcessLeavesTheDiskHealthy) {
+  std::vector<TestChunk> chunks(10);
+  for (TestChunk& chunk : chunks) {
+    chunk = WriteSealedChunk({&second_}, 10'000);
+    ASSERT_EQ(Await(Repair(first_, chunk, {&second_})), kOk);
+    ASSERT_OK(disk_.FlipBit(first_.FindReplicaPath(chunk), 5000));
+  }
+  RestartNode(first_);
+  for (const TestChunk& chunk : chunks) ASSERT_EQ(Await(Verify(first_, chunk)), kDamaged);
+  EXPECT_FALSE(IsUnhealthy());
 }
 
 TEST_F(DiskHealthTest, ReplicaCachesStayWithinTheDescriptorLimit) {

@@ -118,7 +118,7 @@ Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& r
       (!ranges.empty() && ranges.front().offset < std::min(initial_length, replica.length))) {
     ReportDamage(replica);
   } else if (corruption_score_ > 0 && !IsCorruptingWrites() && length == replica.length &&
-             IsCurrent(replica) && inventory_.at(replica.chunk_id).name.placement_index > 0) {
+             IsCurrent(replica) && inventory_.at(replica.chunk_id).WasRepairedSinceStart()) {
     --corruption_score_;
   }
   co_return inspection;
@@ -147,10 +147,15 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   if (!inventory_.contains(chunk_id)) tombstones_.AddTombstone(chunk_id, 0, runtime_.GetTime());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
                       co_await GetLockedReplica(chunk_id));
+  // A slow bad sector delays the outcome beyond the deadline, and must not delay each repetition.
+  const auto report_bad_sectors = [&](absl::Status result) {
+    if (!result.ok() && !replica->bad_sectors->empty()) ReportDamage(*replica);
+    return result;
+  };
   const ReplicaName name = inventory_.at(chunk_id).name;
   if (name.is_sealed) {
     if (name.length == committed.length()) {
-      co_return co_await CheckStoredChecksums(*replica, committed);
+      co_return report_bad_sectors(co_await CheckStoredChecksums(*replica, committed));
     }
     co_return absl::DataLossError(absl::StrFormat(
         "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
@@ -158,7 +163,7 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   }
   const ReplicaName sealed_name{
       .chunk_id = chunk_id, .length = static_cast<uint32_t>(committed.length()), .is_sealed = true};
-  absl::Status status = co_await SealReplicaFile(*replica, committed);
+  absl::Status status = report_bad_sectors(co_await SealReplicaFile(*replica, committed));
   if (status.ok()) {
     status = co_await device_.Run(
         device_.GetDisk().RenameFile(name.FormatPath(), sealed_name.FormatPath()));
@@ -291,7 +296,7 @@ std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
 void ReplicaStore::RecordDamage(ChunkId chunk_id) {
   findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
   InventoryEntry& entry = inventory_.at(chunk_id);
-  if (entry.name.placement_index > 0 && !std::exchange(entry.is_damage_counted, true)) {
+  if (entry.WasRepairedSinceStart() && !std::exchange(entry.is_damage_counted, true)) {
     ++corruption_score_;
   }
 }

@@ -90,6 +90,8 @@ class ReplicaStore {
 
  private:
   struct InventoryEntry {
+    bool WasRepairedSinceStart() const { return generation > 0 && name.placement_index > 0; }
+
     ReplicaName name;
     uint64_t generation = 0;
     // The file was absent at the last attempt to open it. The entry stays, since that may pass.
