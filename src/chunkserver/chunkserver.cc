@@ -57,11 +57,11 @@ void UpdateNetworkLimits(ServerContext& server) {
       view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
 }
 
-Task<> RunPeriodicWork(ServerContext& server, FetchService& fetch_service) {
+Task<> RunPeriodicWork(ServerContext& server) {
   while (true) {
     co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
     PublishStatus(server);
-    fetch_service.EvictIdleWindows();
+    server.read_ahead_cache.EvictIdleWindows();
     UpdateNetworkLimits(server);
   }
 }
@@ -101,7 +101,7 @@ Task<absl::Status> Chunkserver::Start() {
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) disk->StartBackgroundTasks();
   PublishStatus(server);
-  server.runtime.Spawn(RunPeriodicWork(server, components_->fetch_service));
+  server.runtime.Spawn(RunPeriodicWork(server));
   components_->heartbeat_runtime.Post([components = components_.get()] {
     components->heartbeat_runtime.Spawn(components->heartbeat_sender.SendHeartbeats());
   });

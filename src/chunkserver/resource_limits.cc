@@ -27,12 +27,20 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
   const uint64_t replica_count =
       std::min(kMaxOpenReplicaCount, options.descriptor_limit / kDescriptorLimitDivisor);
+  // A share of many disks would not hold transfers that amortize a seek. The leader's bandwidth
+  // budget leaves most of these buffers unused, since the disks share one link.
+  const uint64_t transfer_budget_bytes =
+      std::max(3 * sixteenth / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
   return {.request_bytes = 6 * sixteenth,
-          .read_ahead_bytes = sixteenth,
+          .read_ahead_bytes = transfer_budget_bytes,
           .background_read_bytes = std::max(sixteenth / disk_count, kMaxFrameBytes),
-          .repair_buffer_bytes = std::max(2 * sixteenth / disk_count, kMaxFrameBytes),
+          .repair_buffer_bytes = transfer_budget_bytes,
           .replica_cache = {.max_replica_count = std::max<uint64_t>(replica_count / disk_count, 1),
                             .max_index_bytes = 3 * sixteenth / 2 / disk_count}};
+}
+
+uint64_t ComputeStreamBufferBytes(uint64_t budget_bytes, uint64_t stream_count) {
+  return budget_bytes / (stream_count + 2);
 }
 
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second) {

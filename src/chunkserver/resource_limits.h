@@ -11,15 +11,19 @@ namespace rackfs {
 // The division of a server's memory and descriptors.
 struct ResourceLimits {
   uint64_t request_bytes = 0;
-  uint64_t read_ahead_bytes = 0;
 
   // These apply to each disk, so that a slow disk cannot take the share of the others.
+  uint64_t read_ahead_bytes = 0;
   uint64_t background_read_bytes = 0;
   uint64_t repair_buffer_bytes = 0;
   ReplicaCacheLimits replica_cache;
 };
 
 ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options);
+
+// Returns the largest transfer of each of `stream_count` background streams that share
+// `budget_bytes`. Each stream has one buffer, and two more wait for the disk.
+uint64_t ComputeStreamBufferBytes(uint64_t budget_bytes, uint64_t stream_count);
 
 // Returns the limit on wire bytes for `bytes_per_second` of payload that the leader has budgeted.
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second);

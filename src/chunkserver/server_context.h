@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -9,6 +10,7 @@
 
 #include "chunkserver/client_traffic_limiter.h"
 #include "chunkserver/heartbeat_exchange.h"
+#include "chunkserver/repair/read_ahead_cache.h"
 #include "chunkserver/served_disk.h"
 #include "chunkserver/service/peer_monitor.h"
 #include "rpc/credentials.h"
@@ -53,6 +55,9 @@ struct ServerContext {
   // This server's share of the host's background cap.
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
+  ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};
+  // One element for each repair job that is fetching.
+  std::multiset<DiskId> repair_destination_ids;
   ClientTrafficLimiter client_traffic_limiter;
   TrafficCounter client_reads{"client_read"};
   TrafficCounter client_writes{"client_write"};

@@ -12,10 +12,11 @@
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kMaxRequestBytes = 1 * kMiB;
+// A request is one synced write at the destination.
+constexpr uint64_t kMaxRequestBytes = kMaxFrameBytes;
 constexpr int kMaxRequestPieceCount = 128;
 // A request carries the bytes of one second divided by this, within the size limits.
-constexpr uint64_t kRequestsPerSecond = 8;
+constexpr uint64_t kRequestsPerSecond = 4;
 // A request starts only with this fraction of the capacity of its narrowest resource.
 constexpr double kMinRateFraction = 0.25;
 constexpr Duration kBudgetPollInterval = 20ms;

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "chunkserver/replica/replica_format.h"
-#include "protocol/block_checksums.h"
+#include "chunkserver/repair/record_batch.h"
 
 namespace rackfs {
 namespace {
@@ -30,8 +29,8 @@ Task<absl::Status> PartialCopy::WriteFile(std::string path) {
   sources_.RequireCommittedChecksums(committed_);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                       co_await disk_.device.OpenFile(std::move(path), OpenMode::kCreateOrTruncate));
-  for (uint64_t offset = 0; offset < committed_.length(); offset += options_.record_bytes) {
-    const uint64_t end = std::min(offset + options_.record_bytes, committed_.length());
+  for (uint64_t offset = 0; offset < committed_.length(); offset += options_.batch_bytes) {
+    const uint64_t end = std::min(offset + options_.batch_bytes, committed_.length());
     const Semaphore::Permit buffer_permit =
         co_await disk_.repair_buffers.Acquire(end - offset, options_.deadline);
     CO_ASSIGN_OR_RETURN(std::vector<ChunkFragment> fragments, co_await FetchFragments(offset, end));
@@ -73,35 +72,23 @@ Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uin
 }
 
 Task<absl::Status> PartialCopy::WriteFragments(File& file, std::vector<ChunkFragment> fragments) {
+  RecordBatch batch(committed_.chunk_id());
   for (auto fragment = fragments.begin(); fragment != fragments.end();) {
-    ChunkFragment run{.offset = fragment->offset};
+    Record record{.file_offset = static_cast<uint32_t>(file_end_),
+                  .chunk_offset = static_cast<uint32_t>(fragment->offset)};
+    const uint64_t max_end = (fragment->offset / options_.record_bytes + 1) * options_.record_bytes;
     std::vector<Buffer> parts;
-    for (uint64_t end = run.offset; fragment != fragments.end() && fragment->offset == end;
+    for (; fragment != fragments.end() && fragment->offset == record.GetChunkEnd() &&
+           fragment->offset < max_end;
          ++fragment) {
-      end = fragment->GetEnd();
+      record.length += static_cast<uint32_t>(fragment->data.size());
       parts.push_back(std::move(fragment->data));
     }
-    run.data = Buffer::Concatenate(parts);
-    CO_RETURN_IF_ERROR(co_await WriteRecord(file, std::move(run)));
+    batch.AddRecord(record, Buffer::Concatenate(parts));
+    file_end_ = record.GetFileEnd();
+    copied_bytes_ += record.length;
   }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> PartialCopy::WriteRecord(File& file, ChunkFragment fragment) {
-  const Record record{.file_offset = static_cast<uint32_t>(file_end_),
-                      .chunk_offset = static_cast<uint32_t>(fragment.offset),
-                      .length = static_cast<uint32_t>(fragment.data.size())};
-  const std::vector<uint32_t> checksums =
-      ComputeBlockChecksums(fragment.offset, fragment.data.GetView());
-  file_end_ = record.GetFileEnd();
-  copied_bytes_ += record.length;
-  CO_ASSIGN_OR_RETURN(
-      const RateLimiter::Permit permit,
-      co_await disk_.AdmitRepairIo(file_end_ - record.file_offset, options_.deadline));
-  CO_RETURN_IF_ERROR(co_await disk_.device.Run(file.Write(
-      record.file_offset, EncodeRecord(committed_.chunk_id(), record, checksums, fragment.data))));
-  server_.repair_writes.AddBytes(record.length);
-  co_return absl::OkStatus();
+  co_return co_await batch.WriteRecords(server_, disk_, file, options_.deadline);
 }
 
 }  // namespace rackfs

@@ -18,7 +18,8 @@ namespace rackfs {
 class PartialCopy {
  public:
   struct Options {
-    // The largest write to the disk and read from a source.
+    // The largest write to the disk, record, and read from a source. Each divides the previous one.
+    uint64_t batch_bytes = 0;
     uint64_t record_bytes = 0;
     uint64_t piece_bytes = 0;
     TimePoint deadline;
@@ -36,9 +37,8 @@ class PartialCopy {
  private:
   Task<absl::StatusOr<std::vector<ChunkFragment>>> FetchFragments(uint64_t offset, uint64_t end);
 
-  // Writes one record for each run of adjacent fragments.
+  // Joins adjacent fragments into records, and writes them in one batch.
   Task<absl::Status> WriteFragments(File& file, std::vector<ChunkFragment> fragments);
-  Task<absl::Status> WriteRecord(File& file, ChunkFragment fragment);
 
   ServerContext& server_;
   ServedDisk& disk_;

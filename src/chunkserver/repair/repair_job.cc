@@ -7,13 +7,15 @@
 
 #include "chunkserver/repair/partial_copy.h"
 #include "chunkserver/replica/replica_sealer.h"
-#include "protocol/block_checksums.h"
 
 namespace rackfs {
 namespace {
 
 constexpr uint64_t kMaxRecordBytes = 1 * kMiB;
 static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
+
+// Bounds the time for which a slow job holds the buffer of a batch.
+constexpr uint64_t kMaxBatchSeconds = 3;
 
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
@@ -39,8 +41,13 @@ struct RepairJob::Copy {
   ChunkId chunk_id;
   RepairSources& sources;
   File& file;
-  TaskGroup record_writes;
+  TaskGroup batch_fetches;
+  TaskGroup batch_writes;
   absl::Status status;
+  // A deque, because running fetches refer to its elements.
+  std::deque<RecordHeader> headers;
+
+  Record GetLastRecord() const { return headers.empty() ? Record() : headers.back().record; }
 };
 
 RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
@@ -51,10 +58,9 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       deadline_(deadline),
       request_limiter_(server.runtime,
                        GetRepairRateLimit(server.options.settings, request_.bytes_per_second())),
-      // A slow request gets small records, so that it holds little of the buffer budget.
-      record_bytes_(std::min(
-          disk.background_cap.GetTransferBytes(kBlockBytes, kMaxRecordBytes),
-          std::clamp(std::bit_floor(request_.bytes_per_second()), kBlockBytes, kMaxRecordBytes))),
+      record_bytes_(std::clamp(
+          std::min(std::bit_floor(request_.bytes_per_second()), disk.device.GetTransferBytes()),
+          kBlockBytes, kMaxRecordBytes)),
       piece_bytes_(std::min({record_bytes_, ChoosePieceBytes(request_limiter_),
                              ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
@@ -114,7 +120,8 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
         absl::StrFormat("the local replica cannot be opened: chunk_id=%016x", name.chunk_id));
   }
   PartialCopy copy(server_, disk_, sources, std::move(committed),
-                   {.record_bytes = record_bytes_,
+                   {.batch_bytes = ChooseBatchBytes(),
+                    .record_bytes = record_bytes_,
                     .piece_bytes = piece_bytes_,
                     .deadline = deadline_,
                     .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this)});
@@ -189,86 +196,106 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
       .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
   CO_ASSIGN_OR_RETURN(replica.file, co_await device.OpenFile(path, OpenMode::kCreateOrTruncate));
   if (replica.length > record_bytes_) {
-    // Records are written in any order; this keeps them contiguous on the device.
+    // Batches are written in any order; this keeps them contiguous on the device.
     const uint64_t header_bytes = replica.length / record_bytes_ * kSectorBytes;
     CO_RETURN_IF_ERROR(
         co_await device.Run(replica.file->Preallocate(0, replica.length + header_bytes)));
   }
   // A source can match its own checksums and still be wrong. One rotation consults it last.
   for (size_t attempt = 1;; ++attempt) {
-    Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime)};
-    CO_ASSIGN_OR_RETURN(replica.index, co_await CopyRecords(copy, replica.length));
-    const absl::Status status = co_await CheckStoredChecksums(replica, committed);
+    Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime),
+              TaskGroup(server_.runtime)};
+    absl::Status status = co_await FetchRecords(copy, replica);
+    if (status.ok()) status = co_await CheckStoredChecksums(replica, committed);
+    if (status.ok()) {
+      // The links are free before the last batch is written.
+      ++transferred_chunk_count_;
+      state_change_.NotifyAll();
+    }
+    co_await copy.batch_writes.Join();
+    CO_RETURN_IF_ERROR(copy.status);
     if (status.ok()) break;
     if (attempt >= sources.GetSourceCount()) co_return status;
     sources.RotateSources();
   }
-  ++transferred_chunk_count_;
-  state_change_.NotifyAll();
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
       replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
   co_return co_await device.Run(replica.file->Sync());
 }
 
-Task<absl::StatusOr<ReplicaIndex>> RepairJob::CopyRecords(Copy& copy, uint64_t length) {
-  // A deque, because running writes refer to its elements.
-  std::deque<RecordHeader> headers;
-  Semaphore::Permit fetch_lock = co_await fetch_mutex_.Acquire();
-  for (Record record; record.GetChunkEnd() < length && copy.status.ok();) {
-    record = {
-        .file_offset = headers.empty() ? 0 : static_cast<uint32_t>(record.GetFileEnd()),
-        .chunk_offset = static_cast<uint32_t>(record.GetChunkEnd()),
-        .length = static_cast<uint32_t>(std::min(record_bytes_, length - record.GetChunkEnd()))};
-    co_await StartRecord(copy, headers.emplace_back(record));
-  }
-  fetch_lock.reset();
-  co_await copy.record_writes.Join();
-  CO_RETURN_IF_ERROR(copy.status);
-  ReplicaIndex index;
-  for (const RecordHeader& header : headers) index.AddRecord(header.record, header.checksums);
-  co_return index;
+uint64_t RepairJob::ChooseBatchBytes() const {
+  const uint64_t bytes =
+      std::min({disk_.device.GetTransferBytes(), kMaxBatchSeconds * request_.bytes_per_second(),
+                ComputeStreamBufferBytes(server_.limits.repair_buffer_bytes,
+                                         server_.repair_destination_ids.count(disk_.id))});
+  return std::max<uint64_t>(bytes / record_bytes_, 1) * record_bytes_;
 }
 
-Task<> RepairJob::StartRecord(Copy& copy, RecordHeader& header) {
-  Semaphore::Permit buffer_permit =
-      co_await disk_.repair_buffers.Acquire(header.record.length, deadline_);
-  std::vector<PendingPiece> pieces;
-  const uint64_t end = header.record.GetChunkEnd();
-  for (uint64_t offset = header.record.chunk_offset; offset < end; offset += piece_bytes_) {
+Task<absl::Status> RepairJob::FetchRecords(Copy& copy, ReplicaFile& replica) {
+  Semaphore::Permit fetch_lock = co_await fetch_mutex_.Acquire();
+  const auto destination = server_.repair_destination_ids.insert(disk_.id);
+  while (copy.GetLastRecord().GetChunkEnd() < replica.length && copy.status.ok()) {
+    co_await StartBatch(copy, replica.length);
+  }
+  server_.repair_destination_ids.erase(destination);
+  fetch_lock.reset();
+  co_await copy.batch_fetches.Join();
+  CO_RETURN_IF_ERROR(copy.status);
+  replica.index = {};
+  for (const RecordHeader& header : copy.headers)
+    replica.index.AddRecord(header.record, header.checksums);
+  co_return absl::OkStatus();
+}
+
+Task<> RepairJob::StartBatch(Copy& copy, uint64_t chunk_length) {
+  const uint64_t start = copy.GetLastRecord().GetChunkEnd();
+  const uint64_t end = std::min(start + ChooseBatchBytes(), chunk_length);
+  // Acquired at once, because jobs with incomplete batches would otherwise deadlock.
+  Semaphore::Permit buffer_permit = co_await disk_.repair_buffers.Acquire(end - start, deadline_);
+  std::vector<PendingRecord> records;
+  for (uint64_t offset = start; offset < end && copy.status.ok(); offset += record_bytes_) {
+    const Record record = {
+        .file_offset = offset == 0 ? 0 : static_cast<uint32_t>(copy.GetLastRecord().GetFileEnd()),
+        .chunk_offset = static_cast<uint32_t>(offset),
+        .length = static_cast<uint32_t>(std::min(record_bytes_, end - offset))};
+    co_await StartRecord(copy, records.emplace_back(&copy.headers.emplace_back(record)));
+  }
+  copy.batch_fetches.Spawn(FinishBatch(copy, std::move(records), std::move(buffer_permit)));
+}
+
+Task<> RepairJob::StartRecord(Copy& copy, PendingRecord& pending) {
+  const uint64_t end = pending.header->record.GetChunkEnd();
+  for (uint64_t offset = pending.header->record.chunk_offset; offset < end;
+       offset += piece_bytes_) {
     const uint64_t length = std::min(piece_bytes_, end - offset);
     auto permit = co_await AdmitPiece(length);
     copy.status.Update(permit.status());
     if (!copy.status.ok()) break;
-    pieces.push_back(
+    pending.pieces.push_back(
         StartTask(server_.runtime, ReadPiece(copy.sources, offset, length, *std::move(permit))));
   }
-  copy.record_writes.Spawn(FinishRecord(copy, header, std::move(pieces), std::move(buffer_permit)));
 }
 
-Task<> RepairJob::FinishRecord(Copy& copy, RecordHeader& header, std::vector<PendingPiece> pieces,
-                               [[maybe_unused]] Semaphore::Permit buffer_permit) {
-  std::vector<Buffer> parts;
-  for (const PendingPiece& pending_piece : pieces) {
-    absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
-    copy.status.Update(piece.status());
-    if (piece.ok()) parts.push_back(*std::move(piece));
+Task<> RepairJob::FinishBatch(Copy& copy, std::vector<PendingRecord> records,
+                              Semaphore::Permit buffer_permit) {
+  RecordBatch batch(copy.chunk_id);
+  for (const auto& [header, pieces] : records) {
+    std::vector<Buffer> parts;
+    for (const auto& pending_piece : pieces) {
+      absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
+      copy.status.Update(piece.status());
+      if (piece.ok()) parts.push_back(*std::move(piece));
+    }
+    if (copy.status.ok())
+      header->checksums = batch.AddRecord(header->record, Buffer::Concatenate(parts));
   }
-  if (!copy.status.ok()) co_return;
-  Buffer data = Buffer::Concatenate(parts);
-  parts.clear();
-  copy.status.Update(co_await WriteRecord(copy, header, std::move(data)));
+  if (copy.status.ok())
+    copy.batch_writes.Spawn(WriteBatch(copy, std::move(batch), std::move(buffer_permit)));
 }
 
-Task<absl::Status> RepairJob::WriteRecord(Copy& copy, RecordHeader& header, Buffer data) {
-  const Record& record = header.record;
-  header.checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
-  CO_ASSIGN_OR_RETURN(
-      const RateLimiter::Permit permit,
-      co_await disk_.AdmitRepairIo(record.GetFileEnd() - record.file_offset, deadline_));
-  CO_RETURN_IF_ERROR(co_await disk_.device.Run(copy.file.Write(
-      record.file_offset, EncodeRecord(copy.chunk_id, record, header.checksums, data))));
-  server_.repair_writes.AddBytes(data.size());
-  co_return absl::OkStatus();
+Task<> RepairJob::WriteBatch(Copy& copy, RecordBatch batch,
+                             [[maybe_unused]] Semaphore::Permit buffer_permit) {
+  copy.status.Update(co_await batch.WriteRecords(server_, disk_, copy.file, deadline_));
 }
 
 }  // namespace rackfs

@@ -8,6 +8,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
+#include "chunkserver/repair/record_batch.h"
 #include "chunkserver/repair/repair_sources.h"
 #include "chunkserver/replica/replica_format.h"
 
@@ -44,7 +45,10 @@ class RepairJob {
 
  private:
   struct Copy;
-  using PendingPiece = Promise<absl::StatusOr<Buffer>>;
+  struct PendingRecord {
+    RecordHeader* header;
+    std::vector<Promise<absl::StatusOr<Buffer>>> pieces;
+  };
 
   absl::Status CheckActive() const;
   // Pauses until Resume() if the stamp is superseded, and returns CheckActive().
@@ -56,11 +60,15 @@ class RepairJob {
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
                                          std::string path, ReplicaName name);
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(uint64_t length);
-  Task<absl::StatusOr<ReplicaIndex>> CopyRecords(Copy& copy, uint64_t length);
-  Task<> StartRecord(Copy& copy, RecordHeader& header);
-  Task<> FinishRecord(Copy& copy, RecordHeader& header, std::vector<PendingPiece> pieces,
-                      Semaphore::Permit buffer_permit);
-  Task<absl::Status> WriteRecord(Copy& copy, RecordHeader& header, Buffer data);
+  // A batch is one write to the disk. Returns a multiple of `record_bytes_`.
+  uint64_t ChooseBatchBytes() const;
+  // Sets the index of `replica`. Writes may still be running in `copy`, also after an error.
+  Task<absl::Status> FetchRecords(Copy& copy, ReplicaFile& replica);
+  Task<> StartBatch(Copy& copy, uint64_t chunk_length);
+  Task<> StartRecord(Copy& copy, PendingRecord& pending);
+  Task<> FinishBatch(Copy& copy, std::vector<PendingRecord> records,
+                     Semaphore::Permit buffer_permit);
+  Task<> WriteBatch(Copy& copy, RecordBatch batch, Semaphore::Permit buffer_permit);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -68,7 +76,7 @@ class RepairJob {
   const TimePoint deadline_;
   std::vector<RemoteSource> remote_sources_;
   RateLimiter request_limiter_;
-  // A record is one write to the disk, and a piece is one read from a source.
+  // A record consists of pieces, each of which is one read from a source.
   const uint64_t record_bytes_;
   const uint64_t piece_bytes_;
   // Bounds the chunks that have a temporary file.
@@ -77,7 +85,7 @@ class RepairJob {
   Semaphore fetch_mutex_;
   // The bytes whose first fetch has not started.
   uint64_t remaining_bytes_ = 0;
-  // The chunks whose data is written and verified, but perhaps not synced.
+  // The chunks whose data is fetched and verified, but perhaps not written.
   int transferred_chunk_count_ = 0;
   absl::btree_set<ChunkId> partial_chunk_ids_;
   // Set while the job is paused.

@@ -264,6 +264,8 @@ class PacingTest : public ::testing::Test, public ChunkserverFixture {
     double payload_bytes_per_second = 0;
     // The largest increase of the observed counter in a one-second window.
     double peak_window_bytes = 0;
+    // The samples in which the observed counter increased by at least one block.
+    int transfer_count = 0;
   };
 
   TestNode& AddPacedNode(const std::function<void(ChunkserverOptions&)>& configure = [](auto&) {}) {
@@ -291,9 +293,11 @@ class PacingTest : public ::testing::Test, public ChunkserverFixture {
     const auto replies = StartTask(runtime_, WaitForAll(runtime_, std::exchange(calls_, {})));
     std::vector<uint64_t> samples(100, counter);
     uint64_t peak_bytes = 0;
+    int transfer_count = 0;
     while (!replies.IsSet()) {
       world_.RunFor(10ms);
       peak_bytes = std::max(peak_bytes, counter - samples[samples.size() - 100]);
+      if (counter - samples.back() >= kBlockBytes) ++transfer_count;
       samples.push_back(counter);
     }
     const auto results = Await(replies.TakeValue());
@@ -301,7 +305,7 @@ class PacingTest : public ::testing::Test, public ChunkserverFixture {
       EXPECT_THAT(reply.value().header.outcomes(), Each(kOk));
     return {
         static_cast<double>(std::exchange(payload_bytes_, 0)) / ToSeconds(world_.GetTime() - start),
-        static_cast<double>(peak_bytes)};
+        static_cast<double>(peak_bytes), transfer_count};
   }
 
   static const uint64_t& GetIngressCounter(const TestNode& node) {
@@ -375,6 +379,53 @@ TEST_F(PacingTest, ScrubTakesTheTimeOfItsRate) {
   const TimePoint start = world_.GetTime();
   EXPECT_EQ(Await(Verify(node, chunk, 2 * kMiB)), kOk);
   EXPECT_NEAR(ToSeconds(world_.GetTime() - start), 4, 0.05);
+}
+
+TEST_F(PacingTest, ScrubReadsOneWholeTransferAtATime) {
+  const TestNode& node = AddPacedNode();
+  const TestChunk chunk = WriteSealedChunk({&node}, 24 * kMiB, kMaxFrameBytes);
+  const uint64_t& read_bytes = node.disk->GetCounters().read_bytes;
+  const uint64_t initial_bytes = read_bytes;
+  const auto outcome = StartTask(runtime_, Verify(node, chunk, 8 * kMiB));
+  for (const uint64_t expected_mib : {8, 16, 24}) {
+    world_.RunFor(900ms);
+    EXPECT_EQ((read_bytes - initial_bytes) / kMiB, expected_mib);
+  }
+  EXPECT_EQ(Await(outcome.TakeValue()), kOk);
+}
+
+TEST_F(PacingTest, ConcurrentJobsReadAndWriteWholeTransfers) {
+  const TestNode& node = AddPacedNode();
+  const TestNode& peer = AddPacedNode();
+  for (int index = 0; index < 3; ++index) AddRequest(peer, node, 3e6, 1, 16 * kMiB);
+  EXPECT_LE(RunRequests(node.disk->GetCounters().read_bytes).transfer_count, 6);
+  for (int index = 0; index < 3; ++index) AddRequest(node, peer, 3e6, 1, 16 * kMiB);
+  EXPECT_LE(RunRequests(node.disk->GetCounters().written_bytes).transfer_count, 6);
+}
+
+TEST_F(PacingTest, JobsThatShareLittleMemoryKeepTheirRatesAndReadNothingTwice) {
+  const auto limit_memory = [](auto& options) { options.settings.memory_limit_bytes = 64 * kMiB; };
+  const TestNode& source = AddPacedNode(limit_memory);
+  const TestNode& destination = AddPacedNode(limit_memory);
+  for (int index = 0; index < 8; ++index) AddRequest(destination, source, 1e6, 1, 12 * kMiB);
+  const uint64_t& read_bytes = source.disk->GetCounters().read_bytes;
+  const uint64_t initial_bytes = read_bytes;
+  EXPECT_GT(RunRequests(read_bytes).payload_bytes_per_second, 0.8 * 8e6);
+  EXPECT_LT(read_bytes - initial_bytes, 8 * 12 * kMiB * 103 / 100);
+}
+
+TEST_F(PacingTest, DiskLatencyDoesNotIdleTheLink) {
+  const TestNode& source = AddPacedNode();
+  const TestNode& destination = AddPacedNode();
+  AddRequest(destination, source, 9e6, 1, 64 * kMiB);
+  for (const TestNode* node : {&source, &destination})
+    node->disk->GetConditions().access_latency = 200ms;
+  const auto reply = StartTask(runtime_, std::move(calls_.front()));
+  world_.RunFor(2s);
+  const uint64_t initial_bytes = GetIngressCounter(destination);
+  world_.RunFor(4s);
+  EXPECT_GT(GetIngressCounter(destination) - initial_bytes, 0.97 * 4 * 9e6);
+  EXPECT_THAT(Await(reply.TakeValue()).value().value().header.outcomes(), Each(kOk));
 }
 
 // Keeps one read of `chunk` pending until the end of the test.

@@ -92,11 +92,11 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
 }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t length) {
-  BlockRange range;
-  if (offset < local_replica_->length) {
-    CO_ASSIGN_OR_RETURN(
-        const RateLimiter::Permit permit,
-        co_await disk_.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline_));
+  BlockRange range = co_await server_.read_ahead_cache.ReadPrefix(disk_, local_replica_, offset,
+                                                                  length, deadline_);
+  if (range.data.empty() && offset < local_replica_->length) {
+    CO_ASSIGN_OR_RETURN(const auto slot, co_await disk_.AdmitRepairIo(
+                                             EstimateDiskReadBytes(offset, length), deadline_));
     CO_ASSIGN_OR_RETURN(
         range, co_await ReadBlocks(*local_replica_, offset, length, IoPriority::kBackground));
   }

@@ -92,7 +92,7 @@ Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer 
 
 Task<absl::Status> ReplicaAssembler::WriteData(Buffer data, Semaphore::Permit buffer_permit) {
   const uint64_t offset = request_.offset();
-  CO_ASSIGN_OR_RETURN(const RateLimiter::Permit permit,
+  CO_ASSIGN_OR_RETURN(const auto slot,
                       co_await disk_.AdmitRepairIo(data.size() + kSectorBytes, deadline_));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaWriter> writer,
                       disk_.store.GetWriter(request_.chunk_id(), offset));

@@ -9,10 +9,6 @@
 namespace rackfs {
 namespace {
 
-// Large enough to amortize a seek.
-constexpr uint64_t kBatchFileBytes = 1 * kMiB;
-constexpr size_t kMaxBatchesInFlight = 8;
-
 // Consecutive records that one disk read covers.
 struct Batch {
   uint64_t file_offset = 0;
@@ -22,30 +18,22 @@ struct Batch {
   uint64_t chunk_end = 0;
 };
 
-// Reads batches concurrently and verifies them in order.
+// Reads and verifies one batch at a time.
 class Inspector {
  public:
   Inspector(const ReplicaFile& replica, uint64_t offset, InspectionOptions options)
       : replica_(replica),
         options_(options),
         verified_offset_(offset),
-        progress_(replica.device.GetRuntime()),
         inspection_{.has_damaged_metadata = replica.has_damaged_index} {}
 
   Task<absl::StatusOr<Inspection>> InspectUpTo(uint64_t end) {
-    TaskGroup batches(replica_.device.GetRuntime());
     const uint64_t readable_end = std::min(end, replica_.length);
-    for (uint64_t offset = verified_offset_; offset < readable_end && status_.ok();) {
-      const std::optional<Batch> batch = PlanBatch(offset, readable_end);
+    while (verified_offset_ < readable_end) {
+      const std::optional<Batch> batch = PlanBatch(verified_offset_, readable_end);
       if (!batch) break;
-      co_await batches.WaitForCapacity(kMaxBatchesInFlight);
-      absl::StatusOr<Semaphore::Permit> permit = co_await AdmitBatch(*batch);
-      status_.Update(permit.status());
-      if (permit.ok()) batches.Spawn(InspectBatch(*batch, *std::move(permit)));
-      offset = batch->chunk_end;
+      CO_RETURN_IF_ERROR(co_await InspectBatch(*batch));
     }
-    co_await batches.Join();
-    CO_RETURN_IF_ERROR(status_);
     MarkDamagedUpTo(end);
     co_return std::move(inspection_);
   }
@@ -53,12 +41,14 @@ class Inspector {
  private:
   std::optional<Batch> PlanBatch(uint64_t offset, uint64_t end) const {
     const std::vector<Record>& records = replica_.index.GetRecords();
+    // The margin is for the record headers.
+    const uint64_t max_file_bytes = options_.transfer_bytes * 9 / 8;
     std::optional<Batch> batch;
     for (size_t index = replica_.index.FindRecord(offset);
          index < records.size() && records[index].chunk_offset < end; ++index) {
       if (!batch) {
         batch = {.file_offset = records[index].file_offset, .chunk_offset = offset};
-      } else if (records[index].GetFileEnd() - batch->file_offset > kBatchFileBytes) {
+      } else if (records[index].GetFileEnd() - batch->file_offset > max_file_bytes) {
         break;
       }
       batch->file_end = records[index].GetFileEnd();
@@ -84,17 +74,15 @@ class Inspector {
                         replica_.chunk_id, batch.chunk_offset));
   }
 
-  Task<> InspectBatch(Batch batch, [[maybe_unused]] Semaphore::Permit buffer_permit) {
-    const absl::StatusOr<Buffer> sectors = co_await replica_.device.ReadSectors(
-        *replica_.file, batch.file_offset, batch.file_end - batch.file_offset, options_.priority,
-        replica_.bad_sectors.get());
-    status_.Update(sectors.status());
-    while (status_.ok() && verified_offset_ < batch.chunk_offset) co_await progress_.Wait();
-    if (status_.ok()) {
-      VerifyHeaders(batch, sectors->GetView());
-      VerifyBlocks(batch, sectors->GetView());
-    }
-    progress_.NotifyAll();
+  Task<absl::Status> InspectBatch(Batch batch) {
+    CO_ASSIGN_OR_RETURN(const Semaphore::Permit buffer_permit, co_await AdmitBatch(batch));
+    CO_ASSIGN_OR_RETURN(const Buffer sectors,
+                        co_await replica_.device.ReadSectors(
+                            *replica_.file, batch.file_offset, batch.file_end - batch.file_offset,
+                            options_.priority, replica_.bad_sectors.get()));
+    VerifyHeaders(batch, sectors.GetView());
+    VerifyBlocks(batch, sectors.GetView());
+    co_return absl::OkStatus();
   }
 
   // Returns the file range [start, end) of `sectors`, cut short where the file is.
@@ -154,8 +142,6 @@ class Inspector {
   const ReplicaFile& replica_;
   const InspectionOptions options_;
   uint64_t verified_offset_;
-  ConditionVariable progress_;
-  absl::Status status_;
   Inspection inspection_;
 };
 

@@ -27,6 +27,8 @@ struct InspectionOptions {
   // If set, bounds the bytes of the reads in flight. Must outlive the call.
   Semaphore* buffer_budget = nullptr;
   TimePoint deadline = kNoDeadline;
+  // The size of a disk read, which covers whole records.
+  uint64_t transfer_bytes = kMaxFrameBytes;
 };
 
 // Reads every record that overlaps [offset, offset + length) from the device and verifies it. An

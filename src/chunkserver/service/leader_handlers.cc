@@ -243,7 +243,8 @@ Reply<proto::ReplicaOutcomes> VerifyReplicas(ServerContext& server, RequestConte
       {.bytes_per_second = server.options.settings.enable_pacing ? header.bytes_per_second() : 0});
   const InspectionOptions options{.rate_limiter = &limiter,
                                   .buffer_budget = &disk->background_read_buffers,
-                                  .deadline = context.deadline};
+                                  .deadline = context.deadline,
+                                  .transfer_bytes = disk->device.GetTransferBytes()};
   ItemRunner runner(server, header.stamp(), context.deadline, "verification");
   auto reply = co_await runner.RunItems(
       header.chunks(), kVerifyConcurrency,

@@ -1,0 +1,143 @@
+#include "chunkserver/repair/read_ahead_cache.h"
+
+#include <algorithm>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/crc32c.h"
+
+namespace rackfs {
+namespace {
+
+// Returns the part of `blocks` within [start, end), which are relative to its data.
+BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
+  end = std::min(end, blocks.data.size());
+  if (start >= end) return {};
+  // A copy, so that a delayed reply does not keep the whole window allocated.
+  BlockRange slice{.data = Buffer::CopyFrom(blocks.data.GetView().substr(start, end - start))};
+  uint64_t block_start = 0;
+  for (size_t index = 0; block_start < end; block_start += blocks.block_lengths[index++]) {
+    const uint64_t used_start = std::max(start, block_start);
+    const uint64_t used_end = std::min(end, block_start + blocks.block_lengths[index]);
+    if (used_end <= used_start) continue;
+    const std::string_view used = blocks.data.GetView().substr(used_start, used_end - used_start);
+    slice.block_lengths.push_back(static_cast<uint32_t>(used.size()));
+    slice.block_crc32cs.push_back(used.size() == blocks.block_lengths[index]
+                                      ? blocks.block_crc32cs[index]
+                                      : ComputeCrc32c(used));
+  }
+  return slice;
+}
+
+Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, const ReplicaFile& replica,
+                                               uint64_t offset, uint64_t length,
+                                               TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const auto slot,
+                      co_await disk.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline));
+  co_return co_await ReadBlocks(replica, offset, length, IoPriority::kBackground);
+}
+
+}  // namespace
+
+Task<BlockRange> ReadAheadCache::ReadPrefix(ServedDisk& disk, std::shared_ptr<ReplicaFile> replica,
+                                            uint64_t offset, uint64_t length, TimePoint deadline) {
+  const Read read{disk, std::move(replica), offset, length, deadline};
+  while (offset < read.replica->length) {
+    std::shared_ptr<Window> window = FindWindow(read, offset);
+    if (!window) window = StartStream(read);
+    PrefetchWindows(read, *window);
+    if (!window->blocks) co_await window->loaded.Wait(deadline);
+    if (!window->blocks) break;
+    const absl::StatusOr<BlockRange>& blocks = *window->blocks;
+    BlockRange range;
+    if (blocks.ok()) {
+      range = SliceBlocks(*blocks, offset - window->offset, offset + length - window->offset);
+    }
+    if (range.data.size() < length || offset + length == window->end) windows_.remove(window);
+    // Otherwise a damaged block before `offset` has ended the window, and a new one skips it.
+    if (!range.data.empty() || !blocks.ok() || offset == window->offset + blocks->data.size()) {
+      co_return range;
+    }
+  }
+  co_return BlockRange{};
+}
+
+void ReadAheadCache::EvictIdleWindows() {
+  const TimePoint threshold = runtime_.GetTime() - options_.idle_timeout;
+  windows_.remove_if([&](const std::shared_ptr<Window>& window) {
+    return window->blocks && window->last_use_time < threshold;
+  });
+}
+
+std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::FindWindow(const Read& read,
+                                                                   uint64_t offset) {
+  const auto found = std::ranges::find_if(windows_, [&](const std::shared_ptr<Window>& window) {
+    return window->offset <= offset && offset < window->end &&
+           window->replica.lock() == read.replica;
+  });
+  if (found == windows_.end()) return nullptr;
+  (*found)->last_use_time = runtime_.GetTime();
+  return *found;
+}
+
+std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::StartStream(const Read& read) {
+  // A copy starts at offset 0. Any other read may be isolated, so its window costs about one seek.
+  uint64_t bytes = read.disk.device.GetTransferBytes();
+  if (read.offset > 0) {
+    bytes =
+        std::max(std::min(options_.initial_read_count * read.length, bytes / 8), 2 * read.length);
+  }
+  return AddWindow(read, read.offset, read.offset, bytes);
+}
+
+void ReadAheadCache::PrefetchWindows(const Read& read, const Window& current) {
+  // The distance and the windows grow with the stream, which bounds the waste when it ends early.
+  const uint64_t distance =
+      std::min({options_.prefetch_read_count * read.length,
+                2 * (read.offset - current.stream_offset), 2 * (current.end - current.offset)});
+  const uint64_t prefetch_end = std::min(read.offset + distance, read.replica->length);
+  for (uint64_t end = current.end; end < prefetch_end;) {
+    std::shared_ptr<Window> next = FindWindow(read, end);
+    if (!next)
+      next = AddWindow(read, current.stream_offset, end, 2 * (end - current.stream_offset));
+    end = next->end;
+  }
+}
+
+std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& read,
+                                                                  uint64_t stream_offset,
+                                                                  uint64_t offset,
+                                                                  uint64_t max_bytes) {
+  absl::flat_hash_set<const ReplicaFile*> replicas = {read.replica.get()};
+  for (const std::shared_ptr<Window>& window : windows_) {
+    if (window->disk == &read.disk) replicas.insert(window->replica.lock().get());
+  }
+  const uint64_t bytes = std::max(
+      kBlockBytes, std::min({max_bytes, options_.max_read_count * read.length,
+                             read.disk.device.GetTransferBytes(),
+                             ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
+  const uint64_t end = std::min(offset + std::max<uint64_t>(bytes / read.length, 1) * read.length,
+                                read.replica->length);
+  auto window = std::make_shared<Window>(&read.disk, read.replica, stream_offset, offset, end,
+                                         ConditionVariable(runtime_));
+  windows_.push_back(window);
+  runtime_.Spawn(LoadWindow(read, window));
+  return window;
+}
+
+Task<> ReadAheadCache::LoadWindow(Read read, std::shared_ptr<Window> window) {
+  const uint64_t length = window->end - window->offset;
+  Semaphore& budget =
+      buffer_budgets_.try_emplace(&read.disk, runtime_, options_.bytes_per_disk).first->second;
+  window->buffer_permit = co_await budget.Acquire(std::max(length, kBlockBytes), read.deadline);
+  if (window->buffer_permit) {
+    window->blocks =
+        co_await ReadWithinCap(read.disk, *read.replica, window->offset, length, read.deadline);
+  } else {
+    window->blocks = absl::DeadlineExceededError("deadline passed before the disk read");
+  }
+  window->last_use_time = runtime_.GetTime();
+  window->loaded.NotifyAll();
+}
+
+}  // namespace rackfs
