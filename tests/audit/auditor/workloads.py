@@ -158,10 +158,11 @@ def run_bursts(client, deadline):
         count, size = BURSTS[burst_index % len(BURSTS)]
         burst_index += 1
         path = f"{client.root}/burst/{burst_index}"
-        if client.execute("burst", "mkdir", path)["outcome"] == "ok":
-            client.execute("burst", "burst", path, size, count=count)
-            client.execute_until_answered("burst", "list", path)
-            client.execute_until_answered("burst", "purge", path)
+        if client.execute("burst", "mkdir", path)["outcome"] != "ok":
+            continue
+        client.execute("burst", "burst", path, size, count=count)
+        client.execute_until_answered("burst", "list", path)
+        client.execute_until_answered("burst", "purge", path)
         time.sleep(max(0, min(BURST_INTERVAL_SECONDS - 10, deadline - time.monotonic())))
 
 
