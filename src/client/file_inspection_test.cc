@@ -52,5 +52,20 @@ TEST_F(FileInspectionTest, CheckReportsReplicasOnASilentServer) {
   EXPECT_THAT(check.lost_ranges, IsEmpty());
 }
 
+TEST_F(FileInspectionTest, CheckReportsReplicasOnADiskWhoseInventoryIsUnknown) {
+  const ReplicaInfo replica = LocateExtents("/file").at(0).replicas.at(0);
+  const ServerNode& leader = *cluster_.FindLeader();
+  const ServerTable& servers = leader.master->GetState()->GetClusterState().GetServers();
+  world_.GetHost(replica.server_name).KillProcesses();
+  cluster_.StartNode(cluster_.GetNode(replica.server_name));
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return !servers.GetDisk(*servers.FindDisk(replica.disk_id)).is_reconciled; }, 10s));
+  world_.GetNetwork().PartitionOneWay(leader.GetName(), replica.server_name);
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check, RunTask(core_.CheckFile("/file")));
+
+  EXPECT_EQ(check.problems.at(0).replica.server_name, replica.server_name);
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -143,7 +143,8 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   if (disk.is_failed) return "disk_failed";
   if (replica.state == ReplicaState::kMissing) return "missing";
   if (replica.state == ReplicaState::kDamaged) return "damaged";
-  return IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
+  // A disk that has restarted may be an old one until its inventory has been compared.
+  return !disk.is_reconciled || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
 }
 
 bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
