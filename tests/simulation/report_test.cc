@@ -120,5 +120,18 @@ TEST_F(ReportTest, DrainNamesTheServerInMaintenanceThatItWaitsFor) {
                                          &proto::ClusterStatus::Rack::servers_in_maintenance, 1)));
 }
 
+// Each new boot could be a clone, until the leader has asked the registered address.
+TEST_F(ReportTest, RestartLoopOfAnUncallableServerDoesNotKeepItLive) {
+  StartCluster(1);
+  const Nodes nodes = SelectNodes("chunkserver0-0");
+  GetWorld().GetNetwork().PartitionOneWay(cluster_->FindLeader()->GetName(), "chunkserver0-0");
+  for (int count = 0; count < 12; ++count) {
+    CutPower(nodes);
+    StartNodes(nodes);
+    GetWorld().RunFor(700ms);
+    if (count >= 4) EXPECT_EQ(FetchStatus().chunkservers().live(), 9) << count;
+  }
+}
+
 }  // namespace
 }  // namespace rackfs

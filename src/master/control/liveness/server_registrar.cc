@@ -46,9 +46,14 @@ ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollb
 
 void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
   const TimePoint now = context_.GetTime();
+  // A further boot must not extend the time for which the registered one is presumed to run.
+  TimePoint request_time = now;
   for (auto entry = examinations_.lower_bound({heartbeat.name(), 0});
        entry != examinations_.end() && entry->first.first == heartbeat.name();) {
     const bool has_ended = entry->second.heartbeat_time + kSilentBootLifetime < now;
+    if (!has_ended && entry->second.is_clone) {
+      request_time = std::min(request_time, entry->second.request_time.value_or(now));
+    }
     entry = has_ended ? examinations_.erase(entry) : std::next(entry);
   }
   const auto [entry, is_new] = examinations_.try_emplace({heartbeat.name(), heartbeat.boot_id()});
@@ -62,7 +67,7 @@ void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
                   absl::StrFormat("its release does not support feature level %d", level));
     return;
   }
-  if (!examination.request_time) examination.request_time = now;
+  if (!examination.request_time) examination.request_time = request_time;
   senders_[heartbeat.name()] = {heartbeat.address(), heartbeat.boot_id()};
   queue_.Schedule(heartbeat.name());
 }
