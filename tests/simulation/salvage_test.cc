@@ -1,6 +1,7 @@
 // Scenarios beyond the fault model, in which an intact copy survives in an unusual location.
 #include <algorithm>
 #include <set>
+#include <span>
 #include <string>
 
 #include "chunkserver/replica/replica_format.h"
@@ -191,6 +192,27 @@ TEST_F(SalvageTest, SpreadsTheIntactBlocksOfADamagedLastReplicaAndLaterCompletes
 
   StartNodes({holders[1]});
   ExpectRecovery();
+}
+
+TEST_F(SalvageTest, GapsOfPartialCopiesDoNotMakeTheirDisksFaulty) {
+  constexpr size_t kChunkCount = 24;
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(kChunkCount);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    const auto files = FindReplicaFiles(index);
+    ASSERT_OK(files[0].first->FlipBit(files[0].second, 5 * kBlockBytes));
+    for (const auto& [disk, path] : std::span(files).subspan(1)) ASSERT_OK(disk->RemoveFile(path));
+  }
+  // The second round covers the partial copies of an earlier process.
+  for (int round = 0; round < 2; ++round) {
+    CutPower(SelectNodes());
+    StartNodes(SelectNodes());
+    GetWorld().RunFor(2min);
+    EXPECT_EQ(ListReplicas(SelectNodes()).size(), kChunkCount * kReplicaCount);
+    EXPECT_EQ(FetchStatus().faulty_disks(), 0);
+  }
+  EXPECT_OK(WriteFile("/data/other"));
 }
 
 TEST_F(SalvageTest, GivesUpOnlyTheDamagedSmallFileOfAnUnlistedLastReplica) {

@@ -86,7 +86,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_await sources.AddLocalReplica();
 
   absl::Status status = co_await BuildReplica(committed, sources, path);
-  if (status.ok()) status = co_await InstallReplica(path, name);
+  if (status.ok()) status = co_await InstallReplica(path, name, /*is_complete=*/true);
   if (status.ok()) co_return status;
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
     const absl::Status partial_status =
@@ -102,9 +102,9 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_return absl::UnavailableError(status.message());
 }
 
-Task<absl::Status> RepairJob::InstallReplica(std::string path, ReplicaName name) {
+Task<absl::Status> RepairJob::InstallReplica(std::string path, ReplicaName name, bool is_complete) {
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
-  co_return co_await disk_.store.InstallReplica(std::move(path), name,
+  co_return co_await disk_.store.InstallReplica(std::move(path), name, is_complete,
                                                 [this] { return CheckActive(); });
 }
 
@@ -126,7 +126,7 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
                     .deadline = deadline_,
                     .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this)});
   CO_RETURN_IF_ERROR(co_await copy.WriteFile(path));
-  co_return co_await InstallReplica(std::move(path), name);
+  co_return co_await InstallReplica(std::move(path), name, /*is_complete=*/false);
 }
 
 Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(uint64_t length) {

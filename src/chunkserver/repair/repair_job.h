@@ -55,7 +55,7 @@ class RepairJob {
   Task<absl::Status> WaitUntilActive();
   Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
                                   std::string path);
-  Task<absl::Status> InstallReplica(std::string path, ReplicaName name);
+  Task<absl::Status> InstallReplica(std::string path, ReplicaName name, bool is_complete);
   // Returns OK once the disk durably holds a damaged replica of the committed chunk.
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
                                          std::string path, ReplicaName name);

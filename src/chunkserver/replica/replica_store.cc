@@ -118,7 +118,7 @@ Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& r
       (!ranges.empty() && ranges.front().offset < std::min(initial_length, replica.length))) {
     ReportDamage(replica);
   } else if (corruption_score_ > 0 && !IsCorruptingWrites() && length == replica.length &&
-             IsCurrent(replica) && inventory_.at(replica.chunk_id).WasRepairedSinceStart()) {
+             IsCurrent(replica) && inventory_.at(replica.chunk_id).is_scored) {
     --corruption_score_;
   }
   co_return inspection;
@@ -192,6 +192,7 @@ Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deleti
 }
 
 Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, ReplicaName name,
+                                                bool is_complete,
                                                 std::function<absl::Status()> check_active) {
   const ChunkId chunk_id = name.chunk_id;
   const ChunkLock lock = co_await LockChunk(chunk_id);
@@ -210,7 +211,7 @@ Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, Repl
   CO_RETURN_IF_ERROR(co_await device_.Run(
       device_.GetDisk().RenameFile(std::move(temporary_path), name.FormatPath())));
   ForgetReplica(chunk_id);
-  inventory_[chunk_id] = {.name = name, .generation = ++last_generation_};
+  inventory_[chunk_id] = {.name = name, .generation = ++last_generation_, .is_scored = is_complete};
   const absl::Status status = co_await device_.SyncReplicaDirectory();
   if (!old_name || old_name == name) co_return status;
   if (status.ok()) {
@@ -295,10 +296,7 @@ std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
 
 void ReplicaStore::RecordDamage(ChunkId chunk_id) {
   findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
-  InventoryEntry& entry = inventory_.at(chunk_id);
-  if (entry.WasRepairedSinceStart() && !std::exchange(entry.is_damage_counted, true)) {
-    ++corruption_score_;
-  }
+  if (std::exchange(inventory_.at(chunk_id).is_scored, false)) ++corruption_score_;
 }
 
 void ReplicaStore::RecordOpenResult(ChunkId chunk_id, const absl::Status& status) {

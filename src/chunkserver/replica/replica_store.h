@@ -71,8 +71,9 @@ class ReplicaStore {
 
   // Makes the synced and sealed file at `temporary_path` the replica of `name.chunk_id`, durably.
   // The placement index never decreases. Returns Aborted if a later deletion covers this placement.
-  // `check_active` can refuse the installation at the moment that it starts.
-  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name,
+  // `check_active` can refuse the installation at the moment that it starts. Unless `is_complete`,
+  // the file has gaps that are no fault of the disk.
+  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name, bool is_complete,
                                     std::function<absl::Status()> check_active);
 
   // Waits for the seals, deletions and installations that have started.
@@ -90,13 +91,12 @@ class ReplicaStore {
 
  private:
   struct InventoryEntry {
-    bool WasRepairedSinceStart() const { return generation > 0 && name.placement_index > 0; }
-
     ReplicaName name;
     uint64_t generation = 0;
     // The file was absent at the last attempt to open it. The entry stays, since that may pass.
     bool is_missing = false;
-    bool is_damage_counted = false;
+    // This process installed it as a complete copy, and has found no damage in it yet.
+    bool is_scored = false;
   };
 
   struct ChunkUnlocker {
@@ -125,7 +125,7 @@ class ReplicaStore {
   uint64_t last_generation_ = 0;
   // Outlives the cache entries of the damaged replicas.
   absl::btree_map<ChunkId, std::shared_ptr<BadSectorMap>> bad_sectors_;
-  // Of the replicas that repair wrote, each damaged one adds 1 and each intact one subtracts 1.
+  // Of the scored replicas, each damaged one adds 1 and each intact one subtracts 1.
   uint32_t corruption_score_ = 0;
   std::deque<std::string> deferred_removals_;
   // Separate caches, so that reads of many replicas cannot end a write stream.
