@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "chunkserver/chunkserver.h"
+#include "common/metrics.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
@@ -242,6 +243,32 @@ TEST_F(ControlTest, ScrubReadsEachReplicaOncePerPassAndSurvivesALeaderChange) {
       [](const auto& status) { return status.scrub().oldest_unverified_age_seconds() > 30; },
       4 * 24s));
   EXPECT_NEAR((count_read_bytes() - initial_bytes) / (3 * 64 * kMiB), 4, 0.4);
+}
+
+TEST_F(ControlTest, ScrubYieldsToARepairAndKeepsItsDeadline) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  options_.master.control.scrub_period = 40min;
+  // The links limit the repair, so that every disk has a task.
+  options_.bandwidth.host_bandwidth = 20'000'000;
+  StartCluster(64);
+  // The repair then takes longer than one period.
+  ASSERT_OK(Administer(
+      [](auto& request) { request.mutable_update_background_policy()->set_repair_rate(0.001); }));
+  const auto count_scrubbed_mib = [] {
+    return GetCounter("rackfs_chunkserver_bytes_total", "", {{"kind", "scrub"}}).Value() / kMiB;
+  };
+  CutPower(SelectNodes("chunkserver0-"));
+  GetWorld().RunFor(options_.master.control.dead_timeout + 2s);
+  const double initial_mib = count_scrubbed_mib();
+  // The schedule has 11 MiB in this time.
+  GetWorld().RunFor(150s);
+  EXPECT_EQ(count_scrubbed_mib(), initial_mib);
+  GetWorld().RunFor(options_.master.control.scrub_period - 150s);
+  EXPECT_GT(count_scrubbed_mib() - initial_mib, 3 * 48);
+  const proto::ClusterStatus status = FetchStatus();
+  EXPECT_LT(status.scrub().oldest_unverified_age_seconds(), 40 * 60);
+  EXPECT_GT(status.chunks().under_replicated(), 0);
 }
 
 TEST_F(ControlTest, UnrecoverableChunkKeepsItsRemainsAndDoesNotBlockOthers) {

@@ -241,7 +241,8 @@ Reply<proto::ReplicaOutcomes> VerifyReplicas(ServerContext& server, RequestConte
   RateLimiter limiter(
       server.runtime,
       {.bytes_per_second = server.options.settings.enable_pacing ? header.bytes_per_second() : 0});
-  const InspectionOptions options{.rate_limiter = &limiter,
+  const InspectionOptions options{.priority = IoPriority::kScrub,
+                                  .rate_limiter = &limiter,
                                   .buffer_budget = &disk->background_read_buffers,
                                   .deadline = context.deadline,
                                   .transfer_bytes = disk->device.GetTransferBytes()};

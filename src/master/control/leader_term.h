@@ -54,9 +54,9 @@ class LeaderTerm final : public ClusterObserver {
   InventoryReconciler reconciler_;
   FindingCollector finding_collector_;
   ReplicaDeleter deleter_;
-  Scrubber scrubber_;
   PlacementPolicy placement_;
   BandwidthBudget budget_;
+  Scrubber scrubber_;
   RepairQueue repair_queue_;
   RepairScheduler scheduler_;
   RedundancyTracker tracker_;

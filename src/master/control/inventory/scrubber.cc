@@ -24,9 +24,10 @@ constexpr int kLogCommandsPerPeriod = 64;
 
 }  // namespace
 
-Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker)
+Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget)
     : context_(context),
       checker_(checker),
+      budget_(budget),
       queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return ScrubDisk(disk); }) {}
 
 void Scrubber::AddDisk(DiskIndex disk) {
@@ -164,11 +165,11 @@ void Scrubber::LoadProgress(DiskIndex disk) {
 }
 
 size_t Scrubber::GetDueCount(DiskIndex disk) const {
-  if (IsPassTimeOver(disk)) return kMaxBatchSize;
+  const double due_fraction = std::max(0.0, GetElapsedFraction(disk) - GetAllowedLag(disk));
+  if (due_fraction >= 1) return kMaxBatchSize;
   const DiskProgress& progress = disks_[disk];
   const auto scheduled_count = static_cast<size_t>(
-      GetElapsedFraction(disk) *
-      static_cast<double>(context_.GetChunks().GetInventory(disk).slots.size()));
+      due_fraction * static_cast<double>(context_.GetChunks().GetInventory(disk).slots.size()));
   const size_t overdue_count = scheduled_count - std::min(scheduled_count, progress.visited_count);
   return std::min(std::max(overdue_count, progress.expedited_count), kMaxBatchSize);
 }
@@ -198,6 +199,17 @@ void Scrubber::AddUrgentReplica(DiskIndex disk, ChunkId chunk_id) {
 bool Scrubber::IsVerifiable(DiskIndex disk, ChunkId chunk_id) const {
   return context_.GetChunks().FindReplica(chunk_id, disk) == ReplicaState::kGood &&
          context_.GetChunks().FindChunk(chunk_id)->length > 0;
+}
+
+double Scrubber::GetAllowedLag(DiskIndex disk) const {
+  if (disk >= context_.GetCatalog().GetDiskCount()) return 0;
+  const ResourceList resources = budget_.ListResources({disk}, std::nullopt);
+  if (budget_.GetAvailableRate(resources, 1) == resources.front().capacity) return 0;
+  // The start of the pass and the batch can each be one poll interval late.
+  const double period_seconds = ToSeconds(context_.settings.scrub_period);
+  const double slack_fraction =
+      1 - kPassFraction - 2 * ToSeconds(GetPollInterval()) / period_seconds;
+  return std::max(0.0, slack_fraction / 2 / kPassFraction);
 }
 
 double Scrubber::GetElapsedFraction(DiskIndex disk) const {

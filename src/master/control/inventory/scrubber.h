@@ -7,15 +7,17 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/inventory/replica_checker.h"
+#include "master/control/repair/bandwidth_budget.h"
 #include "master/control/work_queue.h"
 
 namespace rackfs {
 
 // Walks the inventory of every disk with VerifyReplicas. A pass is spread evenly over 80% of the
-// scrub period from its logged start, so a pass that has fallen behind catches up.
+// scrub period from its logged start, so a pass that has fallen behind catches up. While a disk
+// copies replicas, its pass may fall behind by half of its slack.
 class Scrubber {
  public:
-  Scrubber(LeaderContext& context, ReplicaChecker& checker);
+  Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget);
 
   // Starts scrubbing `disk` and all disks with a lower index, unless that has happened.
   void AddDisk(DiskIndex disk);
@@ -60,7 +62,8 @@ class Scrubber {
   Batch SelectBatch(DiskIndex disk, size_t due_count) const;
   void AddUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   bool IsVerifiable(DiskIndex disk, ChunkId chunk_id) const;
-  bool IsPassTimeOver(DiskIndex disk) const { return GetElapsedFraction(disk) >= 1; }
+  // The fraction of a pass by which it may fall behind. Zero unless `disk` has a background task.
+  double GetAllowedLag(DiskIndex disk) const;
   double GetElapsedFraction(DiskIndex disk) const;
   double GetPolicyFraction() const;
   uint64_t GetReadRate(DiskIndex disk) const;
@@ -68,6 +71,7 @@ class Scrubber {
 
   LeaderContext& context_;
   ReplicaChecker& checker_;
+  const BandwidthBudget& budget_;
   std::vector<DiskProgress> disks_;
   uint64_t bad_replica_count_ = 0;
   WorkQueue<DiskIndex> queue_;
