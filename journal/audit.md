@@ -1,6 +1,6 @@
 # The independent audit
 
-`docs/guarantees.md` describes the audit and has the current results. This entry records the runs and what they found.
+[audit-results-0.1.0.md](audit-results-0.1.0.md) describes the audit and has the final results. This entry records the runs and what they found.
 
 ## Runs
 

@@ -37,7 +37,7 @@ chains did not appear on real processes.
 | Data base 16 and target 200 ms, instead of 64 and 400 ms | Write p99 from 1.2 to 4.2 s down to 0.6 ms: the first 256 writes of each client were 4 s of work |
 
 The last step refused small records during a rack failure in an existing test. They share frames, so they now have the limits
-of metadata. The final figures are in `docs/testing.md`.
+of metadata. The final figures are in [performance-0.1.0.md](performance-0.1.0.md#overload).
 
 ## Closed loops on a slow cluster
 

@@ -1,6 +1,6 @@
 # Runs on real machines
 
-The figures are in `docs/scale.md`. This entry records how they were obtained and what they found.
+The figures are in [scale-runs.md](scale-runs.md). This entry records how they were obtained and what they found.
 
 **Order.** 20, 100 and 400 racks, each started only after the smaller one was clean. The three runs
 used three commits (05a3ef6, 9b164c2 and 87c875c), because fixes landed in between; the fall of the
@@ -55,7 +55,7 @@ expected one datagram from every machine to every other, each 15 s, to remove th
 
 Some 33 small datagrams a second cost a machine nothing by themselves, so the network's own cost grows with the number of open
 paths. That points at the network, but does not prove that rackfs adds nothing; no machine was profiled. The rows with
-datagrams also ran later, on fuller disks. The worst of 100 clients is a harsher measure than the worst of 5, so `docs/scale.md`
+datagrams also ran later, on fuller disks. The worst of 100 clients is a harsher measure than the worst of 5, so [scale-runs.md](scale-runs.md)
 now gives the median too.
 
 **Disk audits.** Two minutes after the bit flips at 100 racks, half of the scrub period, 20 chunks had a damaged replica and only

@@ -75,7 +75,7 @@ server's bytes are spread over many connections.
 The chosen rule needs no delay threshold: **a server sends its next slice when the earlier ones are acknowledged, or when
 the last has had its time at a guaranteed rate.** The first condition uses idle bandwidth, and the second protects against
 a slow peer. It applies only while the leader announces repair and the server has seen loss
-([design](../docs/design/chunkserver.md#client-traffic-during-repair)).
+([design](../docs/flow-control.md#links)).
 
 | Change, cumulative; twice the roofline | Drops during repair | Uplink use | Time / bound | Peak (%) |
 |---|---|---|---|---|
@@ -118,7 +118,7 @@ chunkservers use about 7% more CPU. Enabling it without a repair made the fault-
 
 The cap held in all of them. The last row ran beside two passing runs that differed in the nodes' priority, so the testbed now
 sets that itself. The second slice had raised the overhead of a task to a median of 100 ms, which is why it was cut to half; the
-figures at 100 MB/s, without a fault, and at other loads and rates in `docs/performance.md` are from before that change.
+figures at 100 MB/s, without a fault, and at other loads and rates in [performance-0.1.0.md](performance-0.1.0.md) are from before that change.
 
 **The control without pacing failed once on its precondition:** the uplinks were 78% busy against a minimum of 80%, with a peak of
 63% as expected. That mean began with the load and the power cut. It covered the ramp of the load (41 to 79% in the first 0.5 s) and

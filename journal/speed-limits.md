@@ -1,6 +1,6 @@
 # What limits each missed speed target
 
-`docs/performance.md` and `docs/scale.md` have the figures. This entry names the limit of each missed row, and the entry with its
+[performance-0.1.0.md](performance-0.1.0.md) and [scale-runs.md](scale-runs.md) have the figures. This entry names the limit of each missed row, and the entry with its
 profile and the designs that were tried.
 
 | Row | Limit | Tried | Entry |

@@ -137,7 +137,7 @@ already refusing. The cause was deduced from the run's figures, and `RetriesCaus
 **Control.** With `BacklogLimiter` admitting everything, `update` fails: refusals take 66 s at p99, successes up to 74 s, the
 median in `after` is 62 s, and a master grows by 137 MiB.
 
-**Final series**, interleaved and on one binary. `docs/testing.md` has the other figures. `update` in `overload` averages 107%,
+**Final series**, interleaved and on one binary. [performance-0.1.0.md](performance-0.1.0.md#overload) has the other figures. `update` in `overload` averages 107%,
 against 101 to 104% before, and the cause of that rise was not isolated. The accurate reference shows a real loss of `stat` in
 `overload`, which the shallow one had hidden and which is not fixed. The start of the flood is the first thing to examine.
 

@@ -1,0 +1,103 @@
+# Journal
+
+Each entry records one design decision or series of measurements: the problem, the options, their numbers and the wrong guesses.
+An entry describes the code as it was at the time, and a later one may replace its design. The manual in `docs/` describes the
+current product.
+
+## Measurements and reviews
+
+- [Baseline](baseline.md)
+- [Performance runs of 0.1.0](performance-0.1.0.md)
+- [What limits each missed speed target](speed-limits.md)
+- [Scale runs](scale-runs.md)
+- [Runs on real machines](real-machines.md)
+- [The independent audit](audit.md)
+- [Audit results of 0.1.0](audit-results-0.1.0.md)
+- [Whole-cluster simulation: what it checks, and whether it can fail](simulation.md)
+- [Reproducible fuzzing in CTest](reproducible-fuzzing.md)
+- [Reviews](reviews.md)
+
+## Consensus and masters
+
+- [Elections adopt a whole log, and a restart is an election](paxos-restart-rule.md)
+- [Log records have a checksum per sector and are written into zeroed space](paxos-log-format.md)
+- [The quorum check of a read](master-read-votes.md)
+- [Batching the requests of masters](master-batching.md)
+- [The request path of the masters at 12,000 chunkservers](master-request-path.md)
+- [The background work of a master at 12,000 chunkservers](master-background-work.md)
+- [Starting a full-size master](master-start-time.md)
+- [Wear of the masters' disks](master-disk-wear.md)
+- [Tens of thousands of clients](many-clients.md)
+- [Leader handover and flapping servers](leader-handover.md)
+
+## Metadata
+
+- [Chunk table: slots, byte reference counts and logged repair tasks](chunk-table.md)
+- [Extents in shared segments, and the cost of a stat](extent-segments.md)
+- [Tree snapshots and recursive deletes without stalls](tree-snapshots.md)
+- [Keeping one team from exhausting the masters](metadata-budget.md)
+- [Compaction as a client of the write path](compaction.md)
+
+## Placement and repair
+
+- [Chunkservers send only heartbeats; the leader pulls the rest](leader-pulls.md)
+- [Deciding when a replica stops counting](chunkserver-state.md)
+- [Copysets without stored state](placement.md)
+- [The scatter width, and the growth of copysets](durability.md)
+- [Scheduling repairs](repair-scheduling.md)
+- [Repair without idle time](repair-handover.md)
+- [Pacing repairs at the chunkserver](repair-pacing.md)
+- [Repair on links that clients saturate](repair-on-congested-links.md)
+- [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
+- [Salvaging intact data](salvage.md)
+
+## Chunkservers and disks
+
+- [Replica format](replica-format.md)
+- [Chain against client fan-out, and the frame size](replication-topology.md)
+- [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
+- [Finding damage that no read reports](disk-health.md)
+- [Many streams on a spinning disk](spinning-disks.md)
+
+## Flow control
+
+- [Admission control](admission-control.md)
+- [Fair shares between teams, and the backlog of a failover](team-fair-queue.md)
+- [Refusing overload in the client](client-backlog-limit.md)
+- [When a writer leaves a replica chain](client-write-timeouts.md)
+- [Appends on shaped links](shaped-writes.md)
+- [Detecting a silently dead peer](silent-peers.md)
+- [Hedging reads and leaving slow chains](hedging.md)
+- [Replica choice for hot files](hot-files.md)
+
+## Client
+
+- [One stream through the client](client-data-path.md)
+- [Small operations through the blocking API](client-small-operations.md)
+- [Parallel transfers of one file with bounded memory](client-parallel-transfers.md)
+- [put and get](local-transfers.md)
+- [Superseded writers](superseded-writers.md)
+
+## Gateways
+
+- [S3 gateway: threads, hashing and ETags](s3-gateway.md)
+- [Mount: threads, upcalls and round trips](mount-request-path.md)
+- [Mount: `sendfile`, `splice` and the page cache](mount-page-cache.md)
+- [Mount: asynchronous I/O](mount-asynchronous-io.md)
+- [Mount: read delegations](mount-delegations.md)
+
+## Runtime
+
+- [Coroutine type: `rackfs::Task` instead of `asio::awaitable`](coroutine-type.md)
+- [The event loop: epoll, polling and congestion control](event-loop.md)
+- [Buffers on huge pages](buffer-pool.md)
+- [Socket copies on the loop or on threads](socket-threads.md)
+- [Connection threads and connection setup](connection-threads.md)
+
+## Operations
+
+- [Deployment](deployment.md)
+- [Raising the feature level](upgrade.md)
+- [Local cluster launcher](local-cluster-launcher.md)
+- [Metrics endpoint and dashboard](dashboard.md)
+- [Reports that are never better than the disks](true-reports.md)
