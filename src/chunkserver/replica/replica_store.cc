@@ -199,6 +199,10 @@ Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, Repl
   CO_RETURN_IF_ERROR(check_active());
   std::optional<ReplicaName> old_name;
   if (const auto entry = inventory_.find(chunk_id); entry != inventory_.end()) {
+    if (!is_complete && !entry->second.is_missing) {
+      co_return absl::AbortedError(
+          absl::StrFormat("replica was created during its partial copy: chunk_id=%016x", chunk_id));
+    }
     old_name = entry->second.name;
     name.placement_index = std::max(name.placement_index, old_name->placement_index);
   }

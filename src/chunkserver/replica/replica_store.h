@@ -72,7 +72,7 @@ class ReplicaStore {
   // Makes the synced and sealed file at `temporary_path` the replica of `name.chunk_id`, durably.
   // The placement index never decreases. Returns Aborted if a later deletion covers this placement.
   // `check_active` can refuse the installation at the moment that it starts. Unless `is_complete`,
-  // the file has gaps that are no fault of the disk.
+  // the file has gaps that are no fault of the disk, and an existing file also causes Aborted.
   Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name, bool is_complete,
                                     std::function<absl::Status()> check_active);
 
