@@ -40,7 +40,8 @@ def test_open_directory_keeps_its_identity(mount, other_mount):
         (other_mount / "incoming/file").write_bytes(b"new")
         os.unlink("file", dir_fd=directory)
         os.close(os.open("result", os.O_CREAT, dir_fd=directory))
-        assert os.listdir(directory) == os.listdir(mount / "batch") == ["result"]
+        os.mkdir("subdirectory", dir_fd=directory)
+        assert os.listdir(directory) == os.listdir(mount / "batch") == ["result", "subdirectory"]
     assert (mount / "incoming/file").read_bytes() == b"new"
 
 
