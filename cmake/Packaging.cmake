@@ -23,6 +23,10 @@ install(EXPORT rackfs-targets NAMESPACE rackfs:: DESTINATION ${cmake_package_dir
 install(FILES ${packaging_directory}/rackfs-config.cmake
               ${PROJECT_BINARY_DIR}/rackfs-config-version.cmake
         DESTINATION ${cmake_package_directory})
+file(RELATIVE_PATH relative_include_directory
+     ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(${packaging_directory}/rackfs.pc.in rackfs.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/rackfs.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(DIRECTORY include/rackfs TYPE INCLUDE)
 install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/completion.sh RENAME rackfs

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,8 @@ namespace rackfs {
 // have been or may yet be applied.
 //
 // Thread ownership: thread-safe. It runs one main event loop, and buffers a bounded amount of
-// data however many streams are open.
+// data however many streams are open. In the child of a fork(), an inherited Client and its
+// readers, writers and futures fail with FailedPrecondition, and may be destroyed.
 class Client {
  public:
   // Validates `config`. The first operation connects.
@@ -62,7 +64,9 @@ class Client {
   Future<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                                PublishOptions target,
                                                std::vector<uint64_t> discarded_file_ids = {});
-  Future<absl::StatusOr<Capacity>> GetCapacity();
+  // Returns the space of the cluster. With `file`, it is limited by the quota that applies there,
+  // which for "/" is that of the caller.
+  Future<absl::StatusOr<Capacity>> GetCapacity(std::optional<FileReference> file = {});
 
   // Trash. `path` selects the entries that were deleted at or below it.
 
@@ -153,17 +157,21 @@ class Client {
   Future<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
   Future<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
 
-  // Teams. CreateTeam(), SetQuota() and GetAccessKey() need the administrator's key; the others
-  // also accept a key of `team`.
+  // Teams. CreateTeam(), RemoveTeam(), SetQuota() and GetAccessKey() need the administrator's key;
+  // the others also accept a key of `team`.
 
   // Creates the team, its directory /`name` and its first access key.
   Future<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
+  // Removes a team that has no files, trash or uploads. Needs feature level 2.
+  Future<absl::Status> RemoveTeam(std::string name);
   // Returns the teams that the caller may administer in name order, or only `team`.
   Future<absl::StatusOr<std::vector<TeamInfo>>> ListTeams(std::string team = {});
   Future<absl::Status> SetQuota(std::string team, QuotaUpdate quota);
   // Gives the team `grantee` access to the directory of `team`.
   Future<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
   Future<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  // The key can read what the team can, and hold shared locks. Needs feature level 2.
+  Future<absl::StatusOr<AccessKey>> CreateReadOnlyKey(std::string team);
   Future<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
   // Returns the secret of a valid access key, for gateways that check signatures.
   Future<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);

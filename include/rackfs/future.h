@@ -11,6 +11,8 @@
 #include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
+#include "rackfs/fork_detector.h"
+
 namespace rackfs {
 
 template <typename T>
@@ -40,6 +42,7 @@ class [[nodiscard]] Future {
 
   // Blocks until the operation completes. Must not be called from an OnReady() callback.
   T Get() {
+    if (fork_detector_.IsInherited()) return ForkDetector::MakeError();
     WaitUntil(Clock::time_point::max());
     const std::lock_guard lock(state_->mutex);
     return *std::move(state_->result);  // NOLINT(bugprone-unchecked-optional-access)
@@ -47,6 +50,7 @@ class [[nodiscard]] Future {
 
   // Blocks for `timeout` at most. Returns true if Get() will not block.
   bool WaitFor(std::chrono::nanoseconds timeout) const {
+    if (fork_detector_.IsInherited()) return true;
     const Clock::time_point now = Clock::now();
     return WaitUntil(now + std::min(timeout, Clock::time_point::max() - now));
   }
@@ -54,6 +58,10 @@ class [[nodiscard]] Future {
   // Runs `callback` with the result: on a thread of the client, or before returning if the result
   // is ready. `callback` may start operations, but must not block or destroy the Client.
   void OnReady(absl::AnyInvocable<void(T)> callback) {
+    if (fork_detector_.IsInherited()) {
+      callback(ForkDetector::MakeError());
+      return;
+    }
     if (const auto executor = state_->executor.lock()) executor->DisableLending();
     std::unique_lock lock(state_->mutex);
     if (!state_->result.has_value()) {
@@ -104,6 +112,7 @@ class [[nodiscard]] Future {
   }
 
   std::shared_ptr<State> state_;
+  ForkDetector fork_detector_;
 };
 
 }  // namespace rackfs

@@ -285,6 +285,9 @@ struct FileCheck {
 struct Capacity {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  // Both are zero without a quota of files.
+  uint64_t max_files = 0;
+  uint64_t available_files = 0;
 };
 
 enum class AccessLevel { kNone, kRead, kWrite };
@@ -317,6 +320,8 @@ struct TeamInfo {
   // By the name of the grantee.
   std::map<std::string, AccessLevel> grants;
   std::vector<uint64_t> key_ids;
+  // A subset of `key_ids`.
+  std::vector<uint64_t> read_only_key_ids;
 };
 
 }  // namespace rackfs

@@ -50,6 +50,15 @@ groups:
         annotations:
           summary: Some data was not verified within scrub.period.
 
+      - alert: RackfsBackupOverdue
+        expr: |
+          max by (job) ((rackfs_cluster_backup_age_seconds > 25 * 3600)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The masters have no backup of the last day. Run `rackfs master-state backup`.
+
       - alert: RackfsClusterFrozen
         expr: |
           max by (job) ((rackfs_cluster_frozen == 1)

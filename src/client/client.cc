@@ -71,8 +71,8 @@ Future<absl::StatusOr<FileInfo>> Client::Concatenate(std::vector<ConcatenationSo
                                                             std::move(discarded_file_ids)));
 }
 
-Future<absl::StatusOr<Capacity>> Client::GetCapacity() {
-  return loop_->StartOperation(loop_->GetCore().GetCapacity());
+Future<absl::StatusOr<Capacity>> Client::GetCapacity(std::optional<FileReference> file) {
+  return loop_->StartOperation(loop_->GetCore().GetCapacity(std::move(file)));
 }
 
 Future<absl::StatusOr<TrashPage>> Client::ListTrash(std::string path, std::string page_token) {
@@ -180,6 +180,10 @@ Future<absl::StatusOr<AccessKey>> Client::CreateTeam(std::string name) {
   return loop_->StartOperation(loop_->GetCore().CreateTeam(std::move(name)));
 }
 
+Future<absl::Status> Client::RemoveTeam(std::string name) {
+  return loop_->StartOperation(loop_->GetCore().RemoveTeam(std::move(name)));
+}
+
 Future<absl::StatusOr<std::vector<TeamInfo>>> Client::ListTeams(std::string team) {
   return loop_->StartOperation(loop_->GetCore().ListTeams(std::move(team)));
 }
@@ -195,6 +199,10 @@ Future<absl::Status> Client::SetGrant(std::string team, std::string grantee, Acc
 
 Future<absl::StatusOr<AccessKey>> Client::CreateAccessKey(std::string team) {
   return loop_->StartOperation(loop_->GetCore().CreateAccessKey(std::move(team)));
+}
+
+Future<absl::StatusOr<AccessKey>> Client::CreateReadOnlyKey(std::string team) {
+  return loop_->StartOperation(loop_->GetCore().CreateReadOnlyKey(std::move(team)));
 }
 
 Future<absl::Status> Client::RevokeAccessKey(std::string team, uint64_t key_id) {

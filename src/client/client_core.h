@@ -88,7 +88,7 @@ class ClientCore {
   Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                              PublishOptions target,
                                              std::vector<uint64_t> discarded_file_ids = {});
-  Task<absl::StatusOr<Capacity>> GetCapacity();
+  Task<absl::StatusOr<Capacity>> GetCapacity(std::optional<FileReference> file);
 
   Task<absl::StatusOr<TrashPage>> ListTrash(std::string path, std::string page_token = {});
   Task<absl::StatusOr<FileInfo>> Undelete(std::string path, UndeleteOptions options = {});
@@ -129,10 +129,12 @@ class ClientCore {
   Task<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
 
   Task<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
+  Task<absl::Status> RemoveTeam(std::string name);
   Task<absl::StatusOr<std::vector<TeamInfo>>> ListTeams(std::string team = {});
   Task<absl::Status> SetQuota(std::string team, QuotaUpdate quota);
   Task<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
   Task<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  Task<absl::StatusOr<AccessKey>> CreateReadOnlyKey(std::string team);
   Task<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
   Task<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);
 

@@ -2,10 +2,20 @@
 
 #include <ctime>
 #include <thread>
+#include <tuple>
 
 #include <openssl/crypto.h>
 
 namespace rackfs {
+namespace {
+
+// The destructor of an inherited `object` would join threads that do not exist, and end connections
+// that the parent process still uses.
+void LeakObject(std::shared_ptr<void> object) {
+  std::ignore = std::make_unique<std::shared_ptr<void>>(std::move(object)).release();
+}
+
+}  // namespace
 
 TimePoint ClientLoop::GetBootTime() {
   timespec time = {};
@@ -14,6 +24,10 @@ TimePoint ClientLoop::GetBootTime() {
 }
 
 void ClientLoop::Stop() {
+  if (fork_detector_.IsInherited()) {
+    LeakObject(shared_from_this());
+    return;
+  }
   driver_->DisableLending();
   {
     const MutexLock lock(mutex_);
@@ -35,6 +49,7 @@ void ClientLoop::Stop() {
 
 Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(
     absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer) {
+  if (fork_detector_.IsInherited()) return MakeForkFailure<absl::StatusOr<FileInfo>>();
   FutureSource<absl::StatusOr<FileInfo>> source;
   Future<absl::StatusOr<FileInfo>> future = source.GetFuture();
   // The thread cannot be joined, because it may be blocked on a pipe. It drops everything that it
@@ -62,6 +77,10 @@ void ClientLoop::PostTask(Task<> task) {
 }
 
 void ClientLoop::ReleaseObject(std::shared_ptr<void> object) {
+  if (fork_detector_.IsInherited()) {
+    LeakObject(std::move(object));
+    return;
+  }
   const MutexLock lock(mutex_);
   if (is_stopping_) {
     released_objects_.push_back(std::move(object));

@@ -36,6 +36,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   // Runs `task` on the loop. `owner` is kept alive until it has completed.
   template <typename T>
   Future<T> StartOperation(Task<T> task, std::shared_ptr<void> owner = nullptr) {
+    if (fork_detector_.IsInherited()) return MakeForkFailure<T>();
     FutureSource<T> source(driver_);
     Future<T> future = source.GetFuture();
     PostTask(CompleteOperation(std::move(owner), std::move(task), std::move(source)));
@@ -77,6 +78,14 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   static TimePoint GetBootTime();
 
   template <typename T>
+  static Future<T> MakeForkFailure() {
+    FutureSource<T> source;
+    Future<T> future = source.GetFuture();
+    source.SetResult(ForkDetector::MakeError());
+    return future;
+  }
+
+  template <typename T>
   static Task<> CompleteOperation([[maybe_unused]] std::shared_ptr<void> owner, Task<T> task,
                                   FutureSource<T> source) {
     // A local is destroyed before the parameters, so the task never outlives `owner`.
@@ -94,6 +103,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   void PostTask(Task<> task);
   void ReleaseObject(std::shared_ptr<void> object);
 
+  const ForkDetector fork_detector_;
   const std::shared_ptr<LoopDriver> driver_ = std::make_shared<LoopDriver>();
   FetchWorkers fetch_workers_;
   ClientCore core_;

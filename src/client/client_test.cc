@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -125,6 +127,32 @@ TEST_F(ClientTest, CallbackReceivesTheResultAndMayStartAnOperation) {
             [&](absl::StatusOr<Buffer> result) { content.set_value(std::move(result)); });
       });
   EXPECT_EQ(content.get_future().get().value().GetView(), "bytes");
+}
+
+TEST_F(ClientTest, FailsInTheChildOfAForkAndKeepsWorkingInTheParent) {
+  ASSERT_OK(client_->WriteFile({.path = "/file"}, Buffer::CopyFrom("bytes")).Get());
+  auto reader = std::make_unique<FileReader>(client_->OpenReader("/file").Get().value());
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  auto pending_upload = client_->UploadFile(pipe_ends[0], PublishOptions{.path = "/upload"});
+  const auto count_child_failures = [&] {
+    alarm(60);
+    const std::vector<absl::Status> results = {
+        client_->GetFileInfo("/file").Get().status(), reader->Read(0, 5).Get().status(),
+        client_->CreateFile({.path = "/child"}).Close().Get().status(),
+        client_->DownloadFile("/file", (local_directory_ / "copy").string()).Get().status(),
+        pending_upload.Get().status()};
+    reader.reset();
+    client_.reset();
+    return static_cast<int>(std::ranges::count(results, ForkDetector::MakeError()));
+  };
+
+  EXPECT_EXIT(_exit(count_child_failures()), testing::ExitedWithCode(5), "");
+
+  close(pipe_ends[1]);
+  EXPECT_OK(pending_upload.Get());
+  close(pipe_ends[0]);
+  EXPECT_EQ(reader->Read(0, 5).Get().value().GetView(), "bytes");
 }
 
 TEST_F(ClientTest, ThreadsShareOneClient) {

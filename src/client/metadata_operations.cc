@@ -188,12 +188,20 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
   co_return co_await MutateForFile(*context_, std::move(request));
 }
 
-Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity() {
+Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity(std::optional<FileReference> file) {
   proto::QueryRequest request;
-  request.mutable_get_capacity();
+  proto::GetCapacity& query = *request.mutable_get_capacity();
+  if (file) *query.mutable_file() = EncodeFileReference(*file);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_->masters.SendQuery(std::move(request)));
-  co_return Capacity{response.capacity_bytes(), response.available_bytes()};
+  const proto::QuotaBalance& quota = response.quota();
+  Capacity capacity{response.capacity_bytes(), response.available_bytes(), quota.max_files(),
+                    quota.available_files()};
+  if (quota.max_bytes() != 0) {
+    capacity.capacity_bytes = std::min(capacity.capacity_bytes, quota.max_bytes());
+    capacity.available_bytes = std::min(capacity.available_bytes, quota.available_bytes());
+  }
+  co_return capacity;
 }
 
 Task<absl::StatusOr<TrashPage>> ClientCore::ListTrash(std::string path, std::string page_token) {
@@ -298,6 +306,12 @@ Task<absl::StatusOr<AccessKey>> ClientCore::CreateTeam(std::string name) {
   return MutateForKey(*context_, std::move(request));
 }
 
+Task<absl::Status> ClientCore::RemoveTeam(std::string name) {
+  proto::MutationRequest request;
+  request.mutable_remove_team()->set_name(std::move(name));
+  return MutateForStatus(*context_, std::move(request));
+}
+
 Task<absl::StatusOr<std::vector<TeamInfo>>> ClientCore::ListTeams(std::string team) {
   proto::QueryRequest request;
   request.mutable_list_teams()->set_team(std::move(team));
@@ -331,6 +345,12 @@ Task<absl::Status> ClientCore::SetGrant(std::string team, std::string grantee, A
 Task<absl::StatusOr<AccessKey>> ClientCore::CreateAccessKey(std::string team) {
   proto::MutationRequest request;
   request.mutable_create_access_key()->set_team(std::move(team));
+  return MutateForKey(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<AccessKey>> ClientCore::CreateReadOnlyKey(std::string team) {
+  proto::MutationRequest request;
+  request.mutable_create_read_only_key()->set_team(std::move(team));
   return MutateForKey(*context_, std::move(request));
 }
 

@@ -1,5 +1,7 @@
 #include "client/proto_conversion.h"
 
+#include "common/identifiers.h"
+
 namespace rackfs {
 
 proto::FileReference EncodeFileReference(const FileReference& file) {
@@ -80,6 +82,9 @@ TeamInfo DecodeTeamInfo(const proto::TeamInfo& team) {
                 .trash_files = team.trash_files(),
                 .unreferenced_bytes = team.unreferenced_bytes(),
                 .key_ids = {team.key_ids().begin(), team.key_ids().end()}};
+  for (const uint64_t key_id : team.key_ids()) {
+    if (IsReadOnlyKey(key_id)) info.read_only_key_ids.push_back(key_id);
+  }
   for (const proto::TeamInfo::Grant& grant : team.grants()) {
     info.grants.emplace(grant.grantee(), static_cast<AccessLevel>(grant.level()));
   }

@@ -21,4 +21,9 @@ using LogIndex = uint64_t;
 
 inline constexpr TeamId kAdministratorTeamId = 0;
 
+// Set in the id of a read-only access key, which therefore stays recognizable after its revocation.
+// Sequence numbers never reach this bit, and the id remains exact as a JSON number.
+inline constexpr uint64_t kReadOnlyKeyFlag = uint64_t{1} << 52;
+constexpr bool IsReadOnlyKey(uint64_t key_id) { return (key_id & kReadOnlyKeyFlag) != 0; }
+
 }  // namespace rackfs

@@ -191,13 +191,16 @@ absl::Status FileSystem::ReleaseDirectory(fuse_req_t request, fuse_ino_t /*inode
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::GetCapacity(fuse_req_t request, fuse_ino_t /*inode*/) {
-  ASSIGN_OR_RETURN(const Capacity capacity, WaitForResult(client_.GetCapacity()));
+absl::Status FileSystem::GetCapacity(fuse_req_t request, fuse_ino_t inode) {
+  ASSIGN_OR_RETURN(const Capacity capacity,
+                   WaitForResult(client_.GetCapacity(GetReference(inode))));
   const struct statvfs result = {.f_bsize = kCapacityUnitBytes,
                                  .f_frsize = kCapacityUnitBytes,
                                  .f_blocks = capacity.capacity_bytes / kCapacityUnitBytes,
                                  .f_bfree = capacity.available_bytes / kCapacityUnitBytes,
                                  .f_bavail = capacity.available_bytes / kCapacityUnitBytes,
+                                 .f_files = capacity.max_files,
+                                 .f_ffree = capacity.available_files,
                                  .f_namemax = kMaxNameBytes};
   fuse_reply_statfs(request, &result);
   return absl::OkStatus();

@@ -49,9 +49,11 @@ const google::protobuf::Message* FindAuditedOperation(const proto::MutationReque
     case Request::kUndelete:
     case Request::kPurgeTrash:
     case Request::kCreateTeam:
+    case Request::kRemoveTeam:
     case Request::kSetQuota:
     case Request::kSetGrant:
     case Request::kCreateAccessKey:
+    case Request::kCreateReadOnlyKey:
     case Request::kRevokeAccessKey:
       return &Request::GetReflection()->GetMessage(
           request, Request::GetDescriptor()->FindFieldByNumber(request.operation_case()));

@@ -10,7 +10,8 @@ bool NeedsLevel2(const proto::FileReference& file) {
 }
 
 bool NeedsLevel2(const proto::MutationRequest& mutation) {
-  return mutation.has_set_lock() || mutation.remove().expects_no_attributes() ||
+  return mutation.has_set_lock() || mutation.has_remove_team() ||
+         mutation.has_create_read_only_key() || mutation.remove().expects_no_attributes() ||
          mutation.commit().write_at().expects_no_data() || NeedsLevel2(mutation.commit().file()) ||
          NeedsLevel2(mutation.truncate().file()) || NeedsLevel2(mutation.update_file().file());
 }

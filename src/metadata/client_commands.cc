@@ -36,7 +36,8 @@ std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
   }
   proto::MutationResponse response;
   response.set_session_id(tables.IssueSequence());
-  tables.sessions.AddSession(response.session_id(), GetCaller(command));
+  tables.sessions.AddSession(response.session_id(), GetCaller(command)).is_read_only =
+      IsReadOnlyKey(command.key_id());
   return response.SerializeAsString();
 }
 
@@ -44,7 +45,8 @@ std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
 absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& command,
                               const proto::MutationRequest& request) {
   const Session* session = tables.sessions.FindSession(request.session_id());
-  if (session == nullptr || session->team_id != GetCaller(command)) {
+  if (session == nullptr || session->team_id != GetCaller(command) ||
+      session->is_read_only != IsReadOnlyKey(command.key_id())) {
     return WithReason(absl::FailedPreconditionError(absl::StrFormat(
                           "session %d has expired or does not exist", request.session_id())),
                       ErrorReason::kSessionExpired);
@@ -65,6 +67,12 @@ absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& 
   return absl::OkStatus();
 }
 
+bool IsAllowedForReadOnlyKey(const proto::MutationRequest& request) {
+  const proto::SetLock& change = request.set_lock();
+  return request.has_set_lock() &&
+         (change.is_test() || change.lock().mode() != proto::FileLock::MODE_EXCLUSIVE);
+}
+
 absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
                             const proto::MutationRequest& request, int64_t time_unix_ms,
                             proto::MutationResponse& response) {
@@ -73,6 +81,10 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
   if (request.has_close_session()) {
     EndSession(tables, session_id, time_unix_ms);
     return absl::OkStatus();
+  }
+  if (IsReadOnlyKey(command.key_id()) && !IsAllowedForReadOnlyKey(request)) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "permission denied: the access key is read-only: key_id=%d", command.key_id()));
   }
   // Until the next epoch, a new session, key or file could get an id of the lost history.
   RETURN_IF_ERROR(tables.cluster.CheckNotFrozen());

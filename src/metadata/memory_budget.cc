@@ -26,6 +26,7 @@ bool IsCleanupRequest(const Request& request) {
     case Request::kReleaseChunks:
     case Request::kDiscardStagingFiles:
     case Request::kPurgeTrash:
+    case Request::kRemoveTeam:
     case Request::kSetQuota:
     case Request::kSetGrant:
     case Request::kCreateAccessKey:

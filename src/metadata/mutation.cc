@@ -73,7 +73,13 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
     case Request::kSetGrant:
       return SetGrant(request.set_grant());
     case Request::kCreateAccessKey:
-      return CreateAccessKey(request.create_access_key());
+      return CreateAccessKey(request.create_access_key().team(), /*is_read_only=*/false);
+    case Request::kCreateReadOnlyKey:
+      if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) break;
+      return CreateAccessKey(request.create_read_only_key().team(), /*is_read_only=*/true);
+    case Request::kRemoveTeam:
+      if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) break;
+      return RemoveTeam(request.remove_team());
     case Request::kRevokeAccessKey:
       return RevokeAccessKey(request.revoke_access_key());
     case Request::kSetLock:

@@ -108,11 +108,12 @@ class Mutation {
 
   // team_mutations.cc
   absl::Status CreateTeam(const proto::CreateTeam& request);
+  absl::Status RemoveTeam(const proto::RemoveTeam& request);
   absl::Status SetQuota(const proto::SetQuota& request);
   absl::Status SetGrant(const proto::SetGrant& request);
-  absl::Status CreateAccessKey(const proto::CreateAccessKey& request);
+  absl::Status CreateAccessKey(const std::string& team, bool is_read_only);
   absl::Status RevokeAccessKey(const proto::RevokeAccessKey& request);
-  void IssueAccessKey(TeamId team_id);
+  void IssueAccessKey(TeamId team_id, bool is_read_only);
 
   Tables& tables_;
   FileTree tree_;

@@ -145,6 +145,15 @@ class Query {
     return absl::OkStatus();
   }
 
+  absl::Status GetCapacity(const proto::GetCapacity& request) {
+    if (!request.has_file()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+    *response_.mutable_quota() =
+        tables_.teams.GetQuotaBalance(file.slot == kRootSlot ? caller_ : file.team_id);
+    return absl::OkStatus();
+  }
+
  private:
   std::string GetTargetPath(const Detachment& staging) const {
     if (!staging.path.empty()) return staging.path;
@@ -238,7 +247,7 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::Query
     case Request::kGetAccessKey:
       return CheckAdministrator(caller, "reading a secret key");
     case Request::kGetCapacity:
-      return absl::OkStatus();
+      return query.GetCapacity(request.get_capacity());
     case Request::OPERATION_NOT_SET:
       break;
   }

@@ -16,6 +16,9 @@ namespace rackfs::metadata {
 // The results of one client's mutations, which make retries exactly-once.
 struct Session {
   TeamId team_id = kAdministratorTeamId;
+  // Read-only keys share no session with the other keys of the team, whose results can hold new
+  // keys and write tokens.
+  bool is_read_only = false;
   uint64_t first_pending_sequence = 0;
   // Serialized MutationResponse messages by sequence.
   absl::btree_map<uint64_t, std::string> results;

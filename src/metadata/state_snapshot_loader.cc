@@ -111,6 +111,7 @@ class Loader : public SnapshotLoader {
       return MakeSnapshotError("a session has an unknown team or an invalid id");
     }
     Session& session = tables_->sessions.AddSession(stored.session_id(), stored.team_id());
+    session.is_read_only = stored.is_read_only();
     session.first_pending_sequence = stored.first_pending_sequence();
     for (const proto::StoredSession::Result& result : stored.results()) {
       if (session.results.contains(result.sequence())) {

@@ -28,6 +28,7 @@ void EncodeTeam(const Team& team, proto::StoredTeam& stored) {
 void EncodeSession(SessionId session_id, const Session& session, proto::StoredSession& stored) {
   stored.set_session_id(session_id);
   stored.set_team_id(session.team_id);
+  stored.set_is_read_only(session.is_read_only);
   stored.set_first_pending_sequence(session.first_pending_sequence);
   for (const auto& [sequence, response] : session.results) {
     proto::StoredSession::Result& result = *stored.add_results();

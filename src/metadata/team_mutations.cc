@@ -40,7 +40,36 @@ absl::Status Mutation::CreateTeam(const proto::CreateTeam& request) {
 
   const TeamId team_id = tables_.teams.AddTeam({.name = request.name()});
   LinkInode(tree_.CreateDirectory(team_id), destination);
-  IssueAccessKey(team_id);
+  IssueAccessKey(team_id, /*is_read_only=*/false);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::RemoveTeam(const proto::RemoveTeam& request) {
+  RETURN_IF_ERROR(CheckAdministrator(caller_, "removing a team"));
+  ASSIGN_OR_RETURN(const TeamId team_id,
+                   tables_.teams.FindAdministeredTeam(caller_, request.name()));
+  if (team_id == kAdministratorTeamId) {
+    return absl::InvalidArgumentError("the administrator cannot be removed");
+  }
+  const std::string directory_path = "/" + request.name();
+  ASSIGN_OR_RETURN(const ResolvedPath directory,
+                   ResolvePresentPath(tables_, caller_, directory_path, proto::ACCESS_LEVEL_WRITE));
+  RETURN_IF_ERROR(CheckEmpty(directory));
+  if (tables_.teams[team_id].trashed_usage.GetEntryCount() > 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the trash of team %s is not empty; purge it first", request.name()));
+  }
+  const auto& uploads = tables_.inodes.GetIndexes().visible_staging;
+  if (const auto upload = uploads.lower_bound({team_id, 0});
+      upload != uploads.end() && upload->first == team_id) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("team %s has unfinished uploads; abort them first", request.name()));
+  }
+
+  tree_.ReleaseInode(directory.slot);
+  // Only a directory in the root may have a team.
+  tables_.inodes.GetMutable(directory.slot).GetDirectory().team_id = kAdministratorTeamId;
+  tables_.teams.RemoveTeam(team_id);
   return absl::OkStatus();
 }
 
@@ -72,14 +101,17 @@ absl::Status Mutation::SetGrant(const proto::SetGrant& request) {
   return absl::OkStatus();
 }
 
-absl::Status Mutation::CreateAccessKey(const proto::CreateAccessKey& request) {
-  ASSIGN_OR_RETURN(const TeamId team_id,
-                   tables_.teams.FindAdministeredTeam(caller_, request.team()));
-  if (tables_.teams[team_id].key_ids.size() >= kMaxTeamKeys) {
-    return absl::ResourceExhaustedError(absl::StrFormat(
-        "team %s has reached its limit of %d access keys", request.team(), kMaxTeamKeys));
+absl::Status Mutation::CreateAccessKey(const std::string& team, bool is_read_only) {
+  ASSIGN_OR_RETURN(const TeamId team_id, tables_.teams.FindAdministeredTeam(caller_, team));
+  if (is_read_only && team_id == kAdministratorTeamId) {
+    return absl::InvalidArgumentError(
+        "the administrator cannot have a read-only key; grant read access to a team instead");
   }
-  IssueAccessKey(team_id);
+  if (tables_.teams[team_id].key_ids.size() >= kMaxTeamKeys) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("team %s has reached its limit of %d access keys", team, kMaxTeamKeys));
+  }
+  IssueAccessKey(team_id, is_read_only);
   return absl::OkStatus();
 }
 
@@ -98,8 +130,8 @@ absl::Status Mutation::RevokeAccessKey(const proto::RevokeAccessKey& request) {
   return absl::OkStatus();
 }
 
-void Mutation::IssueAccessKey(TeamId team_id) {
-  const uint64_t key_id = tables_.IssueSequence();
+void Mutation::IssueAccessKey(TeamId team_id, bool is_read_only) {
+  const uint64_t key_id = tables_.IssueSequence() | (is_read_only ? kReadOnlyKeyFlag : 0);
   tables_.teams.GetMutable(team_id).key_ids.insert(key_id);
   response_.mutable_access_key()->set_team_id(team_id);
   response_.mutable_access_key()->set_key_id(key_id);

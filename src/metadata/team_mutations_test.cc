@@ -182,5 +182,119 @@ TEST_F(OverheadTest, LimitsOverwrittenBytes) {
   EXPECT_OK(AllocateTwoChunks());
 }
 
+TEST_F(TeamTest, CapacityHasTheQuotaOfTheOwnerAndCountsTheTrash) {
+  MutateAs("admin", "set_quota {team: 'a' max_bytes: 100 max_files: 5}");
+  MutateAs("admin", "set_quota {team: 'b' max_bytes: 50}");
+  const std::string query = "get_capacity {file {path: '/a/f'}}";
+  EXPECT_THAT(Query(query), HasCode(StatusCode::kPermissionDenied));
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}");
+  EXPECT_EQ(Query(query).value().quota().available_bytes(), 90U);
+  EXPECT_EQ(Query(query).value().quota().available_files(), 4U);
+  EXPECT_EQ(Query("get_capacity {file {path: '/'}}").value().quota().max_bytes(), 50U);
+
+  for (const uint64_t size : {80, 80, 10}) ASSERT_OK(PutFile("/a/f", size));
+
+  EXPECT_EQ(Query(query).value().quota().available_bytes(), 20U);
+  EXPECT_THAT(PutFile("/a/g", 21), HasReason(ErrorReason::kQuotaExceeded));
+  EXPECT_OK(PutFile("/a/g", 20));
+}
+
+TEST_F(TeamTest, Level1HasNoTeamRemovalOrReadOnlyKeys) {
+  SelectClient("admin");
+  EXPECT_THAT(Mutate("remove_team {name: 'b'}"), HasCode(StatusCode::kUnimplemented));
+  EXPECT_THAT(Mutate("create_read_only_key {team: 'b'}"), HasCode(StatusCode::kUnimplemented));
+}
+
+class Level2TeamTest : public TeamTest {
+ protected:
+  Level2TeamTest() { ApplyText("cluster {raise_feature_level {feature_level: 2}}"); }
+
+  void SelectReadOnlyClientOfTeamA() {
+    SelectClient("a");
+    const proto::AccessKey key = Mutate("create_read_only_key {team: 'a'}").value().access_key();
+    AddClient("reader", {.team_id = key.team_id(), .key_id = key.key_id()});
+  }
+};
+
+TEST_F(Level2TeamTest, RemovalIsRefusedWhileTheTeamHasFilesTrashOrUploads) {
+  const std::string removal = "remove_team {name: 'a'}";
+  EXPECT_THAT(Mutate("remove_team {name: 'b'}"), HasCode(StatusCode::kPermissionDenied));
+  SelectClient("admin");
+  EXPECT_THAT(Mutate("remove_team {name: 'admin'}"), HasCode(StatusCode::kInvalidArgument));
+  EXPECT_THAT(Mutate(removal), HasReason(ErrorReason::kDirectoryNotEmpty));
+  ASSERT_OK(Mutate("remove {path: '/a/f'}"));
+  EXPECT_THAT(Mutate(removal), HasCode(StatusCode::kFailedPrecondition));
+  ASSERT_OK(Mutate("purge_trash {path: '/a'}"));
+  const FileId upload_id = StageFile("/a/g", 1, "key");
+  EXPECT_THAT(Mutate(removal), HasCode(StatusCode::kFailedPrecondition));
+  ASSERT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", upload_id)));
+
+  EXPECT_OK(Mutate(removal));
+  EXPECT_OK(Mutate("remove_team {name: 'b'}"));
+
+  EXPECT_THAT(ListNames("/"), IsEmpty());
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_EQ(Query("list_teams {}").value().teams_size(), 1);
+  EXPECT_THAT(Mutate("create_access_key {team: ''}"), HasCode(StatusCode::kNotFound));
+}
+
+TEST_F(Level2TeamTest, NewTeamInheritsNoKeyOrGrantOfARemovedOne) {
+  MutateAs("a", "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}");
+  MutateAs("b", "set_grant {team: 'b' grantee: 'a' level: ACCESS_LEVEL_READ}");
+  ASSERT_OK(PutFile("/a/g", 7));
+
+  MutateAs("admin", "remove_team {name: 'b'}");
+  FinishMaintenance();
+
+  EXPECT_THAT(Mutate("remove {path: '/a/g'}"), HasCode(StatusCode::kUnauthenticated));
+  AddTeam("b");
+  SelectClient("b");
+  EXPECT_THAT(ListNames("/"), ElementsAre("b"));
+  SelectClient("a");
+  EXPECT_THAT(ListNames("/"), ElementsAre("a"));
+  EXPECT_EQ(Query("list_teams {}").value().teams(0).grants_size(), 0);
+  EXPECT_EQ(GetFileInfo("/a/g").value().size(), 7U);
+  EXPECT_EQ(GetChunkCount(), 2U);
+}
+
+TEST_F(Level2TeamTest, PendingSnapshotOfTheDirectoryOutlivesItsTeam) {
+  SelectClient("admin");
+  PutFiles("/b/tree", 5000);
+  ASSERT_OK(Mutate("create_snapshot {source: '/b' destination: '/a/copy'}"));
+  ASSERT_OK(Mutate("remove {path: '/b/tree' recursive: true purge: true}"));
+
+  ASSERT_OK(Mutate("remove_team {name: 'b'}"));
+
+  ASSERT_THAT(GetFileInfo("/a/copy/tree/f04999"), HasReason(ErrorReason::kOverloaded));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  FinishMaintenance();
+  EXPECT_OK(GetFileInfo("/a/copy/tree/f04999"));
+  EXPECT_EQ(GetChunkCount(), 5001U);
+}
+
+TEST_F(Level2TeamTest, ReadOnlyKeyReadsAndHoldsSharedLocksOnly) {
+  SelectReadOnlyClientOfTeamA();
+  EXPECT_OK(LookUpFileId(file_id_));
+  EXPECT_OK(Mutate("set_lock {file {path: '/a/f'} lock {mode: MODE_SHARED}}"));
+  for (const char* request :
+       {"remove {path: '/a/f'}", "allocate_chunks {placements {disk_ids: [1, 2, 3]}}",
+        "set_lock {file {path: '/a/f'} lock {mode: MODE_EXCLUSIVE}}", "purge_trash {path: '/'}",
+        "create_staging_file {target {path: '/a/g'}}", "create_access_key {team: 'a'}",
+        "set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_WRITE}"}) {
+    EXPECT_THAT(Mutate(request), HasCode(StatusCode::kPermissionDenied)) << request;
+  }
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_OK(Mutate("close_session {}"));
+}
+
+TEST_F(Level2TeamTest, ReadOnlyKeyCannotUseTheSessionOfAWriter) {
+  SelectClient("a");
+  const SessionId session_id = GetClient().session_id;
+  SelectReadOnlyClientOfTeamA();
+
+  EXPECT_THAT(Mutate(StrFormat("session_id: %d close_session {}", session_id)),
+              HasReason(ErrorReason::kSessionExpired));
+}
+
 }  // namespace
 }  // namespace rackfs::metadata

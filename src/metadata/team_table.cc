@@ -1,6 +1,7 @@
 #include "metadata/team_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
@@ -33,6 +34,13 @@ absl::Status CheckQuantity(const Team& team, std::string_view unit, int64_t Usag
         team.name, used, unit, trashed, total_growth, 2 * limit));
   }
   return absl::OkStatus();
+}
+
+// Returns the largest growth that CheckQuantity() accepts for a nonzero `quota`.
+uint64_t GetAvailableQuantity(const Team& team, int64_t Usage::* quantity, uint64_t quota) {
+  const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
+  const int64_t active_limit = std::min(limit, 2 * limit - team.trashed_usage.*quantity);
+  return std::max<int64_t>(active_limit - team.GetActiveUsage().*quantity, 0);
 }
 
 }  // namespace
@@ -94,6 +102,16 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
                        trash_change);
 }
 
+proto::QuotaBalance TeamTable::GetQuotaBalance(TeamId team_id) const {
+  const Team& team = teams_[team_id];
+  proto::QuotaBalance balance;
+  balance.set_max_bytes(team.max_bytes);
+  balance.set_available_bytes(GetAvailableQuantity(team, &Usage::byte_count, team.max_bytes));
+  balance.set_max_files(team.max_files);
+  balance.set_available_files(GetAvailableQuantity(team, &Usage::file_count, team.max_files));
+  return balance;
+}
+
 absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
     TeamId team_id, const ChunkOverhead& overhead, const proto::AllocateChunks& request) const {
   const Team& team = teams_[team_id];
@@ -138,11 +156,20 @@ void TeamTable::SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel l
 
 TeamId TeamTable::AddTeam(Team team) {
   const auto team_id = static_cast<TeamId>(teams_.AddElement());
-  ids_by_name_.emplace(team.name, team_id);
+  if (!team.name.empty()) ids_by_name_.emplace(team.name, team_id);
   grantors_.try_emplace(team_id);
   for (const auto& [grantee_id, level] : team.grants) grantors_[grantee_id].insert(team_id);
   teams_.GetMutable(team_id) = std::move(team);
   return team_id;
+}
+
+void TeamTable::RemoveTeam(TeamId team_id) {
+  for (const TeamId grantor_id : std::exchange(grantors_.at(team_id), {})) {
+    teams_.GetMutable(grantor_id).grants.erase(team_id);
+  }
+  const Team team = std::exchange(teams_.GetMutable(team_id), {});
+  for (const auto& [grantee_id, level] : team.grants) grantors_.at(grantee_id).erase(team_id);
+  ids_by_name_.erase(team.name);
 }
 
 void TeamTable::AddUsage(TeamId team_id, InodeState state, const Usage& change) {

@@ -24,6 +24,7 @@ struct Team {
   // What the quota limits.
   Usage GetActiveUsage() const { return linked_usage + staged_usage; }
 
+  // Empty for a removed team.
   std::string name;
   // Zero means unlimited.
   uint64_t max_bytes = 0;
@@ -66,6 +67,9 @@ class TeamTable {
   absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
                           const Usage& trash_change = {}) const;
 
+  // Returns the quota and the largest growth that it allows.
+  proto::QuotaBalance GetQuotaBalance(TeamId team_id) const;
+
   // Returns how many more chunks the team may open, or ResourceExhausted if none. The capacity of
   // its open chunks and its unreferenced bytes may reach twice the quota plus the allowance.
   absl::StatusOr<int64_t> CountAllocatableChunks(TeamId team_id, const ChunkOverhead& overhead,
@@ -79,8 +83,11 @@ class TeamTable {
   void VisitReadableTeams(TeamId caller, absl::FunctionRef<void(const Team&)> visitor) const;
   void SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level);
 
-  // `team.name` must be new.
+  // `team.name` must be new or empty.
   TeamId AddTeam(Team team);
+
+  // The team must have no usage. Its id stays valid, because chunks and sessions may refer to it.
+  void RemoveTeam(TeamId team_id);
 
   // Charges `change` to inodes in `state`. Released and detached inodes are not charged.
   void AddUsage(TeamId team_id, InodeState state, const Usage& change);

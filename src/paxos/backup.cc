@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "common/constants.h"
 #include "common/status.h"
 #include "paxos/log_store.h"
 #include "paxos/snapshot_io.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kMaxHeaderBytes = 64 * kKiB;
 
 // Asks `address` for a read index, unless `read_index` is known, and downloads a snapshot from it.
 Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_client,
@@ -32,6 +34,21 @@ Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_cl
                              .bytes_per_second = options.settings.snapshot_transfer_rate,
                              .timeout = kCallTimeout});
   co_return co_await download.Run(nullptr, output, std::move(path));
+}
+
+// Returns the log index of the backup `path`, or zero if the file does not exist.
+Task<absl::StatusOr<LogIndex>> ReadBackupIndex(Disk& disk, std::string path,
+                                               std::string cluster_id) {
+  const auto file = co_await disk.OpenFile(path, {});
+  if (absl::IsNotFound(file.status())) co_return 0;
+  CO_RETURN_IF_ERROR(file.status());
+  CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await (*file)->Read(0, kMaxHeaderBytes));
+  SnapshotParser parser(nullptr);
+  // A backup with damage after its header is replaced too.
+  parser.AddBytes(prefix.GetView()).IgnoreError();
+  if (parser.GetInfo().cluster_id == cluster_id) co_return parser.GetInfo().last.index;
+  co_return absl::AlreadyExistsError(absl::StrFormat(
+      "%s exists and is not a backup of cluster %s; choose another name", path, cluster_id));
 }
 
 Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::string path) {
@@ -80,6 +97,8 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
                                               TimePoint deadline) {
   const std::vector<Member>& members = options.initial_members;
   CO_RETURN_IF_ERROR(paxos::ValidateMembers(members));
+  CO_ASSIGN_OR_RETURN(const LogIndex previous_index,
+                      co_await paxos::ReadBackupIndex(output, path, options.cluster_id));
   const std::string temporary_path = path + ".tmp";
   LogIndex read_index = 0;
   std::optional<Address> leader_hint;
@@ -88,6 +107,14 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
         co_await paxos::TryExport(runtime, rpc_client, options,
                                   leader_hint.value_or(members[attempt % members.size()].address),
                                   read_index, output, temporary_path);
+    // Masters that were emptied or rolled back must not replace the backup that can restore them.
+    if (info.ok() && info->last.index < previous_index) {
+      (co_await output.RemoveFile(temporary_path)).IgnoreError();
+      co_return absl::FailedPreconditionError(
+          absl::StrFormat("%s is newer than the state of the masters; restore it or move it away: "
+                          "backup_log_index=%d master_log_index=%d",
+                          path, previous_index, info->last.index));
+    }
     if (info.ok()) {
       CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
       co_return BackupInfo{info->last.index, info->file_bytes};

@@ -21,6 +21,7 @@ struct BackupInfo {
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
 // every command acknowledged before the call. `rpc_client` must hold the cluster key. Retries until
 // `deadline`, but completes a transfer that is making progress. Ignores `options.name`.
+// Replaces only an earlier backup of the same cluster. Calls with one `path` must not overlap.
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
                                               TimePoint deadline);

@@ -71,6 +71,22 @@ TEST_F(BackupTest, RestoresExportedStateInNewEpoch) {
   EXPECT_GT(GetLeadership().ballot, old_leadership.ballot);
 }
 
+TEST_F(BackupTest, ReplacesAnEarlierBackupButNotALaterOne) {
+  StartGroup(5);
+  ASSERT_OK(Export());
+  group_.CommitCommands(20);
+  ASSERT_OK(Export());
+  WipeAllDisks();
+  StartGroup(1);
+
+  EXPECT_EQ(Export().status().code(), absl::StatusCode::kFailedPrecondition);
+
+  WipeAllDisks();
+  ASSERT_OK(RestoreBackup(masters_[0]));
+  StartGroup(1);
+  EXPECT_EQ(GetLeaderCommandCount(), 26U);
+}
+
 TEST_F(BackupTest, EmptyMastersDoNotLeadWithoutTheRestoredState) {
   group_.SetSnapshotPaddingBytes(8 * kMiB);
   settings_.snapshot_transfer_rate = 4 * kMiB;

@@ -53,6 +53,9 @@ class SnapshotParser {
   absl::Status AddBytes(std::string_view bytes);
   absl::StatusOr<SnapshotInfo> Finish();
 
+  // `cluster_id` is empty until a valid header has been added.
+  const SnapshotInfo& GetInfo() const { return info_; }
+
  private:
   enum class Section { kHeader, kRecords, kEnd };
 

@@ -25,7 +25,7 @@ HEALTHY_LEADER = {
     "rackfs_cluster_frozen": 0, "rackfs_cluster_masters": 5, "rackfs_cluster_voting_masters": 5,
     "rackfs_cluster_assured_racks": 3, FAILED_DISK: "_", DEAD_SERVER: "_", NONVOTING_MASTER: "_",
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
-    "rackfs_cluster_capacity_bytes": 100,
+    "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
 }
 # Its cluster metrics are zero or stale.
 FOLLOWER = {**HEALTHY_LEADER, "rackfs_paxos_is_leader": 0, "rackfs_cluster_writable_racks": 0,
@@ -41,6 +41,8 @@ FAULTS = [
     ({"rackfs_cluster_assured_racks": 1}, ["RackfsChunksInOneRack"]),
     ({"rackfs_cluster_repair_held": 1}, ["RackfsRepairRestricted"]),
     ({"rackfs_cluster_scrub_age_seconds": 101}, ["RackfsScrubOverdue"]),
+    ({"rackfs_cluster_backup_age_seconds": 26 * 3600}, ["RackfsBackupOverdue"]),
+    ({"rackfs_cluster_backup_age_seconds": "+Inf " * 150 + "_"}, ["RackfsBackupOverdue"]),
     ({"rackfs_cluster_frozen": 1}, ["RackfsClusterFrozen"]),
     ({"rackfs_paxos_is_leader": 0}, ["RackfsNoLeader"]),
     ({"rackfs_cluster_voting_masters": 4, NONVOTING_MASTER: 1}, ["RackfsMasterUnavailable"]),

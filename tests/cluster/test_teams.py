@@ -1,8 +1,12 @@
 """Keys, private directories, grants and quotas."""
 
+import os
 import stat
 
+import pytest
+
 from local_cluster import MIB, CommandLine, generate_bytes
+from mounts import run_mount
 
 
 def test_secrets_are_in_private_files_and_not_in_logs(shared_cluster, add_team):
@@ -93,3 +97,59 @@ def test_full_quota_refuses_writes_and_damages_nothing(shared_cluster, add_team)
     client.run_command("rm", path)
     [team] = client.get_report("team", "list", name)
     assert (team["used_bytes"], team["trash_bytes"], team["trash_files"]) == (1, 2 * MIB, 1)
+
+
+def test_mount_reports_the_quota_as_its_capacity(shared_cluster, add_team, tmp_path):
+    name, client = add_team()
+    shared_cluster.run_command("team", "quota", name, "--bytes=8MiB", "--files=5")
+    client.write_file(f"/{name}/file", generate_bytes(2 * MIB))
+
+    with (run_mount(client, tmp_path / "team") as team_mount,
+          run_mount(shared_cluster, tmp_path / "root") as root_mount):
+        for usage in os.statvfs(team_mount), os.statvfs(root_mount / name):
+            assert usage.f_blocks * usage.f_frsize == 8 * MIB
+            assert usage.f_bavail * usage.f_frsize == 6 * MIB
+            assert (usage.f_files, usage.f_ffree) == (5, 4)
+        assert os.statvfs(root_mount).f_blocks > usage.f_blocks
+
+
+def test_read_only_key_changes_nothing_through_any_interface(add_team, gateway, expect_error,
+                                                             tmp_path):
+    name, owner = add_team()
+    path = f"/{name}/file"
+    owner.write_file(path, b"content")
+    reader = CommandLine(tmp_path / "reader.toml")
+    owner.run_command("team", "key", "create", name, "--read-only",
+                      "--client-config", reader.config_file)
+
+    assert reader.read_file(path) == b"content"
+    assert "read-only" in reader.get_error("append", "-", path, stdin=b"!")
+    s3 = gateway.create_client(reader)
+    assert s3.get_object(Bucket=name, Key="file")["Body"].read() == b"content"
+    with expect_error("AccessDenied"):
+        s3.put_object(Bucket=name, Key="file", Body=b"!")
+    with expect_error("AccessDenied"):
+        s3.delete_object(Bucket=name, Key="file")
+    with run_mount(reader, tmp_path / "mount", "--path", f"/{name}") as mount:
+        assert (mount / "file").read_bytes() == b"content"
+        with pytest.raises(PermissionError):
+            (mount / "file").write_bytes(b"!")
+    assert owner.read_file(path) == b"content"
+
+    [key_id] = owner.get_report("team", "list")[0]["read_only_key_ids"]
+    owner.run_command("team", "key", "revoke", name, "--id", key_id)
+    assert "revoked" in reader.get_error("cat", path)
+
+
+def test_removed_team_loses_its_key_and_frees_its_name(shared_cluster, add_team, tmp_path):
+    name, client = add_team()
+    client.write_file(f"/{name}/file", b"content")
+    assert "not empty" in shared_cluster.get_error("team", "remove", name)
+    client.run_command("rm", "--purge", f"/{name}/file")
+
+    shared_cluster.run_command("team", "remove", name)
+
+    assert name not in shared_cluster.list_names("/")
+    shared_cluster.run_command("team", "add", name, "--client-config", tmp_path / "new.toml")
+    CommandLine(tmp_path / "new.toml").write_file(f"/{name}/file", b"new")
+    assert "revoked" in client.get_error("cat", f"/{name}/file")

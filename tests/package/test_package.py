@@ -87,6 +87,19 @@ def test_outside_project_links_library(prefix, start_cluster, tmp_path, compiler
     assert cluster.read_file("/project/file") == CONTENT
 
 
+def test_program_links_library_with_pkg_config(prefix, start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(prefix / "bin/rackfs")
+    (tmp_path / "input").write_bytes(CONTENT)
+    monkeypatch.setenv("PKG_CONFIG_PATH", str(prefix / "lib/pkgconfig"))
+    flags = run_program("pkg-config", "--cflags", "--libs", "rackfs").split()
+    run_program("g++", "-std=c++20", prefix / "share/doc/rackfs/examples/store_file.cc", *flags,
+                f"-Wl,-rpath,{prefix}/lib", "-o", "store_file")
+
+    run_program("./store_file", cluster.config_file, "input", "/project/file")
+
+    assert cluster.read_file("/project/file") == CONTENT
+
+
 def test_package_depends_on_every_linked_library(package_file, prefix):
     dependencies = run_program("dpkg-deb", "--field", package_file, "Depends")
     headers = run_program("objdump", "-p", prefix / "bin/rackfs", prefix / "lib/librackfs.so")

@@ -1,5 +1,8 @@
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <filesystem>
 
 #include <nlohmann/json.hpp>
@@ -8,6 +11,7 @@
 #include "cli/node/data_directories.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
+#include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
 #include "paxos/backup.h"
@@ -18,6 +22,15 @@ namespace rackfs {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Excludes other backups to `path` until the result is closed.
+absl::StatusOr<FileDescriptor> LockBackupPath(const std::string& path) {
+  const std::string lock_path = path + ".lock";
+  ASSIGN_OR_RETURN(FileDescriptor lock, OpenLocalFile(lock_path, O_RDWR | O_CREAT | O_NOFOLLOW));
+  if (flock(lock.GetValue(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return MakeLocalError("cannot lock", lock_path);
+  return absl::FailedPreconditionError("another backup to " + path + " is running");
+}
 
 // Runs the procedures of paxos/backup.h for one master.
 class MasterStateTool {
@@ -30,12 +43,10 @@ class MasterStateTool {
   ~MasterStateTool() { runtime_.Shutdown(); }
 
   absl::Status CreateBackup(const fs::path& path, Duration timeout) {
-    if (fs::exists(path)) {
-      return absl::AlreadyExistsError(path.string() + " already exists; choose another name");
-    }
     // The backup holds the names of every team's files.
     umask(S_IRWXG | S_IRWXO);
     ASSIGN_OR_RETURN(const auto output, OpenParentDirectory(path));
+    ASSIGN_OR_RETURN(const FileDescriptor lock, LockBackupPath(path));
     proto::AdministrationRequest request;
     request.mutable_start_backup();
     RETURN_IF_ERROR(runtime_.RunUntilComplete(SendToLeader(request, timeout)));
@@ -129,7 +140,7 @@ void AddMasterStateCommands(Command& root) {
   Command& group = root.AddCommand("master-state", "Back up or restore the state of the masters");
 
   Command& backup = group.AddCommand("backup", "Write the state of the running masters to a file");
-  const auto& output_path = backup.AddArgument("FILE", "New backup file");
+  const auto& output_path = backup.AddArgument("FILE", "New file, or an earlier backup to replace");
   const auto& timeout = backup.AddTimeoutOption();
   SetToolAction(backup, [&](auto& tool) { return tool.CreateBackup(output_path, timeout); });
 

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <functional>
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
@@ -11,6 +12,7 @@
 #include "cli/exit_status.h"
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
+#include "common/identifiers.h"
 #include "common/status.h"
 #include "common/units.h"
 
@@ -22,7 +24,8 @@ namespace fs = std::filesystem;
 const std::map<std::string, AccessLevel> kAccessLevels = {
     {"none", AccessLevel::kNone}, {"read", AccessLevel::kRead}, {"write", AccessLevel::kWrite}};
 
-using KeyCreator = Future<absl::StatusOr<AccessKey>> (Client::*)(std::string team);
+using KeyCreator =
+    std::function<Future<absl::StatusOr<AccessKey>>(Client&, const std::string& team)>;
 
 // Runs before the key is created, so that a mistyped path does not lose the secret.
 absl::Status ValidateKeyDestination(const std::string& path) {
@@ -36,7 +39,7 @@ absl::Status ValidateKeyDestination(const std::string& path) {
 }
 
 // Makes `command` call `create_key` and write a client configuration with the new key.
-void SetKeyCreationAction(Command& command, KeyCreator create_key) {
+void SetKeyCreationAction(Command& command, const KeyCreator& create_key) {
   const auto& team = command.AddArgument("NAME", "Team");
   const auto& path = command.AddOption(
       "--client-config", "FILE", "New file for the key (mode 0600), or - for standard output");
@@ -44,7 +47,7 @@ void SetKeyCreationAction(Command& command, KeyCreator create_key) {
   SetClientConfigAction(command, [&, create_key](ClientConfig config) -> absl::Status {
     if (*path != "-") RETURN_IF_ERROR(ValidateKeyDestination(*path));
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
-    ASSIGN_OR_RETURN(const AccessKey key, std::invoke(create_key, *client, team).Get());
+    ASSIGN_OR_RETURN(const AccessKey key, create_key(*client, team).Get());
     config.access_key = key.access_key;
     config.secret_key = key.secret_key;
     const std::string text = FormatClientConfig(config);
@@ -78,9 +81,14 @@ void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
                           {"trash_files", team.trash_files},
                           {"unreferenced_bytes", team.unreferenced_bytes},
                           {"key_ids", team.key_ids},
+                          {"read_only_key_ids", team.read_only_key_ids},
                           {"grants", FormatGrants(team)}});
   }
   printer.FinishArray();
+}
+
+void AppendKeyId(std::string* output, uint64_t key_id) {
+  absl::StrAppend(output, key_id, IsReadOnlyKey(key_id) ? ":read" : "");
 }
 
 void PrintTeams(const std::vector<TeamInfo>& teams) {
@@ -91,10 +99,17 @@ void PrintTeams(const std::vector<TeamInfo>& teams) {
         {team.name, FormatSize(team.used_bytes),
          team.max_bytes == 0 ? "-" : FormatSize(team.max_bytes), absl::StrCat(team.used_files),
          team.max_files == 0 ? "-" : absl::StrCat(team.max_files), FormatSize(team.trash_bytes),
-         absl::StrCat(team.trash_files), absl::StrJoin(team.key_ids, ","),
+         absl::StrCat(team.trash_files), absl::StrJoin(team.key_ids, ",", AppendKeyId),
          absl::StrJoin(FormatGrants(team), ",", absl::PairFormatter(":"))});
   }
   PrintTable(rows);
+}
+
+void AddRemoveCommand(Command& parent) {
+  Command& command =
+      parent.AddCommand("remove", "Remove a team that has no files, trash or uploads");
+  const auto& team = command.AddArgument("NAME", "Team");
+  SetClientAction(command, [&](Client& client) { return client.RemoveTeam(team).Get(); });
 }
 
 void AddListCommand(Command& parent) {
@@ -138,8 +153,11 @@ void AddGrantCommand(Command& parent) {
 
 void AddKeyCommands(Command& parent) {
   Command& key = parent.AddCommand("key", "Create or revoke access keys");
-  SetKeyCreationAction(key.AddCommand("create", "Create another key of a team, or of \"admin\""),
-                       &Client::CreateAccessKey);
+  Command& create = key.AddCommand("create", "Create another key of a team, or of \"admin\"");
+  const auto& is_read_only = create.AddFlag("--read-only", "The key cannot change anything");
+  SetKeyCreationAction(create, [&](Client& client, const std::string& team) {
+    return is_read_only ? client.CreateReadOnlyKey(team) : client.CreateAccessKey(team);
+  });
 
   Command& command = key.AddCommand("revoke", "Revoke a key");
   const auto& team = command.AddArgument("NAME", "Team");
@@ -156,6 +174,7 @@ void AddTeamCommands(Command& root) {
   SetKeyCreationAction(
       team.AddCommand("add", "Create a team, its directory /NAME and its first key"),
       &Client::CreateTeam);
+  AddRemoveCommand(team);
   AddListCommand(team);
   AddQuotaCommand(team);
   AddGrantCommand(team);

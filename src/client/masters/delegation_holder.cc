@@ -7,6 +7,7 @@
 #include "common/error_proto.h"
 #include "common/mutex.h"
 #include "protocol/delegation_limits.h"
+#include "rackfs/fork_detector.h"
 
 namespace rackfs {
 namespace {
@@ -52,6 +53,8 @@ class DelegationHolder::Delegation : public ReadDelegation {
         id_(id) {}
 
   std::optional<ContentState> GetCurrentState() const override {
+    // Recalls reach only the parent process.
+    if (fork_detector.IsInherited()) return std::nullopt;
     const MutexLock lock(mutex_);
     if (!lease_.has_read_right || lease_.has_own_change ||
         holder_.get_time_() >= lease_.expiry_time) {
@@ -89,6 +92,8 @@ class DelegationHolder::Delegation : public ReadDelegation {
     update(lease_);
   }
 
+  const ForkDetector fork_detector;
+
   // These belong to the runtime.
   const FileId file_id;
   const std::function<void()> on_recall;
@@ -125,6 +130,7 @@ Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> DelegationHolder::AcquireD
   }
   co_return std::shared_ptr<ReadDelegation>(
       delegation.get(), [this, id, delegation](ReadDelegation* /*unused*/) {
+        if (delegation->fork_detector.IsInherited()) return;
         context_.runtime.Post([this, id] { ReleaseDelegation(id); });
       });
 }

@@ -1,6 +1,7 @@
 #include "master/control/status_report.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -130,6 +131,13 @@ uint64_t ComputeAvailableFileBytes(const LeaderContext& context) {
   return ComputeFileCapacity(std::move(rack_bytes));
 }
 
+void FillBackupAge(const LeaderContext& context, proto::ClusterStatus& status) {
+  const int64_t backup_unix_ms = context.GetState().GetBackupHolds().GetLastBackupUnixMs();
+  if (backup_unix_ms == 0) return;
+  status.set_backup_age_seconds(
+      std::max<int64_t>(context.liveness.GetClusterTimeMs() - backup_unix_ms, 0) / 1000);
+}
+
 void PublishFaultMetrics(const proto::ClusterStatus& status) {
   std::set<prometheus::Labels> label_sets;
   for (const proto::ClusterStatus::Fault& fault : status.faults()) {
@@ -186,6 +194,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
   status.set_observation_age_ms(ToMilliseconds(context.liveness.GetObservationAge(
       [&](ServerIndex index) { return monitor.IsLive(index); })));
   ListFaults(context, monitor, status);
+  FillBackupAge(context, status);
 }
 
 void PublishStatusMetrics(const proto::ClusterStatus& status) {
@@ -226,6 +235,9 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   set_gauge("available_bytes", "Free raw space of the live chunkservers", status.available_bytes());
   set_gauge("available_file_bytes", "Size of the files that fit on the writable disks",
             status.available_file_bytes());
+  GetGauge("rackfs_cluster_backup_age_seconds", "Age of the last backup of the masters, or +Inf")
+      .Set(status.has_backup_age_seconds() ? static_cast<double>(status.backup_age_seconds())
+                                           : std::numeric_limits<double>::infinity());
   PublishFaultMetrics(status);
 }
 

@@ -2,7 +2,9 @@
 
 namespace rackfs {
 
-void BackupHolds::StartBackup(LogIndex log_index, int64_t time_unix_ms) {
+void BackupHolds::StartBackup(LogIndex log_index, int64_t time_unix_ms,
+                              FeatureLevel feature_level) {
+  if (feature_level >= kFeatureLevel2) progress_.set_previous_start_unix_ms(GetLastBackupUnixMs());
   progress_.set_start_log_index(log_index);
   progress_.set_start_unix_ms(time_unix_ms);
 }
@@ -11,6 +13,11 @@ void BackupHolds::FinishBackup(LogIndex log_index) {
   // If another backup has started since `log_index`, the holds of both must stay.
   if (log_index < progress_.start_log_index()) return;
   progress_.set_finished_log_index(progress_.start_log_index());
+}
+
+int64_t BackupHolds::GetLastBackupUnixMs() const {
+  const bool is_finished = progress_.finished_log_index() == progress_.start_log_index();
+  return is_finished ? progress_.start_unix_ms() : progress_.previous_start_unix_ms();
 }
 
 void BackupHolds::HoldChunk(ChunkId chunk_id) {

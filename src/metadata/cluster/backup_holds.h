@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "common/feature_level.h"
 #include "common/identifiers.h"
 #include "proto/cluster_snapshot.pb.h"
 
@@ -22,10 +23,13 @@ class BackupHolds {
     int64_t backup_unix_ms = 0;
   };
 
-  void StartBackup(LogIndex log_index, int64_t time_unix_ms);
+  void StartBackup(LogIndex log_index, int64_t time_unix_ms, FeatureLevel feature_level);
 
   // Ends the holds of the backups before the one that contains the commands up to `log_index`.
   void FinishBackup(LogIndex log_index);
+
+  // Returns the start of the last finished backup, or zero. Level 1 forgets it at the next start.
+  int64_t GetLastBackupUnixMs() const;
 
   // Does nothing if no backup has ever been started.
   void HoldChunk(ChunkId chunk_id);

@@ -93,7 +93,7 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       background_policy_.MergeFrom(command.update_background_policy());
       return absl::OkStatus();
     case proto::ClusterCommand::kStartBackup:
-      backup_holds_.StartBackup(log_index_, latest_time_unix_ms_);
+      backup_holds_.StartBackup(log_index_, latest_time_unix_ms_, feature_level_);
       return absl::OkStatus();
     case proto::ClusterCommand::kFinishBackup:
       backup_holds_.FinishBackup(command.finish_backup().log_index());
