@@ -50,11 +50,14 @@ RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes
   return {.bytes_per_second = limit, .window_bytes = limit};
 }
 
+double GetBackgroundShare(const ChunkserverSettings& settings) {
+  return settings.enable_pacing ? kBackgroundBandwidthFraction * kUsableCapFraction : 0;
+}
+
 RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth) {
   if (!settings.enable_pacing) return {};
-  const auto cap = static_cast<uint64_t>(static_cast<double>(bandwidth) *
-                                         kBackgroundBandwidthFraction * kUsableCapFraction) +
-                   1;
+  const auto cap =
+      static_cast<uint64_t>(static_cast<double>(bandwidth) * GetBackgroundShare(settings)) + 1;
   return {.bytes_per_second = cap, .window_bytes = cap};
 }
 

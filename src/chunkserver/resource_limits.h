@@ -28,7 +28,10 @@ uint64_t ComputeStreamBufferBytes(uint64_t budget_bytes, uint64_t stream_count);
 // Returns the limit on wire bytes for `bytes_per_second` of payload that the leader has budgeted.
 RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes_per_second);
 
-// Returns the limit for background traffic on a link or disk of capacity `bandwidth`.
+// Returns the fraction of a link or of a disk's time that repair may use, or zero for no limit.
+double GetBackgroundShare(const ChunkserverSettings& settings);
+
+// Returns the limit for background traffic on a link of capacity `bandwidth`.
 RateLimit GetBackgroundCap(const ChunkserverSettings& settings, uint64_t bandwidth);
 
 // Returns the payload rate of clients that fits beside repair in a share of a link of `bandwidth`.

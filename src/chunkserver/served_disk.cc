@@ -29,7 +29,7 @@ uint64_t ComputeClientBufferLimit(const ServerContext& server, const ServedDisk&
 DiskSchedulerOptions MakeSchedulerOptions(const ChunkserverSettings& settings, uint64_t bandwidth) {
   return {.bandwidth = bandwidth,
           .max_seek_time = settings.seek_time,
-          .repair_share = settings.enable_pacing ? kBackgroundBandwidthFraction : 0};
+          .repair_share = GetBackgroundShare(settings)};
 }
 
 }  // namespace
@@ -47,7 +47,6 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       stream_pacer(bandwidth),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
-      background_cap(server.runtime, GetBackgroundCap(server.options.settings, bandwidth)),
       fence_file(device, server.fence),
       monitor(device, fence_file, server.fence, path, server.options.settings,
               {.verify_identity = [this] { return VerifyIdentity(); },
@@ -115,9 +114,14 @@ uint32_t ServedDisk::ScheduleBurst(const ServerContext& server, TeamId team_id, 
   return static_cast<uint32_t>(pause / 1us);
 }
 
-Task<absl::StatusOr<RateLimiter::Permit>> ServedDisk::AdmitRepairIo(uint64_t bytes,
-                                                                    TimePoint deadline) {
-  return background_cap.Acquire(bytes, deadline);
+Task<absl::StatusOr<IoQueue::Slot>> ServedDisk::AdmitRepairIo(uint64_t bytes, TimePoint deadline) {
+  const IoRequest request{.priority = IoPriority::kRepair, .length = bytes};
+  if (device.GetRuntime().GetTime() < deadline) {
+    IoQueue::Slot slot = co_await device.GetQueue().AcquireSlot(request, deadline);
+    if (slot) co_return slot;
+  }
+  co_return absl::DeadlineExceededError(absl::StrFormat(
+      "deadline passed while repair waited for the disk: path=%s bytes=%d", path, bytes));
 }
 
 }  // namespace rackfs

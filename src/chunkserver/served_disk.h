@@ -43,8 +43,8 @@ struct ServedDisk {
   // Returns the pause for the writer of `chunk_id` in microseconds.
   uint32_t ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id);
 
-  // Waits until a repair may read or write `bytes` within the background cap of the disk.
-  Task<absl::StatusOr<RateLimiter::Permit>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
+  // Waits until a repair may read or write `bytes` within its share of the disk's time.
+  Task<absl::StatusOr<IoQueue::Slot>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
 
   // Changed only by RenewId().
   DiskId id;
@@ -59,7 +59,6 @@ struct ServedDisk {
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;
-  RateLimiter background_cap;
   FenceFile fence_file;
   DiskMonitor monitor;
   ReplicaStore store;
