@@ -111,6 +111,12 @@ Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, ui
   co_return Buffer::Concatenate(sectors);
 }
 
+Task<absl::Status> Device::SyncFile(File& file) {
+  const IoRequest request{.operation = IoOperation::kSync};
+  const IoQueue::Slot slot = co_await queue_.AcquireSlot(request);
+  co_return co_await Run(file.Sync());
+}
+
 Task<absl::Status> Device::SyncReplicaDirectory() {
   if (!next_directory_sync_) next_directory_sync_ = std::make_shared<std::optional<absl::Status>>();
   const std::shared_ptr<std::optional<absl::Status>> shared_result = next_directory_sync_;

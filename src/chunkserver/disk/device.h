@@ -85,6 +85,9 @@ class Device {
   Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
                                            IoContext context, BadSectorMap* bad_sectors = nullptr);
 
+  // Syncs `file`, which must outlive the call, at once. The waiting syncs of other files join it.
+  Task<absl::Status> SyncFile(File& file);
+
   // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
   Task<absl::Status> SyncReplicaDirectory();
 

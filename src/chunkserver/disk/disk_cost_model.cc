@@ -19,16 +19,26 @@ constexpr double kSeeksPerTransfer = 6;
 DiskCostModel::DiskCostModel(uint64_t bandwidth, Duration max_seek_time)
     : bandwidth_(static_cast<double>(bandwidth)),
       max_seek_time_(max_seek_time),
-      seek_time_(max_seek_time) {}
+      read_overhead_(max_seek_time),
+      sync_seek_time_(max_seek_time) {}
 
-void DiskCostModel::RecordLatency(uint64_t length, Duration latency) {
-  sample_count_ = std::min(sample_count_ + 1, kMaxSampleCount);
+void DiskCostModel::RecordRead(uint64_t length, Duration service_time) {
+  read_count_ = std::min(read_count_ + 1, kMaxSampleCount);
   const Duration transfer_time = GetTransferTime(length);
-  const Duration seek_time = std::clamp(latency - transfer_time, Duration::zero(), max_seek_time_);
-  seek_time_ += (seek_time - seek_time_) / sample_count_;
-  if (length == 0) return;
-  const double ratio = latency < transfer_time ? ToSeconds(latency) / ToSeconds(transfer_time) : 1;
-  duration_ratio_ += (ratio - duration_ratio_) / sample_count_;
+  // Of two reads that complete together, the first has the service time of both.
+  service_time = std::min(service_time, 2 * (max_seek_time_ + transfer_time));
+  read_overhead_ += (service_time - transfer_time - read_overhead_) / read_count_;
+  const double ratio = ToSeconds(service_time) / ToSeconds(GetSeekTime() + transfer_time + 1ns);
+  duration_ratio_ += (ratio - duration_ratio_) / read_count_;
+}
+
+void DiskCostModel::RecordSync(Duration latency) {
+  sync_count_ = std::min(sync_count_ + 1, kMaxSampleCount);
+  sync_seek_time_ += (std::min(latency, max_seek_time_) - sync_seek_time_) / sync_count_;
+}
+
+bool DiskCostModel::IsRotational() const {
+  return read_count_ > 0 && 2 * duration_ratio_ >= 1 && 2 * sync_seek_time_ >= max_seek_time_;
 }
 
 Duration DiskCostModel::GetTransferTime(uint64_t length) const {

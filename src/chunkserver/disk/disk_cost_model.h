@@ -1,14 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/clock.h"
 
 namespace rackfs {
 
-// Converts operations into disk time. The configured values describe the slowest expected disk. No
-// read or sync completes sooner than the disk serves it, so latencies reveal a faster one, while
-// queueing and stalls cannot raise a cost above the configured one.
+// Converts operations into disk time. The configured values describe the slowest expected disk.
+// Measurements reveal a faster one, but stalls cannot raise a cost above the configured one.
+// Writes are not measured, because the drive caches them.
 //
 // Thread ownership: not thread-safe.
 class DiskCostModel {
@@ -16,17 +17,26 @@ class DiskCostModel {
   // `bandwidth` is the sequential rate in bytes per second.
   DiskCostModel(uint64_t bandwidth, Duration max_seek_time);
 
-  // Call for each sync, with a `length` of zero, and for each discontiguous read. The latency of a
-  // write says nothing, because the drive caches it.
-  void RecordLatency(uint64_t length, Duration latency);
+  // Call for each discontiguous read. `service_time` excludes its wait in the device.
+  void RecordRead(uint64_t length, Duration service_time);
+  void RecordSync(Duration latency);
 
-  Duration GetSeekTime() const { return seek_time_; }
+  // What a discontiguous transfer takes beyond GetTransferTime().
+  Duration GetSeekTime() const {
+    return std::clamp(read_overhead_, Duration::zero(), sync_seek_time_);
+  }
+
+  // The seek time that syncs show. Unlike GetSeekTime(), it does not depend on the bandwidth.
+  Duration GetSyncSeekTime() const { return sync_seek_time_; }
+
+  // True if reads and syncs both show at least half of their configured cost.
+  bool IsRotational() const;
 
   // Always at the configured bandwidth.
   Duration GetTransferTime(uint64_t length) const;
 
   // The actual duration of operations as a fraction of their cost; at most 1.
-  double GetDurationRatio() const { return duration_ratio_; }
+  double GetDurationRatio() const { return std::min(duration_ratio_, 1.0); }
 
   // Returns the power of two, at most kWriteBurstBytes, whose transfer amortizes `seek_time`.
   uint64_t GetAmortizingBytes(Duration seek_time) const;
@@ -34,9 +44,12 @@ class DiskCostModel {
  private:
   const double bandwidth_;
   const Duration max_seek_time_;
-  Duration seek_time_;
+  // Negative if the disk exceeds the configured bandwidth.
+  Duration read_overhead_;
   double duration_ratio_ = 1;
-  int sample_count_ = 0;
+  int read_count_ = 0;
+  Duration sync_seek_time_;
+  int sync_count_ = 0;
 };
 
 }  // namespace rackfs

@@ -14,9 +14,9 @@ constexpr uint32_t kMinRunningCount = 2;
 // A sync writes the file system's journal and then its commit record.
 constexpr int kSeeksPerSync = 2;
 
-// Even without seeks, a transfer must amortize its system call. It takes at most 50 ms.
+// Even without seeks, a transfer must amortize its system call. It takes at most 8 ms.
 uint64_t GetMinTransferBytes(uint64_t bandwidth) {
-  return std::clamp(std::bit_floor(bandwidth / 20), kBlockBytes, kMiB);
+  return std::clamp(std::bit_floor(bandwidth / 128), kBlockBytes, kMiB);
 }
 
 bool IsClientTransfer(const IoRequest& request) {
@@ -47,7 +47,7 @@ void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
     pending_cost_ += entry.estimated_cost;
   } else if (request.operation == IoOperation::kSync) {
     const TimePoint deadline =
-        entry.is_small ? now : now + options_.sync_delay_factor * model_.GetSeekTime();
+        entry.is_small ? now : now + options_.sync_delay_factor * model_.GetSyncSeekTime();
     sync_deadline_ = syncs_.empty() ? deadline : std::min(sync_deadline_, deadline);
     syncs_.push_back(entry);
   } else {
@@ -88,13 +88,17 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
   --load.count;
   load.cost -= grant.cost;
   pending_cost_ -= grant.cost;
+  const Duration service_time =
+      now - std::max(grant.start_time, std::exchange(last_completion_time_, now));
   // A repair slot does not say whether it was used for a read or a write.
   if (request.priority == IoPriority::kRepair) return;
   if (request.operation == IoOperation::kWrite) {
     --running_write_count_;
+    cache_drain_time_ = std::max(cache_drain_time_, grant.start_time) + grant.cost;
+  } else if (request.operation == IoOperation::kSync) {
+    model_.RecordSync(now - grant.start_time);
   } else if (grant.needs_seek) {
-    model_.RecordLatency(request.operation == IoOperation::kSync ? 0 : request.length,
-                         now - grant.start_time);
+    model_.RecordRead(request.length, service_time);
   }
 }
 
@@ -112,9 +116,15 @@ TimePoint DiskScheduler::GetSyncStartTime() const {
   if (!bulk_lane_.flows.empty() || !HasCapacity(bulk_lane_.load) || sync_load_.count > 0) {
     return sync_deadline_;
   }
+  // A sync waits for the head anyway, so holding it back while the head is busy wastes no time.
+  if (model_.IsRotational()) {
+    return IsIdle() && scrub_load_.count == 0
+               ? std::min(sync_deadline_, cache_drain_time_ - model_.GetSeekTime())
+               : sync_deadline_;
+  }
   if (running_write_count_ == 0) return TimePoint::min();
   // A running write is worth waiting for as long as its own sync would take.
-  return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSeekTime());
+  return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSyncSeekTime());
 }
 
 TimePoint DiskScheduler::GetScrubStartTime() const {
@@ -172,14 +182,15 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
     }
     ChargeTeam(entry, grant.cost);
   } else if (request.operation == IoOperation::kSync) {
-    sync_deadline_ = now;
+    sync_deadline_ = cache_drain_time_ = now;
     // The group shares one journal commit, which its last member pays for.
     grant.needs_seek = &entry == &syncs_.back();
-    grant.cost = grant.needs_seek ? kSeeksPerSync * model_.GetSeekTime() : Duration::zero();
+    grant.cost = grant.needs_seek ? kSeeksPerSync * model_.GetSyncSeekTime() : Duration::zero();
   } else if (request.priority == IoPriority::kScrub) {
     last_scrub_time_ = now;
   } else if (options_.repair_share > 0) {
-    next_repair_time_ = std::max(next_repair_time_, now - options_.repair_burst_duration) +
+    // A request that is late by less than its own cost loses none of the share.
+    next_repair_time_ = std::max(next_repair_time_, now - grant.cost) +
                         std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
   }
   RemoveEntry(entry);

@@ -40,8 +40,6 @@ struct DiskSchedulerOptions {
 
   // The fraction of the disk's time that repair gets. Zero removes the limit.
   double repair_share = 0;
-  // Repair may make up for this much time in which it had no request waiting.
-  Duration repair_burst_duration = 50ms;
   // A scrub read waits for an idle disk for at most this multiple of its cost.
   int scrub_delay_factor = 4;
   // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
@@ -155,6 +153,7 @@ class DiskScheduler {
   const uint64_t transfer_bytes_;
   uint32_t waiting_count_ = 0;
   Duration pending_cost_{};
+  TimePoint last_completion_time_;
 
   Lane small_lane_;
   Lane bulk_lane_;
@@ -170,6 +169,8 @@ class DiskScheduler {
   TimePoint sync_deadline_ = kNoDeadline;
   uint32_t running_write_count_ = 0;
   TimePoint last_write_time_;
+  // When the drive will have stored the cached writes that no sync has covered.
+  TimePoint cache_drain_time_;
 
   EntryList repairs_;
   Load repair_load_;

@@ -120,6 +120,30 @@ TEST_F(DiskSchedulerTest, RepairGetsItsShareOfAnIdleDiskAndOfASaturatedOne) {
   EXPECT_NEAR(GetShare(IoPriority::kRepair), 0.25, 0.003);
 }
 
+TEST_F(DiskSchedulerTest, RepairExceedsItsShareOfASecondByLessThanOneTransfer) {
+  const IoRequest request{.priority = IoPriority::kRepair, .length = 8 * kMiB};
+  for (int burst = 0; burst < 3; ++burst) {
+    AddRequests(request, 10);
+    RunFor(5s);
+  }
+  ASSERT_EQ(grants_.size(), 30);
+  for (auto first = grants_.begin(); first != grants_.end(); ++first) {
+    Duration busy_time{};
+    for (auto grant = first; grant != grants_.end(); ++grant) {
+      busy_time += std::clamp(first->start_time + 1s - grant->start_time, Duration::zero(),
+                              GetServiceTime(request));
+    }
+    EXPECT_LT(busy_time, 250ms + GetServiceTime(request));
+  }
+}
+
+TEST_F(DiskSchedulerTest, DoesNotMistakeQueueingForSeeks) {
+  seek_time_ = 0s;
+  AddRequests({.length = kMiB}, 1000);
+  RunFor(1s);
+  EXPECT_EQ(scheduler_.GetCostModel().GetSeekTime(), 0s);
+}
+
 TEST_F(DiskSchedulerTest, ScrubUsesAllIdleTime) {
   AddRequests({.priority = IoPriority::kScrub, .length = 8 * kMiB}, 1000);
   RunFor(10s);
@@ -147,6 +171,21 @@ TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
   AddRequests({.operation = IoOperation::kSync, .length = kBlockBytes});
   RunFor(1ms);
   EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1128ms, 1128ms, 1128ms, 1150ms));
+}
+
+TEST_F(DiskSchedulerTest, SyncWaitsForARunningReadOnlyOnASpinningDisk) {
+  const auto get_sync_delay = [this] {
+    AddRequests({.length = kBulkBytes}, 50);
+    RunFor(2s);
+    const Duration arrival_time = now_.time_since_epoch();
+    AddRequests({.length = kBulkBytes});
+    AddRequests({.operation = IoOperation::kSync, .length = kBulkBytes});
+    RunFor(1s);
+    return GetSyncTimes().back() - arrival_time;
+  };
+  EXPECT_EQ(get_sync_delay(), GetServiceTime({.length = kBulkBytes}));
+  bandwidth_ = 2e9;
+  EXPECT_EQ(get_sync_delay(), 0s);
 }
 
 TEST_F(DiskSchedulerTest, ExpectedWaitIsTheQueuedDiskTime) {

@@ -102,7 +102,7 @@ Task<absl::Status> FenceFile::WriteState() {
   for (uint64_t count = is_initialized_ ? 1 : kSectorCount; count > 0; --count) {
     CO_RETURN_IF_ERROR(co_await device_.Run(
         (*file)->Write(next_sector_index_ * kSectorBytes, {EncodeSector(state)})));
-    CO_RETURN_IF_ERROR(co_await device_.Run((*file)->Sync()));
+    CO_RETURN_IF_ERROR(co_await device_.SyncFile(**file));
     next_sector_index_ = (next_sector_index_ + 1) % kSectorCount;
   }
   if (!is_initialized_)

@@ -43,7 +43,7 @@ Task<absl::Status> PartialCopy::WriteFile(std::string path) {
                         committed_.chunk_id(), copied_bytes_));
   }
   CO_RETURN_IF_ERROR(co_await disk_.device.Run(file->Truncate(file_end_ + kOmittedIndexBytes)));
-  co_return co_await disk_.device.Run(file->Sync());
+  co_return co_await disk_.device.SyncFile(*file);
 }
 
 Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uint64_t offset,

@@ -220,7 +220,7 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   }
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
       replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
-  co_return co_await device.Run(replica.file->Sync());
+  co_return co_await device.SyncFile(*replica.file);
 }
 
 uint64_t RepairJob::ChooseBatchBytes() const {

@@ -348,8 +348,11 @@ TEST_F(PacingTest, SourceEnforcesTheHostCap) {
 
 TEST_F(PacingTest, BothEndsEnforceTheDiskCap) {
   const TestNode& fast_node = AddPacedNode();
-  const TestNode& slow_node =
-      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 8e6; });
+  const TestNode& slow_node = AddPacedNode([](auto& options) {
+    options.bandwidth.disk_bandwidth = 8e6;
+    // Otherwise a window may exceed the cap by one transfer that amortizes a seek.
+    options.settings.seek_time = 100us;
+  });
   AddRequest(slow_node, fast_node, 9e6, 8);
   EXPECT_LT(RunRequests(slow_node.disk->GetCounters().written_bytes).peak_window_bytes, 2e6);
   AddRequest(fast_node, slow_node, 9e6, 8);

@@ -13,7 +13,7 @@ namespace {
 // then reads the data back.
 Task<absl::Status> CheckDeviceContent(const ReplicaFile& replica, File& file,
                                       const proto::ChunkSummary& committed) {
-  CO_RETURN_IF_ERROR(co_await replica.device.Run(file.Sync()));
+  CO_RETURN_IF_ERROR(co_await replica.device.SyncFile(file));
   CO_ASSIGN_OR_RETURN(
       const Inspection inspection,
       co_await InspectReplica(replica, 0, committed.length(), {.priority = IoPriority::kClient}));
@@ -62,7 +62,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
     // Truncation releases the preallocated space even if the size stays the same.
     CO_ASSIGN_OR_RETURN(const uint64_t size, co_await device.Run(replica.file->GetSize()));
     CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Truncate(size)));
-    co_return co_await device.Run(replica.file->Sync());
+    co_return co_await device.SyncFile(*replica.file);
   }
   std::shared_ptr<File> file = replica.file;
   if (!replica.is_synced) {
@@ -83,7 +83,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
     replica.trailer = Trailer::kNone;
   }
   CO_RETURN_IF_ERROR(co_await AppendIndex(replica, *file));
-  co_return co_await device.Run(file->Sync());
+  co_return co_await device.SyncFile(*file);
 }
 
 }  // namespace rackfs

@@ -38,7 +38,7 @@ constexpr uint64_t kMaxZeroFillBytes = 512 * kKiB;
 
 uint64_t GetEfficientWriteBytes(const Device& device) {
   const DiskCostModel& model = device.GetCostModel();
-  return model.GetAmortizingBytes(model.GetSeekTime());
+  return model.GetAmortizingBytes(model.GetSyncSeekTime());
 }
 
 }  // namespace
