@@ -37,10 +37,6 @@ void DiskCostModel::RecordSync(Duration latency) {
   sync_seek_time_ += (std::min(latency, max_seek_time_) - sync_seek_time_) / sync_count_;
 }
 
-bool DiskCostModel::IsRotational() const {
-  return read_count_ > 0 && 2 * duration_ratio_ >= 1 && 2 * sync_seek_time_ >= max_seek_time_;
-}
-
 Duration DiskCostModel::GetTransferTime(uint64_t length) const {
   return FromSeconds(static_cast<double>(length) / bandwidth_);
 }

@@ -29,9 +29,6 @@ class DiskCostModel {
   // The seek time that syncs show. Unlike GetSeekTime(), it does not depend on the bandwidth.
   Duration GetSyncSeekTime() const { return sync_seek_time_; }
 
-  // True if reads and syncs both show at least half of their configured cost.
-  bool IsRotational() const;
-
   // Always at the configured bandwidth.
   Duration GetTransferTime(uint64_t length) const;
 

@@ -94,7 +94,6 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
   if (request.priority == IoPriority::kRepair) return;
   if (request.operation == IoOperation::kWrite) {
     --running_write_count_;
-    cache_drain_time_ = std::max(cache_drain_time_, grant.start_time) + grant.cost;
   } else if (request.operation == IoOperation::kSync) {
     model_.RecordSync(now - grant.start_time);
   } else if (grant.needs_seek) {
@@ -115,12 +114,6 @@ TimePoint DiskScheduler::GetSyncStartTime() const {
   if (syncs_.empty()) return kNoDeadline;
   if (!bulk_lane_.flows.empty() || !HasCapacity(bulk_lane_.load) || sync_load_.count > 0) {
     return sync_deadline_;
-  }
-  // A sync waits for the head anyway, so holding it back while the head is busy wastes no time.
-  if (model_.IsRotational()) {
-    return IsIdle() && scrub_load_.count == 0
-               ? std::min(sync_deadline_, cache_drain_time_ - model_.GetSeekTime())
-               : sync_deadline_;
   }
   if (running_write_count_ == 0) return TimePoint::min();
   // A running write is worth waiting for as long as its own sync would take.
@@ -182,7 +175,7 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
     }
     ChargeTeam(entry, grant.cost);
   } else if (request.operation == IoOperation::kSync) {
-    sync_deadline_ = cache_drain_time_ = now;
+    sync_deadline_ = now;
     // The group shares one journal commit, which its last member pays for.
     grant.needs_seek = &entry == &syncs_.back();
     grant.cost = grant.needs_seek ? kSeeksPerSync * model_.GetSyncSeekTime() : Duration::zero();

@@ -169,8 +169,6 @@ class DiskScheduler {
   TimePoint sync_deadline_ = kNoDeadline;
   uint32_t running_write_count_ = 0;
   TimePoint last_write_time_;
-  // When the drive will have stored the cached writes that no sync has covered.
-  TimePoint cache_drain_time_;
 
   EntryList repairs_;
   Load repair_load_;

@@ -173,21 +173,6 @@ TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
   EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1128ms, 1128ms, 1128ms, 1150ms));
 }
 
-TEST_F(DiskSchedulerTest, SyncWaitsForARunningReadOnlyOnASpinningDisk) {
-  const auto get_sync_delay = [this] {
-    AddRequests({.length = kBulkBytes}, 50);
-    RunFor(2s);
-    const Duration arrival_time = now_.time_since_epoch();
-    AddRequests({.length = kBulkBytes});
-    AddRequests({.operation = IoOperation::kSync, .length = kBulkBytes});
-    RunFor(1s);
-    return GetSyncTimes().back() - arrival_time;
-  };
-  EXPECT_EQ(get_sync_delay(), GetServiceTime({.length = kBulkBytes}));
-  bandwidth_ = 2e9;
-  EXPECT_EQ(get_sync_delay(), 0s);
-}
-
 TEST_F(DiskSchedulerTest, ExpectedWaitIsTheQueuedDiskTime) {
   AddRequests({.length = kBulkBytes}, 11);
   scheduler_.RemoveEntry(entries_.back());
