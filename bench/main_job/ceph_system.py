@@ -47,7 +47,7 @@ class CephSystem(StorageSystem):
             hosts = self.hardware.list_server_hosts()
             list(executor.map(self.start_osd, range(len(hosts)), hosts))
         self.load_program = compilation.result()
-        wait_until(lambda: self.run_ceph("osd", "stat")["num_up_osds"] == len(hosts), 180)
+        wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == len(hosts), 180)
         self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
         self.run_ceph("osd", "pool", "create", "benchmark", PLACEMENT_GROUP_COUNT,
                       PLACEMENT_GROUP_COUNT, "replicated", "racks")
