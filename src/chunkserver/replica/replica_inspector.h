@@ -21,7 +21,7 @@ struct Inspection {
 };
 
 struct InspectionOptions {
-  IoPriority priority = IoPriority::kBackground;
+  IoContext priority = IoPriority::kBackground;
   // If set, paces the reads. Must outlive the call.
   RateLimiter* rate_limiter = nullptr;
   // If set, bounds the bytes of the reads in flight. Must outlive the call.

@@ -249,8 +249,9 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
     }
   }
   Semaphore buffers(server.runtime, kCheckBufferBytes);
-  const InspectionOptions options{
-      .priority = IoPriority::kClient, .buffer_budget = &buffers, .deadline = context.deadline};
+  const InspectionOptions options{.priority = IoContext(context.team_id, context.deadline),
+                                  .buffer_budget = &buffers,
+                                  .deadline = context.deadline};
   CO_ASSIGN_OR_RETURN(
       const Inspection inspection,
       co_await store.InspectRange(*replica, header.offset(), header.length(), options));
