@@ -43,11 +43,7 @@ void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
     if (flow.entries.empty()) {
       flow.start_tag = std::max(virtual_time_, lane.finish_tags[request.team_id]);
     }
-    const auto predecessor =
-        std::find_if(flow.entries.rbegin(), flow.entries.rend(), [&](const Entry& other) {
-          return other.arrival_time - GetLead(other) <= now - GetLead(entry);
-        });
-    flow.entries.insert(predecessor.base(), entry);
+    flow.entries.push_back(entry);
     pending_cost_ += entry.estimated_cost;
   } else if (request.operation == IoOperation::kSync) {
     const TimePoint deadline =
@@ -136,17 +132,12 @@ DiskScheduler::Entry* DiskScheduler::ChooseClientEntry() {
   Flow* const small = FindNextFlow(small_lane_);
   Flow* const bulk = FindNextFlow(bulk_lane_);
   if (small == nullptr && bulk == nullptr) return nullptr;
-  virtual_time_ = Duration::max();
-  for (const Lane* lane : {&small_lane_, &bulk_lane_}) {
-    for (const auto& [team_id, flow] : lane->flows) {
-      virtual_time_ = std::min(virtual_time_, flow.start_tag);
-    }
-  }
+  virtual_time_ = std::min(small != nullptr ? small->start_tag : Duration::max(),
+                           bulk != nullptr ? bulk->start_tag : Duration::max());
   // The tag keeps the few teams of one lane from taking the time of the many in the other.
   const auto may_start = [&](const Lane& lane, const Flow* flow) {
     return flow != nullptr && HasCapacity(lane.load) &&
-           flow->start_tag - GetLead(flow->entries.front()) <=
-               virtual_time_ + EstimateCost(transfer_bytes_) &&
+           flow->start_tag <= virtual_time_ + EstimateCost(transfer_bytes_) &&
            (lane.load.count < kMinRunningCount ||
             small_lane_.load.count + bulk_lane_.load.count < options_.max_client_transfer_count);
   };
@@ -160,17 +151,11 @@ DiskScheduler::Entry* DiskScheduler::ChooseClientEntry() {
   return &bulk->entries.front();
 }
 
-DiskScheduler::Flow* DiskScheduler::FindNextFlow(Lane& lane) const {
-  const auto next = std::ranges::min_element(lane.flows, {}, [this](const auto& team_flow) {
-    const Entry& entry = team_flow.second.entries.front();
-    return std::pair(team_flow.second.start_tag - GetLead(entry), entry.arrival_time);
+DiskScheduler::Flow* DiskScheduler::FindNextFlow(Lane& lane) {
+  const auto next = std::ranges::min_element(lane.flows, {}, [](const auto& team_flow) {
+    return std::pair(team_flow.second.start_tag, team_flow.second.entries.front().arrival_time);
   });
   return next == lane.flows.end() ? nullptr : &next->second;
-}
-
-Duration DiskScheduler::GetLead(const Entry& entry) const {
-  if (entry.request.operation != IoOperation::kWrite) return Duration::zero();
-  return options_.write_lead_factor * model_.GetSyncSeekTime();
 }
 
 DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {

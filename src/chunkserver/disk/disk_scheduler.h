@@ -44,9 +44,6 @@ struct DiskSchedulerOptions {
   int scrub_delay_factor = 4;
   // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
   int sync_delay_factor = 16;
-  // A write waits for three disks and their syncs, so it overtakes reads that are ahead of it by
-  // less than this many seek times. That changes no share.
-  int write_lead_factor = 32;
 
   // A longer client transfer is bulk.
   uint64_t max_small_bytes = 256 * kKiB;
@@ -137,8 +134,7 @@ class DiskScheduler {
 
   // Returns null if no client transfer may start.
   Entry* ChooseClientEntry();
-  Flow* FindNextFlow(Lane& lane) const;
-  Duration GetLead(const Entry& entry) const;
+  static Flow* FindNextFlow(Lane& lane);
   Grant StartEntry(TimePoint now, Entry& entry);
   void ChargeTeam(const Entry& entry, Duration cost);
 

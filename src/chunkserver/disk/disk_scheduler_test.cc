@@ -110,22 +110,6 @@ TEST_F(DiskSchedulerTest, TeamsGetEqualTimeWhateverTheirRequestSizes) {
   }
 }
 
-TEST_F(DiskSchedulerTest, WriteOvertakesOnlyRecentReads) {
-  AddRequests({.offset = 1, .length = kBulkBytes});
-  now_ += 1s;
-  AddRequests({.offset = 2, .length = kBulkBytes});
-  AddRequests({.operation = IoOperation::kWrite, .offset = 3, .length = kBulkBytes});
-  RunFor(1s);
-  EXPECT_THAT(GetStartedOffsets(), ElementsAre(1, 3, 2));
-}
-
-TEST_F(DiskSchedulerTest, WritingTeamGetsNoMoreTimeThanAReadingOne) {
-  AddRequests({.team_id = 1, .length = kBulkBytes}, 1000);
-  AddRequests({.operation = IoOperation::kWrite, .team_id = 2, .length = kBulkBytes}, 1000);
-  RunFor(20s);
-  EXPECT_NEAR(GetShare(IoPriority::kClient, 1), 0.5, 0.01);
-}
-
 TEST_F(DiskSchedulerTest, RepairGetsItsShareOfAnIdleDiskAndOfASaturatedOne) {
   AddRequests({.priority = IoPriority::kRepair, .length = kMiB}, 1000);
   RunFor(10s);
