@@ -29,7 +29,13 @@ absl::Status CheckFeatureLevel(std::span<const std::string_view> mutations, Feat
   if (level == kMaxFeatureLevel) return absl::OkStatus();
   proto::MutationRequest mutation;
   for (const std::string_view bytes : mutations) {
-    if (!mutation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) continue;
+    // The log stores these bytes. A new field that is malformed, or that a later field replaces,
+    // changes how this release parses them, but not how an earlier one does.
+    if (!mutation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+        mutation.SerializeAsString() != bytes) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "a mutation of the batch is not canonically encoded: cluster_level=%d", level));
+    }
     RETURN_IF_ERROR(CheckFeatureLevel(mutation, level));
   }
   return absl::OkStatus();
