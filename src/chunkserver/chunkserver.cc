@@ -17,6 +17,14 @@ RpcServerOptions GetRpcServerOptions(ServerContext& server) {
           .wrap_stream = server.GetStreamWrapper()};
 }
 
+// Returns the rate of background transfers that each need a seek.
+uint64_t ComputeTransferBandwidth(Device& device) {
+  const DiskCostModel& model = device.GetQueue().GetScheduler().GetCostModel();
+  const uint64_t bytes = device.GetTransferBytes();
+  return static_cast<uint64_t>(static_cast<double>(bytes) /
+                               ToSeconds(model.GetSeekTime() + model.GetTransferTime(bytes)));
+}
+
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
@@ -29,6 +37,7 @@ void PublishStatus(ServerContext& server) {
     health = disk->monitor.GetHealth();
     health.set_disk_id(disk->id);
     health.set_bandwidth(disk->bandwidth);
+    health.set_transfer_bandwidth(ComputeTransferBandwidth(disk->device));
   }
   for (const DiskId disk_id : server.peer_monitor.GetUnreachableDiskIds()) {
     heartbeat.add_unreachable_disk_ids(disk_id);

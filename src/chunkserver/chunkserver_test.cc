@@ -107,6 +107,14 @@ TEST_F(HeartbeatTest, CarriesDiskHealthAndTraffic) {
   EXPECT_FALSE(heartbeat.is_stalled());
 }
 
+TEST_F(HeartbeatTest, TransferBandwidthIncludesOneSeekForEachTransfer) {
+  first_.disk->GetConditions() = {.bytes_per_second = 150'000'000, .seek_time = 8ms};
+  ASSERT_TRUE(HasContent(first_, WriteSealedChunk({&first_}, 1000)));
+  const proto::DiskHealth& health = AwaitHeartbeat(first_).disks(0);
+  EXPECT_EQ(health.bandwidth(), 150'000'000);
+  EXPECT_NEAR(health.transfer_bandwidth(), 131e6, 1e6);
+}
+
 TEST_F(HeartbeatTest, ReportsAStalledMainLoop) {
   first_.process->GetRuntime().SetPaused(true);
   world_.RunFor(5s);

@@ -29,17 +29,21 @@ struct RepairScenario {
   Duration network_latency;
   // The servers of each rack that have half of a host's link.
   size_t half_rate_server_count = 0;
+  Duration seek_time{};
 };
 
 // The reference hardware is five racks of three servers with 1 Gbit/s links and 256 MiB chunks. Its
 // sizes and rates are divided by this, which preserves all durations.
 constexpr uint64_t kReferenceScale = 64;
 
+// The bound counts the rate of synced 8 MiB transfers: 122 of the 150 MB/s of the reference disk.
+constexpr double kSyncedTransferEfficiency = 122.0 / 150;
+
 RepairScenario BuildReferenceScenario(uint64_t rack_bandwidth, uint64_t chunk_count) {
   const BandwidthSettings bandwidths = {125'000'000 / kReferenceScale,
                                         rack_bandwidth / kReferenceScale,
-                                        122'000'000 / kReferenceScale};
-  return {5, 3, bandwidths, chunk_count, 256 * kMiB / kReferenceScale, 100ms, 5ms};
+                                        150'000'000 / kReferenceScale};
+  return {5, 3, bandwidths, chunk_count, 256 * kMiB / kReferenceScale, 100ms, 5ms, 0, 8ms};
 }
 
 std::map<std::string, RepairScenario> ListScenarios() {
@@ -69,7 +73,10 @@ SimulatedClusterOptions BuildOptions(const RepairScenario& scenario) {
 
 // Assumes an even spread over the survivors, and excludes the dead timeout and the failover.
 double ComputeBoundSeconds(const RepairScenario& scenario, uint64_t lost_chunk_count) {
-  const auto [host_bandwidth, rack_bandwidth, disk_bandwidth] = scenario.bandwidths;
+  const auto [host_bandwidth, rack_bandwidth, sequential_bandwidth] = scenario.bandwidths;
+  const auto disk_bandwidth =
+      static_cast<uint64_t>(static_cast<double>(sequential_bandwidth) *
+                            (scenario.seek_time > 0s ? kSyncedTransferEfficiency : 1));
   // A disk both reads and writes its share.
   const uint64_t total_bandwidth =
       (scenario.rack_count - 1) *
@@ -119,6 +126,7 @@ Measurement MeasureRepair(const RepairScenario& scenario, uint64_t seed, bool ha
   for (const ServerNode& node : cluster.GetNodes()) {
     node.disks.front()->GetConditions().sync_latency = scenario.sync_latency;
     if (node.is_master) continue;
+    node.disks.front()->GetConditions().seek_time = scenario.seek_time;
     observer.AddLinks(node.host->GetInterface());
     if (node.host->GetRack() != SimulatedCluster::GetRackName(0)) continue;
     for (const std::string& path : node.disks.front()->ListFiles()) {

@@ -227,6 +227,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.reported_bandwidths = {.host_bandwidth = server.heartbeat->host_bandwidth(),
                                 .rack_bandwidth = server.heartbeat->rack_bandwidth(),
                                 .disk_bandwidth = health->bandwidth()};
+    view.transfer_bandwidth = health->transfer_bandwidth();
   }
   context_.GetCatalog().PutDisk(disk_index, view);
   callbacks_.on_disk_refreshed(disk_index);

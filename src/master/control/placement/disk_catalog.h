@@ -52,6 +52,8 @@ struct DiskView {
   Duration mean_wait{};
   // Absent before the first heartbeat, and for release 0.1.0.
   std::optional<BandwidthSettings> reported_bandwidths;
+  // The rate of background transfers, seeks included. Zero if it has not been reported.
+  uint64_t transfer_bandwidth = 0;
 
   bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }

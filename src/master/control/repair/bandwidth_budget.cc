@@ -78,7 +78,10 @@ Resource BandwidthBudget::GetResource(Kind kind, DiskIndex disk) const {
   };
   const DiskView& view = catalog_.GetDisk(disk);
   const BandwidthSettings bandwidths = catalog_.GetBandwidths(disk);
-  if (kind == Kind::kDisk) return make_resource(disk, bandwidths.disk_bandwidth);
+  if (kind == Kind::kDisk) {
+    return make_resource(
+        disk, view.transfer_bandwidth > 0 ? view.transfer_bandwidth : bandwidths.disk_bandwidth);
+  }
   if (kind == Kind::kRackOut || kind == Kind::kRackIn)
     return make_resource(view.rack, bandwidths.rack_bandwidth);
   // The servers of one host enforce equal shares of its cap, so each share is a resource.

@@ -53,6 +53,16 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
+  DiskView view = catalog_.GetDisk(0);
+  view.transfer_bandwidth = 10'000'000;
+  catalog_.PutDisk(0, view);
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  const std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_NEAR(tasks[0].bytes_per_second, BandwidthBudget::kDiskFraction * 10e6, 1);
+}
+
 TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
   queue_.PutChunk(1, kChunkBytes,
                   {.sources = {0, 1, 2}, .needs_all_sources = true, .preferred_destination = 0});
