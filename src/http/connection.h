@@ -41,6 +41,7 @@ class Connection {
   // Sends the bytes that WriteAll() has copied.
   Task<absl::Status> FlushOutput();
 
+  bool UsesTls() const { return tls_ != nullptr; }
   // True if the connection uses TLS, or if its peer is on this host.
   bool IsConfidential() const { return is_confidential_; }
 

@@ -29,6 +29,7 @@ struct Request {
   Fields headers;
   // Unknown for a chunked body.
   std::optional<uint64_t> body_size;
+  bool uses_tls = false;
   // See Connection::IsConfidential().
   bool is_confidential = false;
 };
@@ -54,6 +55,9 @@ class Exchange {
   // "Expect: 100-continue". Returns DeadlineExceeded for a slow client, and Aborted for a truncated
   // or malformed body.
   virtual absl::StatusOr<size_t> ReadBody(std::span<char> output) = 0;
+
+  // The headers that StartResponse() sends in addition to its own.
+  virtual Fields& GetCommonHeaders() = 0;
 
   // Starts a response whose body has `body_size` bytes and begins with `first_bytes`. Adds
   // Content-Length and Date, and replaces control characters in `headers` with spaces. No body is

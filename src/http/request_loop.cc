@@ -50,6 +50,7 @@ class ConnectionExchange : public Exchange {
         co_return status;
       }
     }
+    request_.uses_tls = connection_.UsesTls();
     request_.is_confidential = connection_.IsConfidential();
     request_.method = parser_.get().method_string();
     request_.target = parser_.get().target();
@@ -100,6 +101,8 @@ class ConnectionExchange : public Exchange {
     return output.size() - body.size;
   }
 
+  Fields& GetCommonHeaders() override { return common_headers_; }
+
   absl::Status StartResponse(int status_code, const Fields& headers, uint64_t body_size,
                              std::string_view first_bytes) override {
     RACKFS_CHECK(!HasStartedResponse() && first_bytes.size() <= body_size);
@@ -109,6 +112,7 @@ class ConnectionExchange : public Exchange {
         beast::http::obsolete_reason(beast::http::int_to_status(status_code));
     std::string head = absl::StrFormat("HTTP/1.1 %d %s\r\n", status_code, reason);
     for (const auto& [name, value] : headers) AppendHeader(head, name, value);
+    for (const auto& [name, value] : common_headers_) AppendHeader(head, name, value);
     AppendHeader(head, "Date", FormatDate(absl::Now()));
     AppendHeader(head, "Connection", is_persistent_ ? "keep-alive" : "close");
     const bool has_length = status_code != 204 && status_code != 304;
@@ -181,6 +185,7 @@ class ConnectionExchange : public Exchange {
   beast::flat_buffer& input_;
   beast::http::request_parser<beast::http::buffer_body> parser_;
   Request request_;
+  Fields common_headers_;
   const std::atomic<bool>& allows_keep_alive_;
   bool is_persistent_ = false;
   bool expects_continue_ = false;

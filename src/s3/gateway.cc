@@ -1,6 +1,7 @@
 #include "s3/gateway.h"
 
 #include <functional>
+#include <random>
 
 #include <absl/strings/escaping.h>
 #include <absl/time/clock.h>
@@ -20,22 +21,32 @@ namespace {
 // Longer than a master failover, and shorter than the 60 seconds after which SDKs stop waiting.
 constexpr Duration kMaxClientTimeout = 25s;
 
+// Returns the x-amz-request-id of the response, which the first call generates.
+const std::string& AssignRequestId(http::Exchange& exchange) {
+  thread_local std::mt19937_64 generator(std::random_device{}());
+  std::string& request_id = exchange.GetCommonHeaders()["x-amz-request-id"];
+  if (request_id.empty()) request_id = absl::StrFormat("%016X", generator());
+  return request_id;
+}
+
 void ReportError(http::Exchange& exchange, const absl::Status& status) {
   const ErrorCode code = GetErrorCode(status);
   const http::Request& request = exchange.GetRequest();
+  const std::string& request_id = AssignRequestId(exchange);
+  // The query is omitted because a presigned URL is a credential.
+  const std::string resource =
+      http::EncodePercent(request.target.substr(0, request.target.find('?')), "/%");
   GetCounter("rackfs_s3_errors_total", "S3 requests that failed",
              {{"code", std::string(code.name)}})
       .Increment();
-  // The query is omitted because a presigned URL is a credential.
   const bool is_failure = code.name == "InternalError" && !absl::IsAborted(status);
-  spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}",
-              request.method,
-              http::EncodePercent(request.target.substr(0, request.target.find('?')), "/%"),
-              code.name, absl::CHexEscape(status.message()));
+  spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug,
+              "{} {}: {}: {} request_id={}", request.method, resource, code.name,
+              absl::CHexEscape(status.message()), request_id);
   // The server closes the connection of an incomplete response.
   if (exchange.HasStartedResponse()) return;
   XmlResponse response("Error");
-  response.AddError(status);
+  response.AddError(status).AddText("Resource", resource).AddText("RequestId", request_id);
   http::Fields headers;
   if (code.name == "SlowDown") headers["Retry-After"] = "1";
   response.SendTo(exchange, code.http_status, std::move(headers)).IgnoreError();
@@ -51,6 +62,7 @@ class Gateway {
 
   Task<> HandleRequest(http::Exchange& exchange) {
     const TimePoint start_time = std::chrono::steady_clock::now();
+    AssignRequestId(exchange);
     const absl::Status status = co_await ServeRequest(exchange);
     latency_.Observe(ToSeconds(std::chrono::steady_clock::now() - start_time));
     if (!status.ok()) ReportError(exchange, status);

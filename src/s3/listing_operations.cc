@@ -24,7 +24,9 @@ void AddPagingElements(const Request& request, const ListingQuery& query,
                        const std::optional<std::string>& next_start_key, XmlElement& response) {
   if (!IsVersion2(request)) {
     response.AddText("Marker", query.EncodeKey(query.start_after));
-    if (next_start_key) response.AddText("NextMarker", query.EncodeKey(*next_start_key));
+    if (next_start_key && !query.delimiter.empty()) {
+      response.AddText("NextMarker", query.EncodeKey(*next_start_key));
+    }
     return;
   }
   if (const auto key = http::FindField(request.parameters, "start-after")) {

@@ -105,7 +105,6 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
                                                     "sdk-checksum-algorithm",
                                                     "signature",
                                                     "signedheaders",
-                                                    "tagging-directive",
                                                     "te",
                                                     "trailer",
                                                     "user-agent"};
@@ -119,7 +118,9 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
       {"request-payer", "requester"},
       {"security-token", ""},
       {"storage-class", "STANDARD"},
-      {"tagging", ""}};
+      {"tagging", ""},
+      {"tagging-directive", "COPY"},
+      {"tagging-directive", "REPLACE"}};
   name.remove_prefix(kPrefix.size());
   return kNames.contains(name) || kDefaultValues.contains({name, value});
 }

@@ -167,6 +167,13 @@ absl::StatusOr<FileInfo> CompleteUpload(Context& context, pugi::xml_node root,
   return FindCompletedObject(context, upload.status());
 }
 
+std::string GetObjectUri(const http::Request& request) {
+  return absl::StrCat(
+      request.uses_tls ? "https://" : "http://",
+      http::EncodePercent(http::FindField(request.headers, "host").value_or(""), ":[]"),
+      http::EncodePercent(request.target.substr(0, request.target.find('?')), "/%"));
+}
+
 }  // namespace
 
 absl::Status CreateMultipartUpload(Context& context) {
@@ -216,7 +223,7 @@ absl::Status CompleteMultipartUpload(Context& context) {
   const ObjectName& name = context.request.object;
   const ContentDigest digest = GetDigest(file);
   XmlResponse response("CompleteMultipartUploadResult");
-  response.AddText("Location", http::EncodePercent(name.GetPath(), "/"))
+  response.AddText("Location", GetObjectUri(context.exchange.GetRequest()))
       .AddText("Bucket", name.bucket)
       .AddText("Key", name.key)
       .AddText("ETag", digest.GetQuotedEtag())
