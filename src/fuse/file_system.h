@@ -72,6 +72,9 @@ class FileSystem {
   absl::Status ReleaseDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
   absl::Status GetCapacity(fuse_req_t request, fuse_ino_t inode);
 
+  // In ancestry_operations.cc. This is the only request of chdir("..").
+  absl::Status CheckAccess(fuse_req_t request, fuse_ino_t inode, int mask);
+
   // Attributes, in attribute_operations.cc.
   absl::Status GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
   absl::Status SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
@@ -130,6 +133,11 @@ class FileSystem {
 
   // Returns the path of `link` in its own directory, even if that has been renamed.
   absl::StatusOr<std::string> GetPath(const NodeTable::Link& link);
+
+  // Fails if the sender of `request` may have reached `inode` through ".." of a moved directory.
+  absl::Status CheckParentTraversal(fuse_req_t request, fuse_ino_t inode);
+  // Fails if a node from `inode` up to `ancestor` has another parent in the cluster.
+  absl::Status VerifyAncestry(fuse_ino_t inode, fuse_ino_t ancestor);
 
   // Counts the lookup that a reply with the result gives to the kernel.
   fuse_entry_param AddEntry(const NodeTable::Link& link, const FileInfo& file);

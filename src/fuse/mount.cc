@@ -77,6 +77,7 @@ constexpr fuse_lowlevel_ops kOperations = {
     .releasedir = DispatchOperation<&FileSystem::ReleaseDirectory>,
     .statfs = DispatchOperation<&FileSystem::GetCapacity>,
     .getxattr = DispatchOperation<&FileSystem::GetExtendedAttribute>,
+    .access = DispatchOperation<&FileSystem::CheckAccess>,
     .create = DispatchOperation<&FileSystem::CreateFile>,
     .getlk = DispatchOperation<&FileSystem::TestRecordLock>,
     .setlk = DispatchOperation<&FileSystem::SetRecordLock>,

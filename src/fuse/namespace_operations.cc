@@ -5,6 +5,7 @@
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "fuse/caller_inspection.h"
 #include "fuse/file_system.h"
 #include "fuse/request_loop.h"
 
@@ -38,7 +39,7 @@ absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
 }
 
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
-  const uint64_t node_id = nodes_.AddLookup(file.file_id, link);
+  const uint64_t node_id = nodes_.AddLookup(file.file_id, link, file.is_directory);
   return {.ino = node_id,
           .attr = sizes_.OfferAttributes(node_id, file, /*is_unconditional=*/false),
           .attr_timeout = cache_seconds_,
@@ -48,6 +49,7 @@ fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInf
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
   if (probe_.IsProbeThread(fuse_req_ctx(request)->pid))
     return LookUpForProbe(request, parent, name);
+  RETURN_IF_ERROR(CheckParentTraversal(request, parent));
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   replies_.AddReply(request, client_.GetFileInfo(path), [=, this](const FileInfo& file) {
@@ -113,6 +115,9 @@ absl::Status FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t inode) {
   ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(GetReference(inode))));
   const auto target = file.attributes.find(kSymlinkAttribute);
   if (target == file.attributes.end()) return absl::InvalidArgumentError("not a symbolic link");
+  if (HasParentComponent(target->second)) {
+    RETURN_IF_ERROR(VerifyAncestry(inode, NodeTable::kRootNodeId));
+  }
   fuse_reply_readlink(request, target->second.c_str());
   return absl::OkStatus();
 }
@@ -150,8 +155,8 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t /*inode*/,
-                                       fuse_file_info* file) {
+absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  RETURN_IF_ERROR(CheckParentTraversal(request, inode));
   directories_.AddHandle(std::make_unique<DirectoryCursor>(client_), *file);
   // The kernel sends no release for an open that it has abandoned.
   if (fuse_reply_open(request, file) != 0) directories_.RemoveHandle(*file);
@@ -168,7 +173,10 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
   for (;; ++offset) {
     const char* name = offset == 0 ? "." : "..";
     struct stat attributes = {.st_ino = nodes_.GetFileId(inode), .st_mode = S_IFDIR};
-    if (offset >= kDotEntryCount) {
+    if (offset == 1) {
+      const auto steps = nodes_.ListAncestry(inode, NodeTable::kRootNodeId);
+      if (!steps.empty()) attributes.st_ino = steps.front().parent_file_id;
+    } else if (offset >= kDotEntryCount) {
       ASSIGN_OR_RETURN(const DirectoryCursor::Entry* entry,
                        cursor.GetEntry(path, offset - kDotEntryCount));
       if (entry == nullptr) break;

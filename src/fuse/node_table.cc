@@ -34,8 +34,28 @@ absl::StatusOr<std::string> NodeTable::GetPath(const Link& link) const {
   return parent_path + "/" + link.second;
 }
 
-uint64_t NodeTable::AddLookup(uint64_t file_id, const Link& link) {
+bool NodeTable::MayHaveSubdirectory(uint64_t node_id) const {
   const MutexLock lock(mutex_);
+  return nodes_.at(node_id).may_have_subdirectory;
+}
+
+std::vector<NodeTable::Ancestry> NodeTable::ListAncestry(uint64_t node_id,
+                                                         uint64_t ancestor_id) const {
+  const MutexLock lock(mutex_);
+  std::vector<Ancestry> steps;
+  for (auto node = nodes_.find(node_id); node != nodes_.end() && steps.size() <= kMaxPathDepth;) {
+    if (node->first == ancestor_id) return steps;
+    const auto parent = nodes_.find(node->second.parent_node_id);
+    if (parent == nodes_.end()) break;
+    steps.push_back({node->second.file_id, parent->first, parent->second.file_id});
+    node = parent;
+  }
+  return {};
+}
+
+uint64_t NodeTable::AddLookup(uint64_t file_id, const Link& link, bool is_directory) {
+  const MutexLock lock(mutex_);
+  if (is_directory) nodes_[link.first].may_have_subdirectory = true;
   const auto known = node_ids_.find(link);
   uint64_t node_id = known == node_ids_.end() ? 0 : known->second;
   if (node_id == 0 || nodes_[node_id].file_id != file_id) {
@@ -68,17 +88,19 @@ bool NodeTable::ForgetLookups(uint64_t node_id, uint64_t lookup_count) {
 
 void NodeTable::RemoveLink(const Link& link) {
   const MutexLock lock(mutex_);
-  DetachLink(link);
+  if (const uint64_t node_id = DetachLink(link); node_id != 0) nodes_[node_id].parent_node_id = 0;
 }
 
 void NodeTable::MoveLink(const Link& source, const Link& destination) {
   const MutexLock lock(mutex_);
   if (const uint64_t node_id = DetachLink(source); node_id != 0) AttachLink(node_id, destination);
+  nodes_[destination.first].may_have_subdirectory |= nodes_[source.first].may_have_subdirectory;
 }
 
 void NodeTable::AttachLink(uint64_t node_id, const Link& link) {
   DetachLink(link);
   nodes_[node_id].link = link;
+  nodes_[node_id].parent_node_id = link.first;
   node_ids_[link] = node_id;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -25,6 +26,13 @@ class NodeTable {
   // A name in the directory with the node id `first`.
   using Link = std::pair<uint64_t, std::string>;
 
+  // A file, and the directory in which the kernel holds it.
+  struct Ancestry {
+    uint64_t file_id;
+    uint64_t parent_node_id;
+    uint64_t parent_file_id;
+  };
+
   static constexpr uint64_t kRootNodeId = 1;
   // The directory kProbeDirectoryName. No file of the cluster has its file id.
   static constexpr uint64_t kProbeNodeId = 2;
@@ -38,8 +46,13 @@ class NodeTable {
   absl::StatusOr<std::string> GetPath(uint64_t node_id) const;
   absl::StatusOr<std::string> GetPath(const Link& link) const;
 
+  // Returns false if the kernel cannot reach `node_id` through "..".
+  bool MayHaveSubdirectory(uint64_t node_id) const;
+  // Returns the steps from `node_id` up to `ancestor_id`, or none if that is not an ancestor.
+  std::vector<Ancestry> ListAncestry(uint64_t node_id, uint64_t ancestor_id) const;
+
   // Records that a lookup found `file_id` at `link`, and returns its node id.
-  uint64_t AddLookup(uint64_t file_id, const Link& link);
+  uint64_t AddLookup(uint64_t file_id, const Link& link, bool is_directory = false);
   // Counts a lookup by node id. Returns false if the node has been forgotten.
   bool AddLookup(uint64_t node_id);
   // Returns true if the node has been removed.
@@ -55,6 +68,9 @@ class NodeTable {
     // The parent is zero after removal.
     Link link;
     uint64_t lookup_count = 0;
+    // Unlike `link`, this remains when another client reuses the name.
+    uint64_t parent_node_id = 0;
+    bool may_have_subdirectory = false;
   };
 
   void AttachLink(uint64_t node_id, const Link& link) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

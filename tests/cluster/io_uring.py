@@ -8,6 +8,7 @@ import pytest
 
 READ_OPCODE = 22
 WRITE_OPCODE = 23
+UNLINKAT_OPCODE = 36
 CURRENT_POSITION = 2**64 - 1
 # IOSQE_ASYNC: a worker thread executes the request.
 WORKER_FLAG = 16
@@ -50,3 +51,9 @@ def read_range(descriptor, length, offset, flags=0):
 def write_range(descriptor, content, offset, flags=0):
     buffer = ctypes.create_string_buffer(content, len(content))
     return run_request(WRITE_OPCODE, descriptor, buffer, offset, flags)
+
+
+def unlink_file(directory, path):
+    text = ctypes.create_string_buffer(path)
+    # The length field of this request must be 0.
+    run_request(UNLINKAT_OPCODE, directory, (ctypes.c_char * 0).from_buffer(text), 0)
