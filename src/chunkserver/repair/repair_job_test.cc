@@ -359,6 +359,22 @@ TEST_F(PacingTest, BothEndsEnforceTheDiskCap) {
   EXPECT_LT(RunRequests(slow_node.disk->GetCounters().read_bytes).peak_window_bytes, 2e6);
 }
 
+TEST_F(PacingTest, WholeTransfersKeepTheMeanRateBelowTheDiskCap) {
+  constexpr double kCap = 2e6;
+  const TestNode& fast_node = AddPacedNode();
+  const TestNode& slow_node =
+      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 4 * kCap; });
+  AddRequest(slow_node, fast_node, 9e6, 16);
+  const Measurement writes = RunRequests(slow_node.disk->GetCounters().written_bytes);
+  AddRequest(fast_node, slow_node, 9e6, 16);
+  const Measurement reads = RunRequests(slow_node.disk->GetCounters().read_bytes);
+  for (const Measurement& measurement : {writes, reads}) {
+    EXPECT_LT(measurement.payload_bytes_per_second, kCap);
+    // The cap is rounded up to four transfers of 512 KiB, plus their checksums.
+    EXPECT_LT(measurement.peak_window_bytes, 1.02 * 4 * 512 * kKiB);
+  }
+}
+
 TEST_F(PacingTest, SourceThatResumesAfterAPauseCausesNoBurst) {
   const TestNode& source =
       AddPacedNode([](auto& options) { options.settings.enable_pacing = false; });
