@@ -319,3 +319,49 @@ a failure. `docs/mount.md` lists the kernel's truncation after `EFAULT`, which c
 
 No new test was found to depend on chance. The C++ ones use simulated time, and the others skip without root, `/dev/fuse` or
 io_uring where they need them. The new mount tests passed in three simultaneous release runs and five under ThreadSanitizer, on Linux 7.3 only.
+
+## Seventh review: the protocol changes after `fcf4325`
+
+Model-reviewed, by a model that wrote none of the reviewed code. Each fix has a test that failed before it.
+
+| Finding | Change |
+|---|---|
+| A stream writer dropped its lock session and `allows_deleted` after its first commit, and an appender never sent them. The holder of an expired lock could overwrite data, and a long write to an unlinked file failed | Every request carries both (`1ad6b76`, `FileReferenceTest`) |
+| The gaps of partial copies counted as corrupted writes. Eight copies made healthy disks faulty, and the cluster then refused writes | Gaps do not count (`deb60e5`) |
+| An abandoned partial copy replaced the complete replica of a later job | The complete replica stays (`bfc936b`, `PartialCopyTest`) |
+| A malformed or non-canonical batch could make 0.1.0 and 0.2.0 masters diverge at feature level 1 | `cfe6527`, `FeatureCheckTest` |
+| A compactor that was the last owner of an ended term started a task that used the freed term | It starts none (`ace5abd`). The test detects the task, and was not run under AddressSanitizer |
+| With snapshots paused, the leader logged 1,473 maintenance entries in two simulated seconds | `ace5abd`, `PausedSnapshotsDoNotFillTheLogAndCanBePurged` |
+| A wiped server in a restart loop stayed live, so its replicas kept counting (seed 50164) | `2d3de33` |
+
+No defect was found in the changes to Paxos, the handover, the silence detector, `ExtentReader`, staging fences, delegations, locks,
+relative paths or the purge of snapshots. The disk scheduler and the code that followed it were read only in part, and `src/cli` not at all.
+
+Of 1,600 fresh seeds (50001 to 51600, on three successive builds), five failed: 50164 above, 50292 and 50328 (fixed by `8aa5ee1`),
+and 50838 and 51501 below.
+
+Judged and left; all but the first come from reading:
+
+- **A blank disk that is read-only at start-up is not formatted later.** It needs a restart, which the simulated operator does not
+  perform, so seeds 50838 and 51501 reported a replica that remained after a purge.
+- **Under a 0.1.0 leader,** a crafted request with an old and a new operation can still make mixed masters diverge. The digests detect it.
+- **A team with read access** can delay a file's writers by one recall at a time, take exclusive advisory locks, and use up the file's
+  limits on delegations and locks.
+- **`ReplicaDeleter::IsChunkAtRisk` indexes the catalog without a bounds check.** That matters only if `gc.deletion_delay` is near zero and
+  a term's first refresh takes over 100 ms.
+- **A failed partial copy does not record its destination,** so it might choose the same one again. Several attempts did not reproduce it.
+- **A disk that is unmounted and mounted again gets a new id,** and its replicas are copied again.
+
+Every test that was changed or deleted since `fcf4325` was compared with its old version.
+
+| Changed check | Verdict |
+|---|---|
+| `test_open_directory_keeps_its_identity` created a file instead of a directory | **Weaker. Restored** in `f8a7b45` |
+| `BothEndsEnforceTheDiskCap` sets a seek time of 100 us | **Weaker.** With the default of 8 ms the old test fails: one second carries 26.6% of the disk's bandwidth, not under 25%. `WholeTransfersKeepTheMeanRateBelowTheDiskCap` now bounds that peak, and the mean by 25% |
+| `AvoidsADiskWithALongWait` allows 100 reads instead of 2 | Easier, and justified: about 62 are expected, and by calculation over 250 without the feature |
+| `ReportChecker` (`65867e9`, `1623955`, `b3ab236`), the operator's restart for a corrupting disk (`56f4790`), the order of an upgrade (`2f8a7de`) | Easier, and justified by the new behaviour |
+| The pinned seeds also draw the new faults | **Easier:** they no longer replay the schedules for which they were pinned |
+| Refusals of cloned disks and damaged identities became tests of the new id and of the repair; `HeadroomTakesAtMostHalf` went with its feature | As strict for the new behaviour |
+| `StopsAtTheDeadlineAndAtANewerBallot` and `RepairOfAnOlderBallotAddsNothingAfterAListing` wait for the stall timeout | As strict together with the test of a resumed job |
+| `test_destroyed_server`, `test_extended_topology`, `test_leader_exports_every_metric`, the alert rules' inputs, the unsupported S3 subresource, the tree upload, `IoSchedulerTest` (now in `DiskSchedulerTest`), the split of `make test`, changes to fixtures | As strict. `RackfsChunksUnderReplicated` now fires only while the count does not fall |
+| `ClonedServerTest`, the unreachable server of the write pipeline, the transfer workload, `--require-coverage`, the audit's faults and bursts | Stricter |
