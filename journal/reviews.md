@@ -358,7 +358,7 @@ Every test that was changed or deleted since `fcf4325` was compared with its old
 |---|---|
 | `test_open_directory_keeps_its_identity` created a file instead of a directory | **Weaker. Restored** in `f8a7b45` |
 | `BothEndsEnforceTheDiskCap` sets a seek time of 100 us | **Weaker.** With the default of 8 ms the old test fails: one second carries 26.6% of the disk's bandwidth, not under 25%. `WholeTransfersKeepTheMeanRateBelowTheDiskCap` now bounds that peak, and the mean by 25% |
-| `AvoidsADiskWithALongWait` allows 100 reads instead of 2 | Easier, and justified: about 62 are expected, and by calculation over 250 without the feature |
+| `AvoidsADiskWithALongWait` allows under 100 of 1,000 chunks on the slow disk instead of 2 | Easier, and justified: about 62 are expected, and by calculation over 250 without the feature |
 | `ReportChecker` (`65867e9`, `1623955`, `b3ab236`), the operator's restart for a corrupting disk (`56f4790`), the order of an upgrade (`2f8a7de`) | Easier, and justified by the new behaviour |
 | The pinned seeds also draw the new faults | **Easier:** they no longer replay the schedules for which they were pinned |
 | Refusals of cloned disks and damaged identities became tests of the new id and of the repair; `HeadroomTakesAtMostHalf` went with its feature | As strict for the new behaviour |
