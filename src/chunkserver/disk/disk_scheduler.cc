@@ -182,8 +182,10 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
   } else if (request.priority == IoPriority::kScrub) {
     last_scrub_time_ = now;
   } else if (options_.repair_share > 0) {
-    // A request that is late by less than its own cost loses none of the share.
-    next_repair_time_ = std::max(next_repair_time_, now - grant.cost) +
+    // A request that is late by less than one full transfer loses none of the share. The short
+    // transfers of two tasks can therefore start together.
+    const Duration credit = std::max(grant.cost, EstimateCost(transfer_bytes_));
+    next_repair_time_ = std::max(next_repair_time_, now - credit) +
                         std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
   }
   RemoveEntry(entry);
