@@ -1,6 +1,7 @@
 #include "chunkserver/disk/device.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <vector>
 
@@ -87,8 +88,21 @@ Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, ui
   uint64_t end = offset;
   while (end < offset + length && !is_known_bad(end)) end += kSectorBytes;
   if (end > offset) {
+    const TimePoint start_time = runtime_.GetTime();
     absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, end - offset));
     if (!absl::IsInternal(data.status())) co_return data;
+    // Each read waits for a busy disk, so bisect, unless that repeats a slow failure.
+    if (length > kBlockBytes && runtime_.GetTime() - start_time < kRetryTimeout) {
+      const uint64_t half = RoundDownToSector(length / 2);
+      CO_ASSIGN_OR_RETURN(
+          const Buffer head,
+          co_await ReadSectors(file, offset, half, IoPriority::kBackground, bad_sectors));
+      if (head.size() < half || is_known_bad(offset + half - kSectorBytes)) co_return head;
+      CO_ASSIGN_OR_RETURN(const Buffer tail,
+                          co_await ReadSectors(file, offset + half, length - half,
+                                               IoPriority::kBackground, bad_sectors));
+      co_return Buffer::Concatenate(std::array{head, tail});
+    }
   }
 
   std::vector<Buffer> sectors;

@@ -16,12 +16,15 @@ class BadSectorFile : public File {
   explicit BadSectorFile(uint64_t failure_count) : failure_count_(failure_count) {}
 
   Task<absl::StatusOr<Buffer>> Read(uint64_t offset, size_t length) override {
+    ++read_count_;
     if (offset <= kSectorBytes && kSectorBytes < offset + length && failure_count_ > 0) {
       --failure_count_;
       co_return absl::InternalError("EIO");
     }
     co_return Buffer::CopyFrom(std::string(length, 'x'));
   }
+
+  int GetReadCount() const { return read_count_; }
 
   MOCK_METHOD(Task<absl::Status>, Write, (uint64_t, std::vector<Buffer>), (override));
   MOCK_METHOD(Task<absl::Status>, Sync, (), (override));
@@ -31,6 +34,7 @@ class BadSectorFile : public File {
 
  private:
   uint64_t failure_count_;
+  int read_count_ = 0;
 };
 
 class DeviceTest : public ::testing::Test {
@@ -62,6 +66,17 @@ TEST_F(DeviceTest, ReturnsOnlyAnUnreadableSectorAsZeros) {
   const std::string intact(kSectorBytes, 'x');
   EXPECT_EQ(ReadThreeSectors(UINT64_MAX).value(),
             intact + std::string(kSectorBytes, '\0') + intact);
+}
+
+TEST_F(DeviceTest, LocatesAnUnreadableSectorOfALargeTransferWithFewReads) {
+  BadSectorFile file(UINT64_MAX);
+  ASSERT_OK_AND_ASSIGN(
+      const Buffer sectors,
+      world_.RunTask(process_, device_.ReadSectors(file, 0, 8 * kMiB, IoPriority::kScrub)));
+  std::string expected(8 * kMiB, 'x');
+  expected.replace(kSectorBytes, kSectorBytes, kSectorBytes, '\0');
+  EXPECT_TRUE(sectors.GetView() == expected);
+  EXPECT_LT(file.GetReadCount(), 40);
 }
 
 TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
