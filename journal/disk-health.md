@@ -30,7 +30,8 @@ another rack while its disk counted as stalled, and the old file was waiting for
 ## Found by the simulator
 
 Seed 67 cut the power 0.3 s after a disk's first registration, with two flipped bits in its `identity`. The disk held replicas
-but no leader stamp, so it could not get a new identity. The first listing now persists the stamp.
+but no leader stamp, so it could not get a new identity. The first listing now persists the stamp. Seed 854 did the same
+before any registration; a disk without replicas now needs no stamp.
 
 In seeds 141 and 287 a disk corrupted writes for some seconds and stayed unhealthy, which left two writable racks. That
 is intended: such a disk passes every probe, so nothing shows that the cause has ended. The simulated operator now restarts

@@ -104,7 +104,15 @@ TEST_F(DiskHealthTest, RunningServerRewritesADamagedIdentity) {
   EXPECT_EQ(disk_.ReadFile("identity").value(), identity);
 }
 
+TEST_F(DiskHealthTest, DestroyedIdentityOfAnEmptyDiskIsReplacedWithoutAStamp) {
+  ASSERT_OK(disk_.TruncateFile("identity", 0));
+  const DiskId old_disk_id = first_.disk_id;
+  CyclePower(first_);
+  EXPECT_NE(first_.disk_id, old_disk_id);
+}
+
 TEST_F(DiskHealthTest, DestroyedIdentityIsReplaceableFromTheFirstListing) {
+  WriteChunk({&first_}, MakeChunk(1000));
   ASSERT_OK(
       Await(Call(kListReplicasMethod, first_, MakeCommand<proto::ListReplicasRequest>(first_))));
   ASSERT_OK(disk_.TruncateFile("identity", 0));

@@ -20,13 +20,16 @@ constexpr Duration kRetryDelay = 200ms;
 
 // A disk whose id is lost gets a new one, under which the leader finds its replicas. That requires
 // a history id in its fence, without which another cluster's replicas would be deleted as orphans.
+// A disk without replicas needs none.
 Task<absl::StatusOr<proto::DiskIdentity>> RepairIdentity(ServerContext& server, Disk& disk) {
   auto identity = co_await RecoverDiskIdentity(disk);
   if (!absl::IsDataLoss(identity.status())) co_return identity;
   Device device(server.runtime, disk);
   FenceFile fence_file(device, server.fence);
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
-  if (!fence_file.GetStoredState().has_highest_stamp()) {
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> replica_entries,
+                      co_await disk.ListDirectory(kReplicaDirectory));
+  if (!replica_entries.empty() && !fence_file.GetStoredState().has_highest_stamp()) {
     co_return absl::DataLossError(
         "the identity file is damaged; if the disk belongs to this cluster, remove that file and "
         "start with --format, which keeps the replicas");
