@@ -30,6 +30,19 @@ TEST_F(StartTest, MissingMountOmitsOnlyThatDisk) {
   EXPECT_THAT(empty_disk.ListFiles(), IsEmpty());
 }
 
+TEST_F(StartTest, FormatThatFailsAtStartUpIsRepeated) {
+  SimulatedDisk& new_disk = first_.host->AddDisk("/new");
+  new_disk.GetConditions().is_read_only = true;
+  first_.options.disk_directories.emplace_back("/new");
+  RestartNode(first_);
+  EXPECT_EQ(GetRegistration(first_).disks_size(), 1);
+
+  new_disk.GetConditions().is_read_only = false;
+  world_.RunFor(2 * first_.options.settings.stall_timeout);
+
+  EXPECT_EQ(GetRegistration(first_).disks_size(), 2);
+}
+
 TEST_F(StartTest, EmptiedDiskGetsANewId) {
   const DiskId disk_id = first_.disk_id;
   first_.process->Kill();

@@ -110,10 +110,11 @@ Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
 }
 
 // Adds each formatted disk that appears at `path`. `pending_load` is the attempt of the start-up,
-// if that has not completed. Never returns.
+// unless that has succeeded. Its request to format lasts only through I/O errors. Never returns.
 Task<> WatchDirectory(ServerContext& server, std::string path,
                       std::optional<Promise<LoadResult>> pending_load) {
   absl::Status last_status;
+  bool may_format = pending_load && server.options.format_empty_disks;
   while (true) {
     LoadResult disk;
     if (pending_load) {
@@ -124,7 +125,7 @@ Task<> WatchDirectory(ServerContext& server, std::string path,
       // The directory lock makes this fail while `path` refers to the disk that is in service.
       absl::StatusOr<std::shared_ptr<Disk>> directory = server.runtime.OpenDisk(path);
       if (!directory.ok()) continue;
-      disk = co_await LoadOpenDisk(server, *std::move(directory), path, /*may_format=*/false);
+      disk = co_await LoadOpenDisk(server, *std::move(directory), path, may_format);
     }
     const absl::Status status = co_await AddDisk(server, std::move(disk));
     if (status.ok()) {
@@ -134,6 +135,7 @@ Task<> WatchDirectory(ServerContext& server, std::string path,
       spdlog::error("cannot use disk {}: {}", path, status.ToString());
     }
     last_status = status;
+    may_format = may_format && IsTransient(status);
   }
 }
 
@@ -160,7 +162,11 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
     last_error = AddContext(status, absl::StrFormat("cannot use disk %s", paths[index]));
     if (absl::IsFailedPrecondition(status)) co_return last_error;
     spdlog::error("{}", last_error.ToString());
-    if (!loads[index].IsSet()) pending_loads[index] = loads[index];
+    if (loads[index].IsSet()) {
+      loads[index] = Promise<LoadResult>(server.runtime);
+      loads[index].SetValue(status);
+    }
+    pending_loads[index] = loads[index];
   }
   if (server.disks.empty()) co_return last_error;
   for (size_t index = 0; index < paths.size(); ++index) {

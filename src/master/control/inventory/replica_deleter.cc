@@ -97,6 +97,8 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
 
 bool ReplicaDeleter::IsChunkAtRisk(ChunkId chunk_id) const {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
+  // The catalog can lack a disk until the monitor has refreshed its server.
+  if (context_.GetCatalog().GetDiskCount() < context_.GetServers().GetDiskCount()) return true;
   return AssessChunk(context_.GetChunks().GetReplicas(chunk_id), context_.GetCatalog().GetDisks())
              .redundancy > Redundancy::kSurplus;
 }
