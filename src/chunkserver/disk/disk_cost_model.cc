@@ -8,8 +8,9 @@
 namespace rackfs {
 namespace {
 
-// The estimates are means over about this many samples.
+// The estimates from reads are means over about this many samples.
 constexpr int kMaxSampleCount = 16;
+constexpr size_t kSyncSampleCount = 32;
 
 // A transfer of this many seek times keeps 86% of the sequential rate.
 constexpr double kSeeksPerTransfer = 6;
@@ -33,8 +34,13 @@ void DiskCostModel::RecordRead(uint64_t length, Duration service_time) {
 }
 
 void DiskCostModel::RecordSync(Duration latency) {
-  sync_count_ = std::min(sync_count_ + 1, kMaxSampleCount);
-  sync_seek_time_ += (std::min(latency, max_seek_time_) - sync_seek_time_) / sync_count_;
+  if (sync_latencies_.size() == kSyncSampleCount) sync_latencies_.erase(sync_latencies_.begin());
+  sync_latencies_.push_back(latency);
+  // The lower quartile ignores both waits for a busy CPU and syncs that had nothing to write.
+  std::vector<Duration> latencies = sync_latencies_;
+  const auto quartile = latencies.begin() + std::ssize(latencies) / 4;
+  std::ranges::nth_element(latencies, quartile);
+  sync_seek_time_ = std::min(*quartile, max_seek_time_);
 }
 
 Duration DiskCostModel::GetTransferTime(uint64_t length) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "common/clock.h"
 
@@ -46,7 +47,8 @@ class DiskCostModel {
   double duration_ratio_ = 1;
   int read_count_ = 0;
   Duration sync_seek_time_;
-  int sync_count_ = 0;
+  // The most recent ones, oldest first.
+  std::vector<Duration> sync_latencies_;
 };
 
 }  // namespace rackfs

@@ -198,5 +198,13 @@ TEST_F(DiskSchedulerTest, TransferSizeFollowsFromSeekTimeAndBandwidth) {
   EXPECT_EQ(DiskScheduler({.max_seek_time = 100us}).GetTransferBytes(), kMiB);
 }
 
+TEST(DiskCostModelTest, IgnoresDelayedSyncsOfFlashAndEmptySyncsOfASpinningDisk) {
+  DiskCostModel model(150'000'000, kSeekTime);
+  for (int index = 0; index < 100; ++index) model.RecordSync(index % 2 == 0 ? 100us : 20ms);
+  EXPECT_EQ(model.GetSeekTime(), 100us);
+  for (int index = 0; index < 100; ++index) model.RecordSync(index % 6 == 0 ? 100us : 20ms);
+  EXPECT_EQ(model.GetSeekTime(), kSeekTime);
+}
+
 }  // namespace
 }  // namespace rackfs
