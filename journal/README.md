@@ -58,6 +58,8 @@ current product.
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
 - [Many streams on a spinning disk](spinning-disks.md)
+- [Few seeks for an append](few-seeks.md)
+- [One scheduler for a disk](disk-scheduler.md)
 
 ## Flow control
 
