@@ -47,6 +47,7 @@ current product.
 - [Scheduling repairs](repair-scheduling.md)
 - [Repair without idle time](repair-handover.md)
 - [Pacing repairs at the chunkserver](repair-pacing.md)
+- [Background transfers that amortize a seek](background-transfers.md)
 - [Repair on links that clients saturate](repair-on-congested-links.md)
 - [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
 - [Salvaging intact data](salvage.md)
