@@ -27,3 +27,9 @@ was not built.
 The p99 of the median load process was 40 to 50 ms on most client machines, against a target of 20. Under that load the test network's
 own round trip had a median of 3 to 7 ms and a p99 of 7 to 17 ms, and each operation needs two. The leader's loop used 80% to 88% of a
 core, polling included, with no function above 8% of its profile.
+
+## A livelock that the pauses caused
+
+One of 5,000 simulator seeds (101407) found a client with a 1 s timeout that never reached a healthy cluster. The pauses left it two
+attempts for each call, and every call started at the same two removed masters. A call that times out now passes its position in the
+search to the next one.

@@ -215,6 +215,19 @@ TEST_F(ClientSessionTest, UnreachableClusterIsRetryableAndNamedAtTheTimeout) {
   EXPECT_NEAR(GetSecondsSince(start_time), 5, 0.1);
 }
 
+TEST_F(ClientSessionTest, CallsWithAShortTimeoutContinueTheSearchForTheLeader) {
+  const ClientNode client = cluster_.StartClient("other", 300ms);
+  for (const char* name : {"master0", "master1"}) world_.GetHost(name).CutPower();
+  world_.RunFor(5s);
+
+  absl::Status status = absl::UnavailableError("no attempt");
+  for (int count = 0; count < 10 && !status.ok(); ++count) {
+    status = client.RunTask(client.core->CreateDirectory(absl::StrFormat("/%d", count))).status();
+  }
+
+  EXPECT_OK(status);
+}
+
 TEST_F(ClientSessionTest, WrongAndRevokedKeysFailAtOnce) {
   ASSERT_OK_AND_ASSIGN(const AccessKey key, RunTask(core_.CreateTeam("video")));
   const ClientNode impostor = StartClientWithKey(key.access_key, std::string(40, 'x'));

@@ -258,6 +258,14 @@ MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCa
       attempt_time_(start_time_),
       attempt_timeout_(kInitialAttemptTimeout) {}
 
+// The next call continues a search that has timed out. Otherwise calls with a short timeout could
+// all end at the same silent masters.
+MasterClient::Call::~Call() {
+  if (needs_leader_ && route_.probe_count > 0 && client_.runtime_.GetTime() >= deadline_) {
+    client_.leader_index_ = target_index_;
+  }
+}
+
 bool MasterClient::Call::IsExhausted() const {
   return !final_error_.ok() || client_.runtime_.GetTime() >= deadline_;
 }

@@ -88,6 +88,7 @@ class MasterClient {
   class Call {
    public:
     Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options);
+    ~Call();
 
     // True if an attempt on GetTargetIndex() is due.
     bool IsAttemptDue() const;
