@@ -216,8 +216,9 @@ TEST_F(ClientSessionTest, UnreachableClusterIsRetryableAndNamedAtTheTimeout) {
 }
 
 TEST_F(ClientSessionTest, CallsWithAShortTimeoutContinueTheSearchForTheLeader) {
-  const ClientNode client = cluster_.StartClient("other", 300ms);
-  for (const char* name : {"master0", "master1"}) world_.GetHost(name).CutPower();
+  const ClientNode client = cluster_.StartClient("other", 200ms);
+  ASSERT_OK(client.RunTask(client.core->CreateDirectory("/before")));
+  cluster_.FindLeader()->host->CutPower();
   world_.RunFor(5s);
 
   absl::Status status = absl::UnavailableError("no attempt");
