@@ -216,17 +216,19 @@ TEST_F(ClientSessionTest, UnreachableClusterIsRetryableAndNamedAtTheTimeout) {
 }
 
 TEST_F(ClientSessionTest, CallsWithAShortTimeoutContinueTheSearchForTheLeader) {
-  const ClientNode client = cluster_.StartClient("other", 200ms);
-  ASSERT_OK(client.RunTask(client.core->CreateDirectory("/before")));
-  cluster_.FindLeader()->host->CutPower();
+  for (const char* name : {"master0", "master1"}) world_.GetHost(name).CutPower();
   world_.RunFor(5s);
 
-  absl::Status status = absl::UnavailableError("no attempt");
-  for (int count = 0; count < 10 && !status.ok(); ++count) {
-    status = client.RunTask(client.core->CreateDirectory(absl::StrFormat("/%d", count))).status();
+  // Each client starts at a random master.
+  for (int index = 0; index < 20; ++index) {
+    const ClientNode client = cluster_.StartClient(absl::StrFormat("other%d", index), 200ms);
+    absl::Status status = absl::UnavailableError("no attempt");
+    for (int count = 0; count < 10 && !status.ok(); ++count) {
+      const std::string path = absl::StrFormat("/%d-%d", index, count);
+      status = client.RunTask(client.core->CreateDirectory(path)).status();
+    }
+    EXPECT_OK(status);
   }
-
-  EXPECT_OK(status);
 }
 
 TEST_F(ClientSessionTest, WrongAndRevokedKeysFailAtOnce) {
