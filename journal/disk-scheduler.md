@@ -23,8 +23,11 @@ to have no seeks, which makes the transfers small.
 | A setting alone | Not built: with the default, flash would be charged 8 ms for each access |
 | Busy time minus transfer time | Not built: the drive stores cached writes while it appears idle |
 | Latency of reads, capped by the setting | Failed. Latency includes queueing, and a repair destination reads nothing, so it kept the configured 8 ms. Repair between simulated disks without seeks got 17 MB/s instead of at least 25 |
-| Mean service time of reads and mean latency of all syncs | Waits for a busy CPU counted as seeks: `test_scrub.py` on tmpfs failed once, and then repaired in 22.5 s instead of 17.3 |
+| Mean service time of reads and mean latency of all syncs | Waits for a busy CPU can count as seeks |
 | The same with the lower quartile of the syncs | Kept |
+
+A wrong guess blamed the mean when the repair in `test_scrub.py` slowed from 17 s to 22 s. It took as long with a seek time of
+1 µs. The read-ahead and the read that classifies its error had each read a damaged range in full; the latter now reads one block.
 
 Batching and preallocation use only the syncs' estimate. That of the reads falls to zero on a spinning disk that is faster than
 `disk.bandwidth`, which is right for costs and wrong for the layout.

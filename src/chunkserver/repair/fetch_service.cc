@@ -5,6 +5,7 @@
 
 #include "chunkserver/replica/replica_sealer.h"
 #include "chunkserver/service/client_handlers.h"
+#include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -18,6 +19,7 @@ Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& d
   BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline);
   if (!range.data.empty()) co_return range;
   // This read classifies the error and records a finding. Beyond the end it needs no disk time.
+  length = GetBlockLength(offset, length);
   auto read = disk.store.ReadRange(chunk_id, offset, length, IoPriority::kBackground);
   if (offset >= replica->length) co_return co_await read;
   const uint64_t bytes = EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));

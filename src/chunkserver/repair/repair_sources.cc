@@ -95,6 +95,8 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t 
   BlockRange range = co_await server_.read_ahead_cache.ReadPrefix(disk_, local_replica_, offset,
                                                                   length, deadline_);
   if (range.data.empty() && offset < local_replica_->length) {
+    // One block suffices to classify the error.
+    length = GetBlockLength(offset, length);
     CO_ASSIGN_OR_RETURN(const auto slot, co_await disk_.AdmitRepairIo(
                                              EstimateDiskReadBytes(offset, length), deadline_));
     CO_ASSIGN_OR_RETURN(
