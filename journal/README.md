@@ -59,6 +59,7 @@ current product.
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
 - [Many streams on a spinning disk](spinning-disks.md)
+- [Write credits: built, measured, not adopted](write-credits.md)
 - [Few seeks for an append](few-seeks.md)
 - [One scheduler for a disk](disk-scheduler.md)
 
