@@ -13,12 +13,11 @@ inline constexpr Method<proto::ReadChunkRequest, proto::ReadChunkResponse> kRead
     301, "ReadChunk", MethodAccess::kClient};
 inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCheckRangeMethod{
     302, "CheckRange", MethodAccess::kClient};
-// Method id 303 is reserved.
+inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
+    kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClientExempt};
 // Answers when the first bytes of a read reply would be sent, without disk I/O.
 inline constexpr Method<proto::ProbeLinkRequest, proto::ProbeLinkResponse> kProbeLinkMethod{
     304, "ProbeLink", MethodAccess::kClientExempt};
-inline constexpr Method<proto::AcquireCreditRequest, proto::AcquireCreditResponse>
-    kAcquireCreditMethod{305, "AcquireCredit", MethodAccess::kClientExempt};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};

@@ -22,9 +22,6 @@ constexpr uint32_t kForwardingLaneCount = 4;
 // stalled disk reaches the client before the client's deadline.
 constexpr int kReplyTimeDivisor = 8;
 
-// A queued credit request is answered after this time, and then repeated.
-constexpr Duration kCreditPollInterval = 200ms;
-
 constexpr uint64_t kCheckBufferBytes = kMaxFrameBytes;
 
 // Only a server without masters, as in chunkserver_benchmark, uses its own clock.
@@ -139,6 +136,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   ServedDisk& disk = *found_disk;
   const DiskId disk_id = disk.id;
   const auto replica_index = static_cast<int>(request.header.replica_index());
+  const uint64_t queued_bytes = disk.client_buffers.GetBytesInFlight() + length;
   const auto writer = co_await QueueFrame(server, context, disk, grant, request);
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
 
@@ -162,39 +160,30 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
       "rackfs_chunkserver_write_seconds", "Time from the arrival of a frame to its local sync.");
   const Duration latency = server.runtime.GetTime() - start_time;
   latencies.Observe(ToSeconds(latency));
-  disk.write_credits.RecordDurableFrame(grant.chunk_id(), offset + length, is_stream);
+  disk.stream_pacer.RecordWrite(queued_bytes, latency);
   server.client_writes.AddBytes(length);
   Message<proto::WriteChunkResponse> reply;
   reply.header.add_disk_latencies_us(static_cast<uint32_t>(latency / 1us));
-  reply.header.set_is_contended(is_stream && disk.write_credits.IsContended());
   if (downstream) {
     CO_ASSIGN_OR_RETURN(const auto downstream_reply, *co_await downstream->TakeValue());
     reply.header.MergeFrom(downstream_reply.header);
   }
+  if (is_stream && latency >= StreamPacer::kMinCongestedLatency) {
+    reply.header.set_pause_us(std::max(
+        reply.header.pause_us(), disk.ScheduleBurst(server, context.team_id, grant.chunk_id())));
+  }
   co_return reply;
 }
 
-Task<absl::StatusOr<Message<proto::AcquireCreditResponse>>> AcquireCredit(
-    ServerContext& server, RequestContext context, Message<proto::AcquireCreditRequest> request) {
-  const proto::AcquireCreditRequest& header = request.header;
-  CO_RETURN_IF_ERROR(ValidateRange(header.offset(), header.length(), kWriteBurstBytes));
+Task<absl::StatusOr<Message<proto::ScheduleBurstResponse>>> ScheduleBurst(
+    ServerContext& server, RequestContext context, Message<proto::ScheduleBurstRequest> request) {
   CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
-                      CheckToken(server, header.write_token(), proto::ChunkGrant::OPERATION_WRITE,
-                                 header.offset(), header.length()));
-  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, FindChainDisk(server, grant, header.replica_index()));
-  CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
-  const WriteCredits::Burst burst{context.team_id, grant.chunk_id(), header.offset(),
-                                  header.length()};
-  if (header.is_suspension()) {
-    disk->write_credits.SuspendCredit(burst);
-    co_return Message<proto::AcquireCreditResponse>();
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_granted,
-                      co_await disk->write_credits.AcquireCredit(
-                          burst, server.runtime.GetTime() + kCreditPollInterval));
-  Message<proto::AcquireCreditResponse> reply;
-  reply.header.set_is_granted(is_granted);
-  reply.header.set_backlog_us(disk->write_credits.GetBacklog() / 1us);
+                      CheckToken(server, request.header.write_token(),
+                                 proto::ChunkGrant::OPERATION_WRITE, /*offset=*/0, /*length=*/1));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk,
+                      FindChainDisk(server, grant, request.header.replica_index()));
+  Message<proto::ScheduleBurstResponse> reply;
+  reply.header.set_pause_us(disk->ScheduleBurst(server, context.team_id, grant.chunk_id()));
   co_return reply;
 }
 
@@ -289,8 +278,8 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
 
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server)));
-  rpc_server.RegisterHandler(kAcquireCreditMethod,
-                             std::bind_front(AcquireCredit, std::ref(server)));
+  rpc_server.RegisterHandler(kScheduleBurstMethod,
+                             std::bind_front(ScheduleBurst, std::ref(server)));
   rpc_server.RegisterHandler(kReadChunkMethod, std::bind_front(ReadChunk, std::ref(server)),
                              EstimateReadBytes);
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),

@@ -70,38 +70,32 @@ TEST_F(WriteTest, BurstIsOneWriteAndDoesNotWaitForAMissingFrame) {
   EXPECT_EQ(first_.disk->GetCounters().sync_count - initial_sync_count, 1);
 }
 
-TEST_F(WriteTest, ContentionIsReportedOnlyToStreams) {
+TEST_F(WriteTest, CongestedReplicaPausesOnlyStreams) {
   third_.disk->GetConditions().bytes_per_second = 20'000'000;
   const Buffer frame = Buffer::AllocateZeroed(kMaxFrameBytes);
-  const auto write_frame = [&](ChunkId chunk_id) -> Task<proto::WriteChunkResponse> {
+  const auto write_frame = [&](ChunkId chunk_id) -> Task<uint32_t> {
     auto request = MakeWriteRequest(chain_, chunk_id, 0, frame.GetView());
     request.set_is_stream(chunk_id % 2 == 0);
-    co_return (co_await Call(kWriteChunkMethod, first_, request, frame)).value().header;
+    co_return (co_await Call(kWriteChunkMethod, first_, request, frame)).value().header.pause_us();
   };
-  std::vector<Task<proto::WriteChunkResponse>> writes;
+  std::vector<Task<uint32_t>> writes;
   for (ChunkId chunk_id = 1; chunk_id <= 16; ++chunk_id) writes.push_back(write_frame(chunk_id));
-  const auto replies = Await(WaitForAll(runtime_, std::move(writes)));
-  EXPECT_TRUE(std::ranges::any_of(replies, &proto::WriteChunkResponse::is_contended));
-  for (size_t index = 0; index < replies.size(); index += 2) {
-    EXPECT_FALSE(replies[index].is_contended());
-  }
+  const std::vector<uint32_t> pauses_us = Await(WaitForAll(runtime_, std::move(writes)));
+  EXPECT_THAT(pauses_us, testing::Contains(testing::Gt(0)));
+  for (size_t index = 0; index < pauses_us.size(); index += 2) EXPECT_EQ(pauses_us[index], 0);
 }
 
-TEST_F(WriteTest, CreditRequestNeedsAWriteTokenAndAReplicaOfItsChain) {
-  proto::AcquireCreditRequest request;
-  request.set_length(kWriteBurstBytes);
+TEST_F(WriteTest, BurstRequestNeedsAWriteTokenAndAReplicaOfItsChain) {
+  proto::ScheduleBurstRequest request;
   request.set_write_token(SignGrant(MakeGrant(1)));
   EXPECT_TRUE(
-      absl::IsPermissionDenied(Await(Call(kAcquireCreditMethod, first_, request)).status()));
+      absl::IsPermissionDenied(Await(Call(kScheduleBurstMethod, first_, request)).status()));
   request.set_write_token(SignGrant(MakeGrant(1, chain_)));
-  EXPECT_TRUE(Await(Call(kAcquireCreditMethod, first_, request)).value().header.is_granted());
+  EXPECT_EQ(Await(Call(kScheduleBurstMethod, first_, request)).value().header.pause_us(), 0);
   EXPECT_TRUE(absl::IsInvalidArgument(
-      Await(Call(kAcquireCreditMethod, first_, request, Buffer::AllocateZeroed(4096))).status()));
+      Await(Call(kScheduleBurstMethod, first_, request, Buffer::AllocateZeroed(4096))).status()));
   request.set_replica_index(3);
-  EXPECT_TRUE(absl::IsInvalidArgument(Await(Call(kAcquireCreditMethod, first_, request)).status()));
-  request.set_replica_index(0);
-  request.set_length(kWriteBurstBytes + 1);
-  EXPECT_TRUE(absl::IsInvalidArgument(Await(Call(kAcquireCreditMethod, first_, request)).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(Await(Call(kScheduleBurstMethod, first_, request)).status()));
 }
 
 TEST_F(WriteTest, RepetitionIsIdempotentAndAnyOtherOverlapIsRefused) {

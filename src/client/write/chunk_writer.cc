@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "client/client_context.h"
-#include "client/write/chain_credit.h"
 #include "client/write/frame_delivery.h"
 #include "common/crc32c.h"
 #include "common/units.h"
@@ -31,8 +30,9 @@ constexpr Duration kProgressCheckInterval = 150ms;
 // A chain that refuses frames is alive, and is left only if it accepts none for much longer.
 constexpr int kOverloadStallFactor = 5;
 
-// A chain whose frames take less needs no credits. A burst takes half as long on a spinning disk.
-constexpr Duration kMinCongestedLatency = 150ms;
+// A pause takes at most this fraction of the time for which an operation may make no progress.
+constexpr int kPauseTimeoutDivisor = 4;
+constexpr Duration kPauseCallTimeout = 1s;
 
 }  // namespace
 
@@ -81,11 +81,14 @@ void ChunkWriter::Abandon(const absl::Status& cause) {
 Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   while (!frames_.empty()) {
     if (!refusal_.ok() && !is_frame_waiting_ && pending_call_count_ == 0) ScheduleResend();
+    if (pause_end_ && context_.runtime.GetTime() >= *pause_end_) EndPause();
     TimePoint wakeup_time = CheckProgress();
     if (frames_.empty()) break;
-    if (context_.runtime.GetTime() < resend_time_) {
+    if (pause_end_) {
+      wakeup_time = std::min(wakeup_time, *pause_end_);
+    } else if (context_.runtime.GetTime() < resend_time_) {
       wakeup_time = std::min(wakeup_time, resend_time_);
-    } else if (refusal_.ok() && !is_acquiring_credits_) {
+    } else if (refusal_.ok()) {
       SendNextFrame();
     }
     co_await sender_wakeup_.Wait(wakeup_time);
@@ -99,13 +102,6 @@ void ChunkWriter::SendNextFrame() {
   if (is_frame_waiting_ || (is_last_frame_fanned_out_ && pending_call_count_ > 0)) return;
   for (const std::shared_ptr<ChunkFrame>& frame : frames_) {
     if (frame->offset < sent_length_) continue;
-    if (uses_credits_ && frame->offset >= burst_end_) {
-      if (frame->offset - durable_length_ + kWriteBurstBytes > kMaxWindowBytes) break;
-      is_acquiring_credits_ = true;
-      context_.runtime.Spawn(AcquireCredits(shared_from_this(), frame->offset,
-                                            std::min(kWriteBurstBytes, length_ - frame->offset)));
-      break;
-    }
     if (frame->offset - durable_length_ >= window_bytes_) break;
     if (frame->block_crc32cs.empty()) ComputeChecksums(*frame);
     proto::WriteChunkRequest request;
@@ -114,7 +110,7 @@ void ChunkWriter::SendNextFrame() {
     request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
     is_last_frame_fanned_out_ = ShouldFanOut(*frame);
     request.set_is_fan_out(is_last_frame_fanned_out_);
-    request.set_is_stream(uses_credits_ || length_ - frame->GetEnd() >= kWriteBurstBytes);
+    request.set_is_stream(length_ - frame->GetEnd() >= kWriteBurstBytes);
     // The frames that can follow without an acknowledgement form one disk write.
     if (frame->offset >= burst_end_) {
       burst_end_ =
@@ -182,9 +178,8 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   send_window_bytes_ -= window_bytes;
   context_.send_window.ReleaseBytes(window_bytes);
   if (reply.ok()) {
-    const bool is_slow = context_.runtime.GetTime() - send_time >= kMinCongestedLatency;
-    if (refusal_.ok()) uses_credits_ = reply->is_contended() && (uses_credits_ || is_slow);
     HandleAcknowledgement(end_offset);
+    SchedulePause(reply->pause_us() * 1us);
   } else if (end_offset > durable_length_) {
     HandleError(reply.status());
   }
@@ -216,11 +211,8 @@ void ChunkWriter::HandleAcknowledgement(uint64_t end_offset) {
   progress_time_ = context_.runtime.GetTime();
   is_continuation_ = true;
   backoff_ = {};
-  if (frames_.empty()) {
-    refusal_ = absl::OkStatus();
-    uses_credits_ = false;
-    backlog_ = {};
-  }
+  has_requested_pause_ = false;
+  if (frames_.empty()) refusal_ = absl::OkStatus();
   if (observer_ != nullptr) observer_->NotifyAll();
 }
 
@@ -228,6 +220,12 @@ void ChunkWriter::HandleError(const absl::Status& error) {
   // The frames behind a refused one are OutOfRange, and their replies can arrive first.
   if (IsOverloaded(error) || absl::IsOutOfRange(error)) {
     if (!IsOverloaded(refusal_)) refusal_ = error;
+    if (IsOverloaded(error) && !pause_end_ && GetPendingBytes() > kWriteBurstBytes &&
+        !std::exchange(has_requested_pause_, true)) {
+      for (int index = 0; index < chunk_.replicas_size(); ++index) {
+        context_.runtime.Spawn(RequestPause(shared_from_this(), index));
+      }
+    }
     return;
   }
   const ErrorReason reason = GetReason(error);
@@ -256,53 +254,47 @@ void ChunkWriter::ScheduleResend() {
     Abandon(refusal);
     return;
   }
-  sent_length_ = burst_end_ = durable_length_;
-  if (GetPendingBytes() > kWriteBurstBytes) uses_credits_ = true;
+  sent_length_ = durable_length_;
   window_bytes_ = std::max(kFrameBytes, window_bytes_ / 4);
   resend_time_ = context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
 }
 
-// After a failure the burst is sent without a credit, and its replies identify any fault.
-Task<> ChunkWriter::AcquireCredits([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
-                                   uint64_t offset, uint64_t length) {
-  const TimePoint start_time = context_.runtime.GetTime();
-  proto::AcquireCreditRequest request;
+Task<> ChunkWriter::RequestPause([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
+                                 int replica_index) {
+  proto::ScheduleBurstRequest request;
   request.set_write_token(chunk_.write_token());
-  request.set_offset(offset);
-  request.set_length(length);
-  const auto on_queued = [this] {
-    is_queued_for_credit_ = true;
-    if (observer_ != nullptr) observer_->NotifyAll();
-    return status_.ok();
-  };
-  context_.session.AddSlowWrites(1);
-  const std::optional<Duration> backlog =
-      co_await AcquireChainCredit(context_, chunk_.replicas(), std::move(request), on_queued);
-  context_.session.AddSlowWrites(-1);
-  is_acquiring_credits_ = is_queued_for_credit_ = false;
-  // A refusal may have moved `sent_length_` back from `offset`.
-  burst_end_ = sent_length_ + length;
-  // The wait is not a stall of this chain, nor a sign of a slow link.
-  if (pending_call_count_ == 0) {
-    progress_time_ += context_.runtime.GetTime() - std::max(start_time, progress_time_);
-  }
-  if (backlog) {
-    backlog_ = *backlog;
-    window_bytes_ = kMaxWindowBytes;
-    context_.send_window.EnsureCapacity(length);
-  }
-  sender_wakeup_.NotifyOne();
+  request.set_replica_index(replica_index);
+  const auto reply = co_await context_.rpc.Call(
+      kScheduleBurstMethod, chunk_.replicas(replica_index).address(), std::move(request),
+      {.deadline = context_.runtime.GetTime() + kPauseCallTimeout, .lane = kControlLane});
+  if (reply.ok()) SchedulePause(reply->header.pause_us() * 1us);
+}
+
+void ChunkWriter::SchedulePause(Duration pause) {
+  if (pause == Duration::zero()) return;
+  const TimePoint end_time =
+      context_.runtime.GetTime() + std::min(pause, context_.config.timeout / kPauseTimeoutDivisor);
+  pause_end_ = std::max(end_time, pause_end_.value_or(end_time));
+}
+
+void ChunkWriter::EndPause() {
+  const TimePoint now = context_.runtime.GetTime();
+  pause_end_.reset();
+  window_bytes_ = kWriteBurstBytes;
+  burst_end_ = std::min(length_, durable_length_ + kWriteBurstBytes);
+  // The pause is not a stall of this chain, nor a sign of a slow link.
+  if (pending_call_count_ == 0) progress_time_ = now;
+  context_.send_window.RecordDelivery(kWriteBurstBytes);
 }
 
 TimePoint ChunkWriter::CheckProgress() {
   WriteHealth& health = context_.write_health;
   const TimePoint now = context_.runtime.GetTime();
-  if (pending_call_count_ == 0 && (is_frame_waiting_ || is_acquiring_credits_))
+  if (pending_call_count_ == 0 && (is_frame_waiting_ || pause_end_))
     return now + kProgressCheckInterval;
   const bool is_refusing = resend_time_ > progress_time_;
-  const TimePoint stall_time =
-      progress_time_ + backlog_ +
-      health.GetStallTimeout(progress_time_) * (is_refusing ? kOverloadStallFactor : 1);
+  const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_) *
+                                                    (is_refusing ? kOverloadStallFactor : 1);
   if (status_.ok() && now >= stall_time && now >= resend_time_) {
     health.RecordChainFailure(chunk_.replicas());
     is_abandoned_for_stall_ = pending_call_count_ > 0;

@@ -56,10 +56,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // The length that is synced on all replicas.
   uint64_t GetDurableLength() const { return durable_length_; }
   uint64_t GetPendingBytes() const { return length_ - durable_length_; }
-  // True while each burst needs a credit from every disk of the chain.
-  bool IsCongested() const { return uses_credits_; }
-  // True while a disk reports that the next burst is in its queue.
-  bool IsQueuedForCredit() const { return is_queued_for_credit_; }
+  // True once a disk of the chain has asked for a pause.
+  bool IsCongested() const { return pause_end_ || burst_end_ > 0; }
   TimePoint GetProgressTime() const { return progress_time_; }
 
  private:
@@ -74,7 +72,9 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   void HandleAcknowledgement(uint64_t end_offset);
   void HandleError(const absl::Status& error);
   void ScheduleResend();
-  Task<> AcquireCredits(std::shared_ptr<ChunkWriter> self, uint64_t offset, uint64_t length);
+  Task<> RequestPause(std::shared_ptr<ChunkWriter> self, int replica_index);
+  void SchedulePause(Duration pause);
+  void EndPause();
 
   // Returns the time of the next check.
   TimePoint CheckProgress();
@@ -107,13 +107,12 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Set from a refusal until all calls have returned.
   absl::Status refusal_;
   TimePoint resend_time_;
-  // The chunk offset at which the current burst, and so its credit, ends.
+  // Set during a pause that a congested disk has asked for.
+  std::optional<TimePoint> pause_end_;
+  // The chunk offset at which the burst after the last pause ends.
   uint64_t burst_end_ = 0;
-  bool uses_credits_ = false;
-  bool is_acquiring_credits_ = false;
-  bool is_queued_for_credit_ = false;
-  // The sum of the disks' backlogs at the last credits, which extends the stall timeout.
-  Duration backlog_{};
+  // One request for each acknowledgement, so that pauses cannot hide a stall.
+  bool has_requested_pause_ = false;
   Backoff backoff_;
 };
 

@@ -27,9 +27,4 @@ void SendWindow::RecordDelivery(uint64_t byte_count) {
   recent_bytes_.AddAmount(runtime_.GetTime(), static_cast<double>(byte_count));
 }
 
-void SendWindow::EnsureCapacity(uint64_t byte_count) {
-  const auto recent_bytes = static_cast<uint64_t>(recent_bytes_.GetValue(runtime_.GetTime()));
-  if (recent_bytes < byte_count) RecordDelivery(byte_count - recent_bytes);
-}
-
 }  // namespace rackfs

@@ -21,8 +21,6 @@ class SendWindow {
   Task<> AcquireBytes(uint64_t byte_count);
   void ReleaseBytes(uint64_t byte_count);
   void RecordDelivery(uint64_t byte_count);
-  // Restores a window that has decayed during a wait, so that it admits a burst of `byte_count`.
-  void EnsureCapacity(uint64_t byte_count);
 
  private:
   Runtime& runtime_;

@@ -91,11 +91,6 @@ Task<absl::Status> WritePipeline::DispatchFrames() {
       failure_count = 0;
       backoff = {};
     }
-    if (std::ranges::any_of(frames_, [](const Frame& frame) {
-          return frame.lease && frame.lease->writer->IsQueuedForCredit();
-        })) {
-      deadline = context_.GetDeadline();
-    }
     if (context_.runtime.GetTime() >= deadline) {
       co_return MakeTimeoutError(context_.config.timeout, cause);
     }

@@ -181,31 +181,27 @@ TEST_F(SlowWriteTest, ManyWritersCauseLittleRetransmission) {
 
 class OverloadTest : public ClientCoreTest {
  protected:
-  static SimulatedClusterOptions MakeSmallCluster(size_t rack_count) {
+  static SimulatedClusterOptions MakeSmallCluster() {
     SimulatedClusterOptions options = MakeOptions(256 * kMiB);
-    options.rack_count = rack_count;
+    options.rack_count = 3;
     options.chunkservers_per_rack = 1;
     options.bandwidth.host_bandwidth = 1'250'000'000;
     options.chunkserver.memory_limit_bytes = 64 * kMiB;
     return options;
   }
 
-  explicit OverloadTest(size_t rack_count = 3) : ClientCoreTest(MakeSmallCluster(rack_count)) {}
-
-  std::vector<Promise<absl::StatusOr<FileInfo>>> StartWrites(int file_count, const Buffer& data) {
-    std::vector<Promise<absl::StatusOr<FileInfo>>> results;
-    results.reserve(file_count);
-    for (int index = 0; index < file_count; ++index) {
-      results.push_back(
-          StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
-    }
-    return results;
-  }
+  OverloadTest() : ClientCoreTest(MakeSmallCluster()) {}
 };
 
 TEST_F(OverloadTest, RefusedFramesAreResentToTheSameChunk) {
   const Buffer data = GenerateData(12 * kMiB);
-  for (const auto& result : StartWrites(10, data)) ASSERT_OK(WaitForResult(result));
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  results.reserve(10);
+  for (int index = 0; index < 10; ++index) {
+    results.push_back(
+        StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
+  }
+  for (const auto& result : results) ASSERT_OK(WaitForResult(result));
 
   // The excess shows that there were refusals.
   EXPECT_GT(GetClientInterface().egress.transferred_bytes, 10 * data.size() + kMiB);
@@ -215,32 +211,6 @@ TEST_F(OverloadTest, RefusedFramesAreResentToTheSameChunk) {
     ExpectContent(path, data.GetView());
   }
 }
-
-TEST_F(OverloadTest, StreamsBeyondTheBufferSpaceCauseLittleRetransmission) {
-  constexpr int kStreamCount = 4;
-  const Buffer data = Buffer::AllocateZeroed(48 * kMiB);
-  for (const auto& result : StartWrites(kStreamCount, data)) ASSERT_OK(WaitForResult(result));
-
-  // Only the frames before a stream's first credit can be refused.
-  EXPECT_LT(GetClientInterface().egress.transferred_bytes,
-            kStreamCount * (data.size() + kWriteBurstBytes));
-}
-
-class OverloadedSlowDiskTest : public OverloadTest, public ::testing::WithParamInterface<uint64_t> {
- protected:
-  OverloadedSlowDiskTest() : OverloadTest(/*rack_count=*/5) {}
-};
-
-TEST_P(OverloadedSlowDiskTest, StreamsThatWaitForCreditsLeaveTheDisk) {
-  const auto results = StartWrites(4, Buffer::AllocateZeroed(96 * kMiB));
-  world_.RunFor(200ms);
-  cluster_.GetNodes().back().disks.front()->GetConditions().slowdown_factor = GetParam();
-  const TimePoint start_time = world_.GetTime();
-  for (const auto& result : results) ASSERT_OK(WaitForResult(result));
-  EXPECT_LT(GetSecondsSince(start_time), 10);
-}
-
-INSTANTIATE_TEST_SUITE_P(SlowdownFactor, OverloadedSlowDiskTest, ::testing::Values(200, 100'000));
 
 }  // namespace
 }  // namespace rackfs
