@@ -60,3 +60,6 @@ The pauses stay. Credits remove the failures at 200 streams, but leave a stalled
 - A fixed order seemed sufficient. It prevents deadlock, but credits that wait for another disk left the busiest link 18% idle.
 - The collapse of uploads on separate machines was expected in the simulator, and does not occur there. With pauses the busiest link
   is saturated, so uneven placement sets the simulated limit.
+
+The implementation is commit 6f7f78b, which the next commit reverts. Its `OverloadedSlowDiskTest` fails. The failures at 200 streams are
+not new: 0.1.0 fails 85 of them, at 31% of the sequential rate (seed 1).
