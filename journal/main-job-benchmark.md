@@ -1,0 +1,77 @@
+# The benchmark of the main job
+
+## Problem
+
+The headline figure of 0.1.0 came from ten seconds on a disk without seeks, with small files, no TLS
+and almost no scrubbing. `bench/main_job` runs the job on emulated spinning disks and shaped links,
+for any build of rackfs and for Ceph 16. This entry records Ceph's tuning and the baselines.
+
+    bench/main_job/install.sh CHECKOUT
+    bench/main_job/run.py CHECKOUT --step-seconds 20 --transfers 1:0 1:100 32:100 \
+        --fault-free 200 300 400 500 --degraded 50 100 150 200
+    bench/main_job/run.py ceph --degraded 300
+
+## Tuning Ceph
+
+Single runs in topology A, with files of 128 or 384 MiB, on a busy machine.
+
+Requests stalled for 15 s after the power cut, and for 13 s after `osd out`. Our setup caused that:
+about 300 of 513 placement groups were in the state `wait`, for the read leases of the killed OSDs.
+
+| Change (cumulative), at 100 MB/s | p99 in ms | Longest wait after the cut; after `osd out` |
+|---|---|---|
+| `osd down` at the cut | 13,488 | 15.0 s; 13.5 s |
+| With `--definitely-dead` | 1,525 | 3.1 s; 1.9 s |
+| `paxos_propose_interval` 0.05 s, and rack-local reads | 685 | 5.1 s; 1.0 s |
+
+The last two changes were not measured apart. Four later runs waited 1.9 to 2.6 s at the cut. The
+immediate `osd down` favors Ceph, which otherwise has to detect the failure itself, as rackfs does.
+
+| `osd_recovery_max_active_hdd`, at 300 MB/s | p99 in ms | Repair time; rackfs's bound |
+|---|---|---|
+| 3 (default, kept) | 903 | 82 s; 80 s |
+| 1 | 704 | 121 s; 82 s |
+
+## Baselines
+
+The benchmark of commit 4c7b368 on an otherwise idle 32-core AMD EPYC: 15 servers, 32 files of
+1,152 MiB. **One run each**, with steps of 20 s, so a p99 rests on 200 to 3,300 requests. In topology
+B both systems ran at the same time, on separate emulated hardware.
+
+Cells are offered MB/s: p99 in ms. Degraded steps start 25 s after the cut, so they omit its stall.
+
+| Case (roofline in MB/s) | rackfs 0.1.0 | Ceph |
+|---|---|---|
+| A, fault-free (937) | **200: 706**; 300: 1,656; 400: 11,698; 500: 20,020 | 500: 676; **600: 820**; 650: 1,238; 700: 1,824 |
+| A, degraded (646) | 50: 2,470; 100: 2,158; 150: 5,070; 200: 3,370 | 250: 900; **300: 929**; 350: 1,073; 400: 1,319 |
+| B, fault-free (598) | **200: 871**; 250: 2,120; 300: 2,237 | 250: 762; **300: 922**; 350: 1,122 |
+| B, degraded (359) | 50: 1,078; 100: 1,828; 150: 2,728 | **50: 909**; 100: 1,055; 150: 1,247 |
+
+With 0.1.0, 15 requests failed at 400 MB/s and 32 at 500. No other request failed.
+
+| MB/s | rackfs 0.1.0 | Ceph |
+|---|---|---|
+| A, one writer | 73 | 217 |
+| A, one reader | 171 | 511 |
+| A, 32 writers | 303 | 332, and 326 in a second run |
+| A, 32 readers | 1,037 | 1,472 |
+| B, 32 writers | 184 | 183 |
+| A, repair during the steps | 169 to 184 | 153 to 216 |
+| B, repair during the steps | 96 to 104 | 173 to 222 |
+
+With a constant 300 MB/s through the whole repair in A, Ceph narrowly misses the limit: p99 1,044 ms,
+longest wait 2.6 s. It repaired 23.5 GB in 191 s, where rackfs's bound is 189 s.
+
+## Known biases
+
+- **0.1.0 scrubbed more than the reference load** of 17 MB/s on each disk: 21 to 39 MB/s in the
+  fault-free steps, and 7 to 40 in the degraded ones. Ceph does not scrub. The benchmark shortens
+  `scrub.period` to about ten minutes and fills empty disks during the first pass. The probable cause
+  is that this pass falls behind and catches up. The figures of 0.1.0 are therefore too low. Deriving
+  the period from the run's mean inventory was expected to give 17 MB/s, and did not. Check
+  `background_read_write_mb_per_second` in each run: reads minus writes is the total scrub rate.
+- **Ceph's degraded figure in B is too low**, because it repaired twice as fast as rackfs.
+  `--ceph-set osd_recovery_max_active_hdd=1` should be closer, and was not measured there.
+- The fault-free roofline of 937 MB/s deducts scrubbing, so Ceph's own is higher.
+- The lost rack never has the leader or the monitor.
+- CPU seconds cover the whole machine, including the emulators and the load.
