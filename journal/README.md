@@ -47,7 +47,6 @@ current product.
 - [Scheduling repairs](repair-scheduling.md)
 - [Repair without idle time](repair-handover.md)
 - [Pacing repairs at the chunkserver](repair-pacing.md)
-- [Background transfers that amortize a seek](background-transfers.md)
 - [Repair on links that clients saturate](repair-on-congested-links.md)
 - [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
 - [Salvaging intact data](salvage.md)
@@ -59,9 +58,9 @@ current product.
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
 - [Many streams on a spinning disk](spinning-disks.md)
-- [Write credits: built, measured, not adopted](write-credits.md)
-- [Few seeks for an append](few-seeks.md)
 - [One scheduler for a disk](disk-scheduler.md)
+- [Few seeks for an append](few-seeks.md)
+- [Background transfers that amortize a seek](background-transfers.md)
 
 ## Flow control
 
@@ -73,6 +72,8 @@ current product.
 - [Detecting a silently dead peer](silent-peers.md)
 - [Hedging reads and leaving slow chains](hedging.md)
 - [Replica choice for hot files](hot-files.md)
+- [Write credits: built, measured, not adopted](write-credits.md)
+- [Choosing replicas and copysets by expected wait](load-aware-choice.md)
 
 ## Client
 
@@ -89,6 +90,7 @@ current product.
 - [Mount: `sendfile`, `splice` and the page cache](mount-page-cache.md)
 - [Mount: asynchronous I/O](mount-asynchronous-io.md)
 - [Mount: read delegations](mount-delegations.md)
+- [Mount: `..` after a remote move](mount-parent-traversal.md)
 
 ## Runtime
 
@@ -105,3 +107,4 @@ current product.
 - [Local cluster launcher](local-cluster-launcher.md)
 - [Metrics endpoint and dashboard](dashboard.md)
 - [Reports that are never better than the disks](true-reports.md)
+- [Team removal, read-only keys and repeated backups](team-lifecycle.md)
