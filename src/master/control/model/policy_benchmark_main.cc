@@ -75,6 +75,8 @@ void MeasureSmallClusters() {
   MeasureRepair({"5x3 disk 140x256MiB", reference, 140, 256 * kMiB, 1, 200});
   reference.bandwidths.rack_bandwidth = 125'000'000;
   MeasureRepair({"5x3 uplink 100x256MiB", reference, 100, 256 * kMiB, 1, 200});
+  reference.bandwidths.disk_bandwidth = 150'000'000;
+  MeasureRepair({"5x3 uplink, faster disks", reference, 100, 256 * kMiB, 1, 200});
   MeasureRepair({"12x6 disk 20000x8MiB", {twelve_racks}, 20000, 8 * kMiB});
 }
 

@@ -1,6 +1,7 @@
 #include "master/control/repair/bandwidth_budget.h"
 
 #include <algorithm>
+#include <iterator>
 #include <limits>
 
 namespace rackfs {
@@ -52,6 +53,18 @@ ResourceList BandwidthBudget::ListResources(const DiskList& sources,
 ResourceList BandwidthBudget::ListOutgoingResources(DiskIndex source) const {
   return {GetResource(Kind::kDisk, source), GetResource(Kind::kHostOut, source),
           GetResource(Kind::kRackOut, source)};
+}
+
+ResourceList BandwidthBudget::SelectSameTier(const ResourceList& resources,
+                                             const Resource& reference) {
+  const auto get_tier = [](const Resource& resource) {
+    return (resource.id % static_cast<uint32_t>(Kind::kCount) + 1) / 2;
+  };
+  ResourceList selected_resources;
+  std::ranges::copy_if(
+      resources, std::back_inserter(selected_resources),
+      [&](const Resource& resource) { return get_tier(resource) == get_tier(reference); });
+  return selected_resources;
 }
 
 uint64_t BandwidthBudget::GetAvailableRate(const ResourceList& resources, double fraction) const {

@@ -61,6 +61,9 @@ class BandwidthBudget {
   // The disk, the outgoing host link and the outgoing rack uplink of `source`.
   ResourceList ListOutgoingResources(DiskIndex source) const;
 
+  // Returns the `resources` in the tier of `reference`: disks, host links or rack uplinks.
+  static ResourceList SelectSameTier(const ResourceList& resources, const Resource& reference);
+
   // A task has a planned rate from its creation until shortly before its end, and an active rate
   // while it transfers.
   RateLedger& GetPlannedRates() { return planned_rates_; }
@@ -72,6 +75,7 @@ class BandwidthBudget {
   void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
 
  private:
+  // SelectSameTier() relies on this order.
   enum class Kind { kDisk, kHostOut, kHostIn, kRackOut, kRackIn, kCount };
 
   Resource GetResource(Kind kind, DiskIndex disk) const;

@@ -40,9 +40,6 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   rate_fractions_ = rate_fractions;
   queue_.ResumeGroups(now);
 
-  // A disk also writes its share of the copies.
-  const double incoming_bytes = static_cast<double>(queue_.GetOfferedByteCount()) /
-                                std::max<double>(1, std::ssize(catalog_.GetWritableDisks()));
   remaining_seconds_ = 0;
   std::vector<std::tuple<RepairPriority, double, RackIndex>> ranking;
   for (const auto& [rack, disks] : queue_.GetSourcesByRack()) {
@@ -50,8 +47,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
     double rack_seconds = 0;
     for (const DiskIndex disk : disks) {
       const RepairQueue::Source& source = queue_.GetSource(disk);
-      std::array<double, 3> seconds = queue_.GetBacklogSeconds(disk);
-      seconds[0] += incoming_bytes / static_cast<double>(source.resources[0].capacity);
+      const std::array<double, 3> seconds = EstimateBusySeconds(disk);
       const RepairPriority source_priority = source.groups.begin()->first.first;
       // A paused priority counts at the full rate.
       const double fraction = GetRateFraction(source_priority);
@@ -222,7 +218,38 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
   const double required_rate = chunk_bytes / (remaining_seconds_ + chunk_bytes / 2 / max_capacity);
   const double min_rate = std::clamp(required_rate, capacity * GetMinRateFraction(),
                                      max_capacity * kHighMinRateFraction);
-  return available_rate < min_rate ? 0 : static_cast<uint64_t>(available_rate);
+  if (available_rate < min_rate) return 0;
+
+  // A gap in another resource must not fragment the free rate of the bottleneck for longer than a
+  // batch: the fragments are released at different times, and each is idle until both ends of some
+  // copy are free. A last replica is exempt, because less urgent tasks would take that rate.
+  if (group.request->priority != RepairPriority::kLastReplica &&
+      chunk_bytes > available_rate * kMaxTaskSeconds &&
+      available_rate < capacity * kHighMinRateFraction &&
+      available_rate <
+          GetBottleneckRate(candidate.source, resources, fraction) * kHighMinRateFraction) {
+    return 0;
+  }
+  return static_cast<uint64_t>(available_rate);
+}
+
+double RepairScheduler::GetBottleneckRate(DiskIndex source, const ResourceList& resources,
+                                          double fraction) const {
+  const std::array<double, 3> seconds = EstimateBusySeconds(source);
+  const Resource& busiest_resource =
+      queue_.GetSource(source).resources[std::ranges::max_element(seconds) - seconds.begin()];
+  const ResourceList bottlenecks = BandwidthBudget::SelectSameTier(resources, busiest_resource);
+  if (bottlenecks.empty()) return 0;
+  return static_cast<double>(budget_.GetPlannedRates().GetAvailableRate(bottlenecks, fraction));
+}
+
+std::array<double, 3> RepairScheduler::EstimateBusySeconds(DiskIndex source) const {
+  const double incoming_bytes = static_cast<double>(queue_.GetOfferedByteCount()) /
+                                std::max<double>(1, std::ssize(catalog_.GetWritableDisks()));
+  std::array<double, 3> seconds = queue_.GetBacklogSeconds(source);
+  seconds[0] +=
+      incoming_bytes / static_cast<double>(queue_.GetSource(source).resources[0].capacity);
+  return seconds;
 }
 
 double RepairScheduler::GetMinRateFraction() const {

@@ -90,6 +90,11 @@ class RepairScheduler {
 
   // Returns zero if too little bandwidth is free.
   uint64_t ChooseRate(const Candidate& candidate, const ResourceList& resources) const;
+  // Returns the free rate of those `resources` that are in the tier of the busiest outgoing
+  // resource of `source`, or zero if there are none.
+  double GetBottleneckRate(DiskIndex source, const ResourceList& resources, double fraction) const;
+  // RepairQueue::GetBacklogSeconds(), plus the disk's share of the writes of all waiting copies.
+  std::array<double, 3> EstimateBusySeconds(DiskIndex source) const;
   double GetMinRateFraction() const;
   double GetBacklogScore(DiskIndex source) const;
   double GetRateFraction(RepairPriority priority) const;

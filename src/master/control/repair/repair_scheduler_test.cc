@@ -10,6 +10,7 @@ namespace rackfs {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
@@ -61,6 +62,30 @@ TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
   const std::vector<RepairTask> tasks = RunPass();
   ASSERT_THAT(tasks, SizeIs(1));
   EXPECT_NEAR(tasks[0].bytes_per_second, BandwidthBudget::kDiskFraction * 10e6, 1);
+}
+
+TEST_F(RepairSchedulerTest, OnlyALastReplicaFragmentsTheBottleneckToFillAGapOfADisk) {
+  constexpr uint64_t kGapRate = 3'000'000;
+  const ResourceList disk = budget_.ListResources({0}, std::nullopt);
+  budget_.ReserveRate(disk, disk.front().capacity - kGapRate);
+  for (ChunkId id = 1; id <= 20; ++id) {
+    queue_.PutChunk(id, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  }
+  EXPECT_THAT(RunPass(), IsEmpty());
+
+  queue_.PutChunk(21, kChunkBytes,
+                  {.priority = RepairPriority::kLastReplica, .sources = {0}, .kept_disks = {0}});
+  EXPECT_THAT(RunPass(), ElementsAre(Field(&RepairTask::bytes_per_second, kGapRate)));
+}
+
+TEST_F(RepairSchedulerTest, FillsAGapOfTheBottleneck) {
+  constexpr uint64_t kGapRate = 3'000'000;
+  const Resource host_link = budget_.ListOutgoingResources(0)[1];
+  budget_.ReserveRate({host_link}, host_link.capacity - kGapRate);
+  for (ChunkId id = 1; id <= 20; ++id) {
+    queue_.PutChunk(id, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  }
+  EXPECT_THAT(RunPass(), ElementsAre(Field(&RepairTask::bytes_per_second, kGapRate)));
 }
 
 TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
