@@ -144,7 +144,11 @@ Measurement MeasureRepair(const RepairScenario& scenario, uint64_t seed, bool ha
   }
   const Duration poll_interval = FromSeconds(bound_seconds / 500);
   while (fetch_status().chunks().under_replicated() > 0) world.RunFor(poll_interval);
-  return {bound_seconds - ToSeconds(world.GetTime() - start_time), observer.GetPeakUtilization()};
+  const double repair_seconds = ToSeconds(world.GetTime() - start_time);
+  // A write that changes its replicas leaves short chunks, which the bound would count as full.
+  const auto chunk_counts = fetch_status().chunks();
+  RACKFS_CHECK(chunk_counts.total() - chunk_counts.open() == scenario.chunk_count);
+  return {bound_seconds - repair_seconds, observer.GetPeakUtilization()};
 }
 
 void PrintMeasurements(const RepairScenario& scenario, uint64_t seed_count,
