@@ -49,9 +49,40 @@ scenarios, and a budget that includes them; the others have neither.
 | `reference-uplinks` | 5 | -6.8 / -14.7 | -38 / -50 | -10.1 / -16.7 | **-5.4 / -13.3** |
 
 - A byte limiter's window holds three whole transfers, so a task took 11.5 s instead of 9.5 s. Capped by disk time, it takes 9.7 s.
-- `reference-uplinks` still misses its bound, although its tasks have their nominal rate. The cause was not isolated. With four
-  surviving racks, a free sender probably often lacks a chunk for the one free receiver.
 - Placement changed between the second and the third version, so their seeds lose different chunks.
+
+## The miss on the uplinks
+
+I suspected a regression from the margin of 17.5 s in [repair-handover.md](repair-handover.md). That margin was a measurement error.
+Before e2f861c, the benchmark's 100 files became 117 and 128 chunks in two traced seeds, and the bound counted each as full. The
+benchmark now checks the number of chunks. At 3de950b, which recorded the figure, the margin was already -6.4 / -11.4.
+
+The miss had two successive causes. The cap by disk time removed the first, the slow tasks. But the scenario's disks then became
+faster than its uplinks, which exposed a fault of the scheduler: with the earlier disks, the same code had 9.4 / 4.9. A disk with one
+task now had a gap of a fifth, and the scheduler filled it although an idle disk could use the whole uplink. The uplink's fragments
+ended at different times, and each was idle until a matching fragment of another rack became free.
+
+A task that outlasts a batch must now get 75% of its capacity or of the free rate of its bottleneck: the disks, host links or uplinks,
+whichever has the longest backlog at its source. A last replica is exempt.
+
+| Scenario | Seeds | Before | After | Before, leader killed | After, leader killed |
+|---|---|---|---|---|---|
+| `testbed` | 30 | 0.74 / **-0.05** | 0.74 / **-0.05** | 0.25 / -0.92 | 0.25 / -0.92 |
+| `slow-syncs` | 10 | 0.53 / 0.28 | 0.53 / 0.28 | -0.09 / -0.43 | -0.09 / -0.43 |
+| `reference-disks` | 10 | 22.6 / 16.8 | 23.7 / 20.1 | 24.8 / 16.6 | 26.1 / 15.4 |
+| `reference-uplinks` | 10 | -6.8 / -15.8 | 8.5 / 3.8 | -4.6 / -14.9 | 8.1 / 2.6 |
+
+| Rejected variant | Reason |
+|---|---|
+| A higher score for faster tasks | `reference-uplinks` had 8.6 / 0.0, and the modelled ratio at scatter width 12 rose from 1.41 to 1.47 |
+| Only the source's side of the bottleneck | The modelled 5x2 cluster with 300 chunks missed in 5 of 20 seeds instead of 1 |
+| The rule for short tasks too | `testbed` had 0.51 / 0.04 |
+
+- In `policy_benchmark`, uplinks with faster disks went from 1.16 / 1.30 to 1.10 / 1.23, and 12,000 servers at width 200 from 1.16
+  to 1.15. No other ratio rose by more than 0.003.
+- The median of `testbed` depends on the sample: its seeds range from about 0 to 1 s. Thirty had 0.63 s in the earlier entry.
+- The reference disks get their seeks only when the rack fails, so they report up to 148 MB/s instead of 131 until their estimate
+  adapts. The margin of `reference-disks` is therefore optimistic.
 
 ## Failures
 

@@ -35,6 +35,9 @@ seconds, as median / worst seed, with no allowance for the failover.
 | `reference-uplinks` | 10 | 7.7 / -1.1 | 17.5 / 7.6 | -3.0 / -18.3 | 14.4 / 3.6 |
 | `reference-disks` | 10 | -5.1 / -9.7 | 2.4 / **-1.7** | -12.3 / -54.2 | 3.6 / -2.8 |
 
+**The margins of `reference-uplinks` above are too high**, and probably all those of `reference-disks`: the bound counted short
+chunks as full ones. [background-transfers.md](background-transfers.md#the-miss-on-the-uplinks) has the cause and valid figures.
+
 The reference scenarios divide sizes and rates by 64, which leaves the disks with records of 64 KiB and 6% of headers. With a divisor
 of 16, six seeds of `reference-disks` had 17.6 / 11.3, and 17.2 / 10.0 with the leader killed. No scenario has seeks.
 
