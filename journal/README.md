@@ -71,6 +71,7 @@ current product.
 - [Appends on shaped links](shaped-writes.md)
 - [Detecting a silently dead peer](silent-peers.md)
 - [Hedging reads and leaving slow chains](hedging.md)
+- [Choosing replicas and copysets by expected wait](load-aware-choice.md)
 - [Replica choice for hot files](hot-files.md)
 - [Write credits: built, measured, not adopted](write-credits.md)
 - [Choosing replicas and copysets by expected wait](load-aware-choice.md)
