@@ -6,6 +6,7 @@ current product.
 
 ## Measurements and reviews
 
+- [The benchmark of the main job](main-job-benchmark.md)
 - [Baseline](baseline.md)
 - [Performance runs of 0.1.0](performance-0.1.0.md)
 - [What limits each missed speed target](speed-limits.md)
@@ -71,7 +72,6 @@ current product.
 - [Appends on shaped links](shaped-writes.md)
 - [Detecting a silently dead peer](silent-peers.md)
 - [Hedging reads and leaving slow chains](hedging.md)
-- [Choosing replicas and copysets by expected wait](load-aware-choice.md)
 - [Replica choice for hot files](hot-files.md)
 - [Write credits: built, measured, not adopted](write-credits.md)
 - [Choosing replicas and copysets by expected wait](load-aware-choice.md)
