@@ -417,7 +417,7 @@ Task<> FaultInjector::ReturnDiskToService(ServerNode& node, std::string disk_pat
     spdlog::info("fault: restart after corrupted writes: name={}", node.GetName());
     node.host->KillProcesses();
     StartServer(node);
-    was_unhealthy = false;
+    co_return;
   }
 }
 

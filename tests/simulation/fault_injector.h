@@ -106,8 +106,8 @@ class FaultInjector {
   void LoseRack();
   void DisconnectLeader();
   Task<> FlapRack(std::string rack);
-  // A disk that has corrupted writes stays unhealthy until its server restarts. Does that, as an
-  // operator would, whenever the status names the disk after all faults have ended.
+  // A disk that has corrupted writes stays unhealthy until its server restarts. Does that once, as
+  // an operator would, if the status names the disk after all faults have ended.
   Task<> ReturnDiskToService(ServerNode& node, std::string disk_path);
   Task<> ReplaceMaster(Duration shutdown_delay);
   Task<> DrainServer(std::string name, Duration duration);
