@@ -365,3 +365,25 @@ Every test that was changed or deleted since `fcf4325` was compared with its old
 | `StopsAtTheDeadlineAndAtANewerBallot` and `RepairOfAnOlderBallotAddsNothingAfterAListing` wait for the stall timeout | As strict together with the test of a resumed job |
 | `test_destroyed_server`, `test_extended_topology`, `test_leader_exports_every_metric`, the alert rules' inputs, the unsupported S3 subresource, the tree upload, `IoSchedulerTest` (now in `DiskSchedulerTest`), the split of `make test`, changes to fixtures | As strict. `RackfsChunksUnderReplicated` now fires only while the count does not fall |
 | `ClonedServerTest`, the unreachable server of the write pipeline, the transfer workload, `--require-coverage`, the audit's faults and bursts | Stricter |
+
+## Eighth review: disk scheduling, background transfers, teams and backups
+
+Model-reviewed at `6775df9`, by a model that wrote none of the reviewed code. It only read code and one log, and ran nothing.
+
+No path was found that acknowledges unsynced data, corrupts file data, hangs or uses freed memory in the disk scheduler, its queue and
+cost model, `Device`, preallocation and its release, repair's prefetch and batched writes, team removal or read-only keys. Not fixed:
+
+- **A backup is protected from emptied masters only by its log index** (`ExportBackup`). Masters that are formatted again with the same
+  cluster id replace it once their new log reaches that index. The copy at another site is then the only one.
+- **`ReplicaWriter::WriteBatch` does not check for a stop after `PreallocateSpace`.** If a concurrent sync fails during that call, a small
+  batch syncs again and publishes a durable length that includes the bytes of the failed sync. No write is acknowledged, because the
+  waiting callers have already received the error and `Append` refuses retries.
+- **After a slow failure, `Device::ReadSectors` reads sector by sector up to the bad one.** For a transfer of 8 MiB that is up to
+  2,048 reads, which hold one scheduler slot and are charged as one transfer.
+
+Every change to a test or harness since `051d229` was compared with its old version. The three changed unit test files only gain tests.
+
+| Changed check | Verdict |
+|---|---|
+| The simulated operator restarts a corrupting disk's server only once (`6775df9`) | The harness was wrong, and is now at least as strict: no checker, timeout or seed changed, and repeated restarts can no longer hide a disk that stays unhealthy. In seed 200568 it took stalls for corruption and killed the server nine times, every 20 s, while classifying a sector that fails after 7 s takes three reads, or 21 s. A stall can still trigger the one restart, which could hide a hang of that server |
+| The repair benchmark checks its number of chunks | Stricter. The measured interval is unchanged |
