@@ -44,3 +44,7 @@ In seed 690 a failed seal dropped its record of a slow bad sector, so every repe
 
 The corruption score is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
 unmount. A damaged last log segment is dropped only after the next log write.
+
+The simulated operator restarts a corrupting disk's server only once. In seed 200568 it took a slow bad sector for that fault and
+restarted the server every 20 s, so the faults never ended. That seed also shows a limit of the product: a server needs about 21 s to
+confirm such a sector, and forgets its progress at a restart.

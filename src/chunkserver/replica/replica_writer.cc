@@ -252,6 +252,8 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   }
   if (last_record.GetFileEnd() > replica_->preallocated_end) {
     co_await PreallocateSpace(file_offset, last_record.GetFileEnd());
+    // If a sync has failed meanwhile, a later one must not publish its bytes as durable.
+    if (IsStopped()) co_return absl::OkStatus();
   }
   // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
   const bool should_sync = !is_syncing_ && queue_.empty() &&
