@@ -53,3 +53,22 @@ rest of such a chain briefly, and the leader acts only on reports from two racks
 
 Writers had their own probe on the control lane, which compared the three servers' answers. On 1 MB/s links the handshake of that
 probe queued behind data, and a write failed with "does not answer" while every link was delivering. The ping replaces that probe.
+
+## Lossy links
+
+On 20 separate one-core machines in five racks (200 Mbit/s, 30 MiB/s disks, default timeouts), 48 `put`s and 321 `cat`s of 320 MiB
+all succeeded through a silent rack loss and its repair. But the files had 3,095 chunks instead of 96. The clients' logs showed that
+600 ms was too short there: the links dropped segments, and two retransmission timeouts of 260 ms and more look like silence. Neither
+the simulated network nor shaped links on one machine had shown that.
+
+A connection that has lost segments, and was acknowledged afterwards, now gets eight times as long. One run each, of 40 uploads for
+45 s on the 16 surviving machines:
+
+| | Chunks abandoned for a "silent" server, for each client machine |
+|---|---|
+| Before | 330 to 365 |
+| After | About 15 to 40; the count covers only the most frequent messages |
+
+Most of the rest were requests that had not been sent, probably because a handshake took over 1.2 s. Each one also makes the client
+release its other chunks on those disks, 64 to 77 in that run, so uploads on such links still abandon chunks without a fault. The cost
+of the change is that a lossy connection needs 5 s to name a server that really is silent. The stall timeout can end the wait earlier.

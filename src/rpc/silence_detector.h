@@ -19,13 +19,14 @@ class SilenceDetector {
 
   TimePoint GetSampleTime() const { return sample_time_; }
 
-  // The time for which a ping has been unanswered, beyond what the path's latency explains.
-  Duration GetSilence() const { return silence_ - 2 * last_state_.round_trip_time; }
+  // The time for which a ping has been unanswered, beyond what the path's latency and loss explain.
+  Duration GetSilence() const;
 
  private:
   TimePoint sample_time_;
   TransportState last_state_;
   bool is_ping_pending_ = false;
+  bool is_lossy_ = false;
   Duration silence_{};
 };
 
