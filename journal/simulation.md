@@ -97,3 +97,16 @@ wrong answer. Commit 927ad8f fixed it, and it is now a fixed seed of `make test`
 Replacement of a master, restore from a backup, teams and quotas, overload, and the repair bandwidth
 cap are outside the random scenarios. Stored data is damaged in one rack per seed, so the merging of
 three damaged replicas has only a directed test. [reviews.md](reviews.md) judges the changed checks.
+
+## Seeds of 0.2.0
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 100001 to 105000 | 051d229 | 101407: a client's search for the leader never advanced. Fixed; see `many-clients.md` |
+| 200001 to 205000 | 885faa6 | 200568: the simulated operator restarted a server for ever. Corrected; see `disk-health.md` |
+| Those again, and 300001 to 305000 | 6775df9 | None |
+| 400001 to 405000 | 2b227a2 | 403778, a fault of the workload that is **not corrected** |
+
+`TransferWorkload::DownloadFile` scales its thresholds to the current source, which can be far smaller than the stored file. In seed
+403778 that divided a download into 117,229 segments of one byte. It advanced steadily, and 8,053 were left at the time limit. The
+thresholds should follow the stored size.
