@@ -172,6 +172,12 @@ class TreeChecker {
     return absl::IsNotFound(status) ? absl::OkStatus() : AddContext(status, FormatFileName(name));
   }
 
+  // The check continues, so that it stays usable during an upgrade.
+  static absl::Status ReportUnlistedFiles(const std::string& description) {
+    PrintError("not checked, because a master of version 0.1.0 cannot list it: " + description);
+    return absl::OkStatus();
+  }
+
   absl::Status AddTree(const FileName& name, const FileInfo& root) {
     if (!root.is_directory) {
       return jobs_.AddJob(std::bind_front(&TreeChecker::CheckFile, this, name, root.file_id));
@@ -180,6 +186,10 @@ class TreeChecker {
         name.trash_id ? FileReference::FromId(root.file_id) : FileReference(name.path);
     for (std::optional<std::string> start_after = ""; start_after;) {
       const auto page = client_.ListDirectory(directory, {*start_after}).Get();
+      // A master of version 0.1.0 ignores the id, and refuses the empty path.
+      if (name.trash_id && absl::IsInvalidArgument(page.status())) {
+        return ReportUnlistedFiles(FormatFileName(name));
+      }
       if (!page.ok()) return name.trash_id ? IgnorePurge(page.status(), name) : page.status();
       for (const FileInfo& entry : page->entries) {
         RETURN_IF_ERROR(
@@ -195,9 +205,8 @@ class TreeChecker {
     const std::string prefix = components.empty() ? "" : JoinPath(components) + "/";
     for (std::optional<uint64_t> start_after = 0; start_after;) {
       const absl::StatusOr<UploadPage> page = client_.ListUploads(*start_after).Get();
-      // A master of version 0.1.0 cannot list uploads.
-      if (!page.ok())
-        return absl::IsUnimplemented(page.status()) ? absl::OkStatus() : page.status();
+      if (absl::IsUnimplemented(page.status())) return ReportUnlistedFiles("unfinished uploads");
+      RETURN_IF_ERROR(page.status());
       for (const UploadEntry& entry : page->entries) {
         if (!(entry.target_path + "/").starts_with(prefix)) continue;
         RETURN_IF_ERROR(AddTree({.path = entry.target_path, .is_upload = true}, entry.file));
