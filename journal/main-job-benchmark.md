@@ -62,6 +62,64 @@ With 0.1.0, 15 requests failed at 400 MB/s and 32 at 500. No other request faile
 With a constant 300 MB/s through the whole repair in A, Ceph narrowly misses the limit: p99 1,044 ms,
 longest wait 2.6 s. It repaired 23.5 GB in 191 s, where rackfs's bound is 189 s.
 
+## After the rebuild of flow control
+
+Topology A on an otherwise idle 32-core AMD EPYC, with steps of 15 s. Rates are in MB/s and latencies
+in ms. Scrub is the rate on each disk: background reads minus writes, divided by the live disks.
+
+One run of commit 885faa6 chose the loads. It had files of 1,152 MiB, stored at 382 MB/s, and
+`scrub.period=1200s`.
+
+| Offered | Goodput | p99: all, reads, appends | Longest wait | Mean disk busy | Scrub | Repair |
+|---|---|---|---|---|---|---|
+| 600, fault-free | 593 | 653, 268, 786 | 926 | 82% | 14.1 | |
+| 700 | 662 | 1,162, 350, 1,593 | 1,854 | 92% | 16.7 | |
+| 800; 4 requests refused | 735 | 2,354 | 3,278 | 98% | 18.1 | |
+| 250, degraded | 238 | 653, 244, 864 | 877 | 77% | 20.1 | 172 |
+| 300 | 291 | 1,125, 286, 1,237 | 1,791 | 85% | 21.2 | 181 |
+| 350 | 333 | 1,053, 348, 1,232 | 1,388 | 90% | 22.1 | 179 |
+| 400 | 383 | 2,163, 743, 2,384 | 2,903 | 98% | 21.8 | 177 |
+| 450 | 417 | 2,476, 918, 2,924 | 3,273 | 99% | 21.8 | 170 |
+
+That period scrubbed too little at first, so the comparison used 900 s. It alternated Ceph and commit
+b1d7ce0 with [these commands](../docs/performance.md#main-job), and files of 1,024 MiB to shorten the
+runs. Cells list the seeds 1, 2 and 3. No request failed.
+
+| Measure | rackfs | Ceph |
+|---|---|---|
+| Storing the files | 367, 356, 380 | 306, 311, 325 |
+| **Fault-free at 600**: goodput | 586, 598, 571 | 579, 589, 576 |
+| p99 | 725, 1,077, 723 | 1,076, 1,294, 948 |
+| Longest wait | 1,029, 1,886, 1,041 | 1,692, 2,419, 1,290 |
+| Mean disk busy, % | 82, 83, 83 | 67, 69, 69 |
+| Scrub | 15.4, 16.7, 17.2 | |
+| **Fault-free at 650**: goodput | 622, 630, 646 | |
+| p99 | 831, 764, 928 | |
+| Longest wait | 1,340, 1,209, 1,588 | |
+| Mean disk busy, % | 90, 89, 90 | |
+| Scrub | 18.5, 18.0, 19.0 | |
+| **Degraded at 250**: goodput | 251, 249, 249 | 248, 250, 249 |
+| p99 | 707, 669, 665 | 805, 805, 849 |
+| p99 of reads | 244, 245, 238 | 341, 339, 365 |
+| p99 of appends | 1,177, 884, 941 | 998, 1,015, 985 |
+| Longest wait | 2,524, 2,458, 2,684 | 2,430, 4,251, 1,394 |
+| Longest wait from 25 s after the cut | 1,418, 1,175, 1,142 | 1,373, 1,740, 1,394 |
+| Repaired GB | 24.5, 23.4, 25.4 | 22.5, 20.7, 22.1 |
+| Repair time, s | 172, 166, 176 | 155, 159, 154 |
+| rackfs's bound for those bytes, s | 196, 189, 202 | 182, 170, 179 |
+| Mean disk busy, % | 77, 77, 77 | 64, 61, 63 |
+| MiB per seek | 2.92, 2.92, 2.92 | 1.82, 1.83, 1.82 |
+| CPU s/GiB | 20.1, 20.3, 19.4 | 17.7, 17.2, 17.6 |
+| Scrub | 25.3, 25.3, 25.1 | |
+
+Both systems sustain 250 MB/s during repair, and both missed the limit in single runs at 300. No load
+in between was measured, so the ratio is about 1, against a minimum of 1.4 and a goal of 2.
+
+The p99 comes from appends. Scrubbing did not yield to repair in these runs: it read 300 MB/s in total,
+more than the clients' load, while the degraded roofline assumes none. A pass yields only while it has
+slack, and this one is probably behind from the start (see below). A cluster whose scrub is on schedule
+may therefore sustain more. That case, and topology B, were not part of these runs.
+
 ## Known biases
 
 - **0.1.0 scrubbed more than the reference load** of 17 MB/s on each disk: 21 to 39 MB/s in the
