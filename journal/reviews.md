@@ -374,7 +374,8 @@ No path was found that acknowledges unsynced data, corrupts file data, hangs or 
 cost model, `Device`, preallocation and its release, repair's prefetch and batched writes, team removal or read-only keys. Not fixed:
 
 - **A backup is protected from emptied masters only by its log index** (`ExportBackup`). Masters that are formatted again with the same
-  cluster id replace it once their new log reaches that index. The copy at another site is then the only one.
+  cluster id replace it once their new log reaches that index. The copy at another site is then the only one. Since fixed: the history ids
+  must match too.
 - **`ReplicaWriter::WriteBatch` does not check for a stop after `PreallocateSpace`.** If a concurrent sync fails during that call, a small
   batch syncs again and publishes a durable length that includes the bytes of the failed sync. No write is acknowledged, because the
   waiting callers have already received the error and `Append` refuses retries.

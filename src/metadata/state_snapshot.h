@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string_view>
 
 #include "metadata/tables.h"
 #include "paxos/state_machine.h"
@@ -26,5 +27,8 @@ std::unique_ptr<SnapshotReader> CreateSnapshotReader(Tables& tables);
 // with the loader.
 std::unique_ptr<SnapshotLoader> CreateSnapshotLoader(
     std::function<void(std::unique_ptr<Tables>&)> install);
+
+// Returns ClusterState::GetHistoryId() of a snapshot if `record` holds it, and otherwise zero.
+uint64_t ParseHistoryId(std::string_view record);
 
 }  // namespace rackfs::metadata

@@ -6,6 +6,7 @@
 #include "metadata/metadata_limits.h"
 #include "metadata/state_snapshot.h"
 #include "metadata/state_validation.h"
+#include "proto/cluster_snapshot.pb.h"
 #include "proto/metadata_snapshot.pb.h"
 
 namespace rackfs::metadata {
@@ -228,6 +229,14 @@ class Loader : public SnapshotLoader {
 std::unique_ptr<SnapshotLoader> CreateSnapshotLoader(
     std::function<void(std::unique_ptr<Tables>&)> install) {
   return std::make_unique<Loader>(std::move(install));
+}
+
+uint64_t ParseHistoryId(std::string_view record) {
+  proto::ClusterSnapshotRecord parsed;
+  const bool is_valid =
+      record.starts_with(static_cast<char>(RecordKind::kCluster)) &&
+      parsed.ParseFromArray(record.data() + 1, static_cast<int>(record.size() - 1));
+  return is_valid ? parsed.header().history_id() : 0;
 }
 
 }  // namespace rackfs::metadata

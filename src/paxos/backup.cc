@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "common/constants.h"
 #include "common/status.h"
 #include "paxos/log_store.h"
 #include "paxos/snapshot_io.h"
@@ -15,7 +14,6 @@ namespace {
 
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr size_t kMaxHeaderBytes = 64 * kKiB;
 
 // Asks `address` for a read index, unless `read_index` is known, and downloads a snapshot from it.
 Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_client,
@@ -36,19 +34,64 @@ Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_cl
   co_return co_await download.Run(nullptr, output, std::move(path));
 }
 
-// Returns the log index of the backup `path`, or zero if the file does not exist.
-Task<absl::StatusOr<LogIndex>> ReadBackupIndex(Disk& disk, std::string path,
-                                               std::string cluster_id) {
+// Identifies the state in a backup. A field is zero if the file is absent or damaged before it.
+struct BackupOrigin {
+  LogIndex log_index = 0;
+  uint64_t history_id = 0;
+};
+
+class HistoryIdLoader final : public SnapshotLoader {
+ public:
+  explicit HistoryIdLoader(HistoryIdParser parse_history_id)
+      : parse_history_id_(std::move(parse_history_id)) {}
+
+  absl::Status AddRecord(std::string_view record) override {
+    if (history_id_ == 0) history_id_ = parse_history_id_(record);
+    return absl::OkStatus();
+  }
+  absl::Status Finish() override { return absl::OkStatus(); }
+  void Install() override {}
+
+  uint64_t GetHistoryId() const { return history_id_; }
+
+ private:
+  HistoryIdParser parse_history_id_;
+  uint64_t history_id_ = 0;
+};
+
+Task<absl::StatusOr<BackupOrigin>> ReadBackupOrigin(Disk& disk, std::string path,
+                                                    std::string cluster_id,
+                                                    HistoryIdParser parse_history_id) {
   const auto file = co_await disk.OpenFile(path, {});
-  if (absl::IsNotFound(file.status())) co_return 0;
+  if (absl::IsNotFound(file.status())) co_return BackupOrigin();
   CO_RETURN_IF_ERROR(file.status());
-  CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await (*file)->Read(0, kMaxHeaderBytes));
-  SnapshotParser parser(nullptr);
-  // A backup with damage after its header is replaced too.
-  parser.AddBytes(prefix.GetView()).IgnoreError();
-  if (parser.GetInfo().cluster_id == cluster_id) co_return parser.GetInfo().last.index;
+  const SnapshotSource source = MakeFileSource(*file);
+  const auto loader = std::make_shared<HistoryIdLoader>(std::move(parse_history_id));
+  SnapshotParser parser(loader);
+  for (uint64_t offset = 0; loader->GetHistoryId() == 0;) {
+    CO_ASSIGN_OR_RETURN(const Buffer piece, co_await source(offset));
+    if (piece.empty() || !parser.AddBytes(piece.GetView()).ok()) break;
+    offset += piece.size();
+  }
+  if (parser.GetInfo().cluster_id == cluster_id) {
+    co_return BackupOrigin{parser.GetInfo().last.index, loader->GetHistoryId()};
+  }
   co_return absl::AlreadyExistsError(absl::StrFormat(
       "%s exists and is not a backup of cluster %s; choose another name", path, cluster_id));
+}
+
+// Masters that were emptied or rolled back must not replace the backup that can restore them.
+absl::Status ValidateReplacement(const std::string& path, BackupOrigin previous,
+                                 const absl::StatusOr<BackupOrigin>& current) {
+  RETURN_IF_ERROR(current.status());
+  if (current->log_index >= previous.log_index &&
+      (previous.history_id == 0 || current->history_id == previous.history_id)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s holds state that the masters lack; restore it or move it away: backup_history_id=%016x "
+      "master_history_id=%016x backup_log_index=%d master_log_index=%d",
+      path, previous.history_id, current->history_id, previous.log_index, current->log_index));
 }
 
 Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::string path) {
@@ -94,11 +137,13 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
+                                              HistoryIdParser parse_history_id,
                                               TimePoint deadline) {
   const std::vector<Member>& members = options.initial_members;
   CO_RETURN_IF_ERROR(paxos::ValidateMembers(members));
-  CO_ASSIGN_OR_RETURN(const LogIndex previous_index,
-                      co_await paxos::ReadBackupIndex(output, path, options.cluster_id));
+  CO_ASSIGN_OR_RETURN(
+      const paxos::BackupOrigin previous,
+      co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_history_id));
   const std::string temporary_path = path + ".tmp";
   LogIndex read_index = 0;
   std::optional<Address> leader_hint;
@@ -107,15 +152,13 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
         co_await paxos::TryExport(runtime, rpc_client, options,
                                   leader_hint.value_or(members[attempt % members.size()].address),
                                   read_index, output, temporary_path);
-    // Masters that were emptied or rolled back must not replace the backup that can restore them.
-    if (info.ok() && info->last.index < previous_index) {
-      (co_await output.RemoveFile(temporary_path)).IgnoreError();
-      co_return absl::FailedPreconditionError(
-          absl::StrFormat("%s is newer than the state of the masters; restore it or move it away: "
-                          "backup_log_index=%d master_log_index=%d",
-                          path, previous_index, info->last.index));
-    }
     if (info.ok()) {
+      const auto current = co_await paxos::ReadBackupOrigin(output, temporary_path,
+                                                            options.cluster_id, parse_history_id);
+      if (absl::Status status = paxos::ValidateReplacement(path, previous, current); !status.ok()) {
+        (co_await output.RemoveFile(temporary_path)).IgnoreError();
+        co_return status;
+      }
       CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
       co_return BackupInfo{info->last.index, info->file_bytes};
     }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "paxos/paxos_options.h"
@@ -18,13 +20,17 @@ struct BackupInfo {
   uint64_t size_bytes = 0;
 };
 
+// Returns the history id in a snapshot record, or zero if the record has none. Masters that start
+// from empty directories choose a new one.
+using HistoryIdParser = std::function<uint64_t(std::string_view record)>;
+
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
 // every command acknowledged before the call. `rpc_client` must hold the cluster key. Retries until
 // `deadline`, but completes a transfer that is making progress. Ignores `options.name`.
-// Replaces only an earlier backup of the same cluster. Calls with one `path` must not overlap.
+// Replaces only an earlier backup of the same history. Calls with one `path` must not overlap.
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              TimePoint deadline);
+                                              HistoryIdParser parse_history_id, TimePoint deadline);
 
 struct MasterDirectoryInfo {
   // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.

@@ -11,9 +11,10 @@ class BackupTest : public GroupTest {
     SimulatedProcess& process = world_.StartProcess("operator");
     process.GetHost().AddDisk("/backup");
     const std::shared_ptr<Disk> output = *process.GetRuntime().OpenDisk("/backup");
-    return world_.RunTask(
-        process, ExportBackup(process.GetRuntime(), group_.CreateRpcClient(process),
-                              group_.GetOptions(), *output, "backup", world_.GetTime() + 10s));
+    return world_.RunTask(process, ExportBackup(
+                                       process.GetRuntime(), group_.CreateRpcClient(process),
+                                       group_.GetOptions(), *output, "backup",
+                                       [](std::string_view) { return 1; }, world_.GetTime() + 10s));
   }
 
   SimulatedDisk& GetBackupDisk() { return world_.GetHost("operator").AddDisk("/backup"); }

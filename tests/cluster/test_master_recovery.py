@@ -48,6 +48,23 @@ def test_restored_backup_serves_old_files_and_keeps_newer_replicas(cluster, tmp_
             == 3 * len(newer_chunk_ids))
 
 
+def test_emptied_masters_with_a_longer_log_do_not_replace_the_backup(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    backup_command = ("master-state", "backup", tmp_path / "backup",
+                      "--config", cluster.get_nodes(role="master")[0].config_file)
+    cluster.run_command(*backup_command)
+    content = (tmp_path / "backup").read_bytes()
+    cluster.stop_nodes()
+    empty_data_directories(cluster.get_nodes())
+    cluster.start_nodes()
+    for index in range(40):
+        cluster.run_command("mkdir", f"/{index}")
+
+    assert "holds state that the masters lack" in cluster.get_error(*backup_command)
+
+    assert (tmp_path / "backup").read_bytes() == content
+
+
 def test_restored_backup_serves_a_file_that_was_compacted_after_it(cluster, tmp_path):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
                         settings={"gc.deletion_delay": "100ms", "compaction.interval": "200ms"})

@@ -14,6 +14,7 @@
 #include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "metadata/state_snapshot.h"
 #include "paxos/backup.h"
 #include "protocol/master_methods.h"
 #include "runtime/linux/linux_runtime.h"
@@ -50,9 +51,10 @@ class MasterStateTool {
     proto::AdministrationRequest request;
     request.mutable_start_backup();
     RETURN_IF_ERROR(runtime_.RunUntilComplete(SendToLeader(request, timeout)));
-    ASSIGN_OR_RETURN(const BackupInfo backup, runtime_.RunUntilComplete(ExportBackup(
-                                                  runtime_, rpc_client_, options_, *output,
-                                                  path.filename(), runtime_.GetTime() + timeout)));
+    ASSIGN_OR_RETURN(const BackupInfo backup,
+                     runtime_.RunUntilComplete(
+                         ExportBackup(runtime_, rpc_client_, options_, *output, path.filename(),
+                                      metadata::ParseHistoryId, runtime_.GetTime() + timeout)));
     PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
                               FormatSize(backup.size_bytes), path.string()));
     request.mutable_finish_backup()->set_log_index(backup.log_index);
