@@ -105,8 +105,8 @@ three damaged replicas has only a directed test. [reviews.md](reviews.md) judges
 | 100001 to 105000 | 051d229 | 101407: a client's search for the leader never advanced. Fixed; see `many-clients.md` |
 | 200001 to 205000 | 885faa6 | 200568: the simulated operator restarted a server for ever. Corrected; see `disk-health.md` |
 | Those again, and 300001 to 305000 | 6775df9 | None |
-| 400001 to 405000 | 2b227a2 | 403778, a fault of the workload that is **not corrected** |
+| 400001 to 405000 | 2b227a2 | 403778, a fault of the workload that is corrected |
 
-`TransferWorkload::DownloadFile` scales its thresholds to the current source, which can be far smaller than the stored file. In seed
+`TransferWorkload::DownloadFile` scaled its thresholds to the current source, which can be far smaller than the stored file. In seed
 403778 that divided a download into 117,229 segments of one byte. It advanced steadily, and 8,053 were left at the time limit. The
-thresholds should follow the stored size.
+thresholds now follow the stored size, and the seed passes.

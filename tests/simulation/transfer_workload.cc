@@ -86,6 +86,8 @@ class TransferWorkload final : public Workload {
     std::string path;
     SimulatedSourceFile source;
     SimulatedDestination destination;
+    // An upper bound of the stored size. A new source can be far smaller.
+    uint64_t max_stored_bytes = 0;
   };
 
   struct Upload {
@@ -143,6 +145,7 @@ class TransferWorkload final : public Workload {
         .overwrite = true,
         .attributes = {{kUploadAttribute, std::to_string(uploads_.size())}}};
     Upload& upload = uploads_.emplace_back(target.source.content);
+    target.max_stored_bytes = std::max(target.max_stored_bytes, size);
     const uint64_t previous_count = completed_mutation_count_;
     ++started_mutation_count_;
     const absl::Cleanup count_completion = [this] { ++completed_mutation_count_; };
@@ -154,6 +157,7 @@ class TransferWorkload final : public Workload {
     const absl::Status& status = file.status();
     if (file.ok()) upload.version = file->version;
     const bool has_overlapped = started_mutation_count_ > previous_count + 1;
+    if (file.ok() && !has_overlapped) target.max_stored_bytes = size;
     if (IsStoppedOrChanged(status) || (has_overlapped && IsRetryable(status))) {
       upload.outcome = Outcome::kNoEffect;
     } else {
@@ -172,8 +176,7 @@ class TransferWorkload final : public Workload {
     SimulatedExecutor executor(client);
     SimulatedPartialFile output(destination);
     const absl::StatusOr<FileInfo> file = co_await DownloadToFile(
-        DrawTransferContext(executor, target.source.content.size(), is_disturbed), target.path,
-        output);
+        DrawTransferContext(executor, target.max_stored_bytes, is_disturbed), target.path, output);
     if (!IsStoppedOrChanged(file.status()) && !absl::IsFailedPrecondition(file.status())) {
       context_.RecordRead(file.status(), "download " + target.path);
     }
