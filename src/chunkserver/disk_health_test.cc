@@ -133,6 +133,22 @@ TEST_F(DiskHealthTest, DiskIsUnhealthyOnlyIfItDamagesMostRepairedReplicas) {
   EXPECT_TRUE(IsUnhealthy());
 }
 
+TEST_F(DiskHealthTest, QuarantineSurvivesRestartsUntilItsFileIsRemoved) {
+  const TestChunk chunk = WriteSealedChunk({&first_}, 1000);
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_EQ(RepairAndVerifyChunk(/*should_damage=*/true), kDamaged);
+  }
+  ASSERT_TRUE(IsUnhealthy());
+  CyclePower(first_);
+  EXPECT_TRUE(IsUnhealthy());
+  EXPECT_TRUE(HasContent(first_, chunk));
+
+  ASSERT_OK(disk_.RemoveFile("quarantine"));
+  world_.RunFor(1min);
+  RestartNode(first_);
+  EXPECT_FALSE(IsUnhealthy());
+}
+
 TEST_F(DiskHealthTest, DamageToReplicasOfAnEarlierProcessLeavesTheDiskHealthy) {
   std::vector<TestChunk> chunks(10);
   for (TestChunk& chunk : chunks) {

@@ -56,8 +56,7 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
 Task<absl::Status> ServedDisk::LoadState() {
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
   CO_RETURN_IF_ERROR(co_await store.LoadInventory());
-  co_await monitor.RefreshSpace();
-  co_return absl::OkStatus();
+  co_return co_await monitor.LoadState();
 }
 
 Task<absl::Status> ServedDisk::RenewId(std::string cluster_id) {

@@ -1,3 +1,4 @@
+#include "runtime/file_utilities.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
@@ -47,6 +48,31 @@ TEST_F(DiskHealthTest, DiskThatCorruptsWritesIsReportedAndEvacuated) {
   GetWorld().RunFor(options_.master.control.scrub_period + 3min);
   EXPECT_EQ(FetchStatus().faulty_disks(), 1);
   EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  ExpectFullRedundancy();
+}
+
+Task<absl::Status> CreateQuarantineFile(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
+  co_return co_await WriteChecksummedFile(*disk, "quarantine", "");
+}
+
+TEST_F(DiskHealthTest, DiskThatStartsQuarantinedIsReportedAndSuppliesItsLastReplicas) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  const auto files = FindReplicaFiles(0);
+  CutPower(SelectNodes());
+  for (const ServerNode* node : SelectNodes()) {
+    if (node->disks.front() != files[0].first) continue;
+    SimulatedProcess& process = node->host->StartProcess();
+    ASSERT_OK(GetWorld().RunTask(
+        process, CreateQuarantineFile(process.GetRuntime(), node->disk_directories.front())));
+    node->host->KillProcesses();
+  }
+  for (const auto& [disk, path] : {files[1], files[2]}) ASSERT_OK(disk->RemoveFile(path));
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(3min);
+  EXPECT_EQ(FetchStatus().faulty_disks(), 1);
   ExpectFullRedundancy();
 }
 

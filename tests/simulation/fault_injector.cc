@@ -303,13 +303,16 @@ void FaultInjector::InjectSalvageFault(FaultKind kind, ServerNode& other_node) {
 
 void FaultInjector::InjectMediumFault(FaultKind kind) {
   ServerNode& node = *damageable_nodes_[random_.GetBelow(damageable_nodes_.size() - 1)];
-  const size_t disk_index = random_.GetBelow(node.disks.size());
-  SimulatedDisk& disk = *node.disks[disk_index];
+  SimulatedDisk& disk = *node.disks[random_.GetBelow(node.disks.size())];
   record_.damaged_servers.insert(node.GetName());
   if (kind == kCorruptWrites) {
-    if (corrupting_disks_.insert(&disk).second) {
-      operator_.process->GetRuntime().Spawn(
-          ReturnDiskToService(node, node.disk_directories[disk_index]));
+    if (!std::exchange(has_corrupted_writes_, true)) {
+      // Other faults move or copy the content of a disk, and with it the quarantine.
+      for (ServerNode* other : damageable_nodes_) {
+        for (size_t index = 0; index < other->disks.size(); ++index) {
+          operator_.process->GetRuntime().Spawn(ReturnDiskToService(*other, index));
+        }
+      }
     }
     spdlog::info("fault: corrupted writes: name={} seconds={}", node.GetName(),
                  ToSeconds(duration_));
@@ -403,19 +406,22 @@ Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
     co_await operator_.process->GetRuntime().Sleep(1s);
 }
 
-Task<> FaultInjector::ReturnDiskToService(ServerNode& node, std::string disk_path) {
+Task<> FaultInjector::ReturnDiskToService(ServerNode& node, size_t disk_index) {
+  SimulatedDisk& disk = *node.disks[disk_index];
+  const std::string disk_path = node.disk_directories[disk_index];
   const auto names_disk = [&](const proto::ClusterStatus::Fault& fault) {
     return fault.server() == node.GetName() && fault.disk_path() == disk_path &&
            fault.state() == "unhealthy";
   };
   for (bool was_unhealthy = false;;) {
     co_await operator_.process->GetRuntime().Sleep(kOperatorPollInterval);
-    if (next_fault_time_ != kNoDeadline) continue;
+    if (next_fault_time_ != kNoDeadline || !disk.ReadFile("quarantine").ok()) continue;
     const auto status = co_await operator_.core->GetClusterStatus(proto::GetClusterStatusRequest());
     const bool is_unhealthy = status.ok() && std::ranges::any_of(status->faults(), names_disk);
     if (!std::exchange(was_unhealthy, is_unhealthy) || !is_unhealthy) continue;
     spdlog::info("fault: restart after corrupted writes: name={}", node.GetName());
     node.host->KillProcesses();
+    RACKFS_CHECK(disk.RemoveFile("quarantine").ok());
     StartServer(node);
     co_return;
   }

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -106,9 +105,9 @@ class FaultInjector {
   void LoseRack();
   void DisconnectLeader();
   Task<> FlapRack(std::string rack);
-  // A disk that has corrupted writes stays unhealthy until its server restarts. Does that once, as
-  // an operator would, if the status names the disk after all faults have ended.
-  Task<> ReturnDiskToService(ServerNode& node, std::string disk_path);
+  // Ends the quarantine of a disk once, as an operator would, if the status names the disk after
+  // all faults have ended.
+  Task<> ReturnDiskToService(ServerNode& node, size_t disk_index);
   Task<> ReplaceMaster(Duration shutdown_delay);
   Task<> DrainServer(std::string name, Duration duration);
 
@@ -139,7 +138,7 @@ class FaultInjector {
   std::vector<ServerNode*> damageable_nodes_;
   // By server name and disk index.
   std::map<std::pair<std::string, size_t>, SimulatedDisk::Image> old_images_;
-  std::set<const SimulatedDisk*> corrupting_disks_;
+  bool has_corrupted_writes_ = false;
   std::map<uint64_t, std::function<void()>> pending_recoveries_;
   uint64_t recovery_count_ = 0;
   // The duration of the fault that is being injected.

@@ -1,6 +1,8 @@
 #include "chunkserver/disk/disk_monitor.h"
 
 #include <algorithm>
+#include <memory>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -35,12 +37,24 @@ DiskMonitor::DiskMonitor(Device& device, FenceFile& fence_file, const StampFence
       unhealthy_metric_(GetGauge("rackfs_chunkserver_disk_unhealthy",
                                  "1 while the disk is stalled or failing.", {{"disk", path_}})) {}
 
+Task<absl::Status> DiskMonitor::LoadState() {
+  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                      co_await device_.Run(device_.GetDisk().ListDirectory(".")));
+  if (std::ranges::count(entries, kQuarantinePath, &DirectoryEntry::name) > 0) {
+    QuarantineDisk();
+    // The process that created the file may have ended before its sync.
+    is_quarantine_durable_ = (co_await PersistQuarantine()).ok();
+  }
+  co_await RefreshSpace();
+  co_return absl::OkStatus();
+}
+
 Task<> DiskMonitor::RunChecks() {
   next_probe_time_ = runtime_.GetTime() + kProbeIntervalFactor * settings_.stall_timeout;
   while (!device_.IsReplaced()) {
-    if (!is_corrupting_writes_ && callbacks_.is_corrupting_writes()) {
-      spdlog::error("disk {} damages the replicas that repair writes; replace it", path_);
-      is_corrupting_writes_ = true;
+    if (!is_quarantined_ && callbacks_.is_corrupting_writes()) QuarantineDisk();
+    if (is_quarantined_ && !is_quarantine_durable_) {
+      is_quarantine_durable_ = (co_await PersistQuarantine()).ok();
     }
     if (runtime_.GetTime() >= next_probe_time_ || first_probe_failure_time_ ||
         device_.GetErrorCount() != probed_error_count_ ||
@@ -71,6 +85,21 @@ Task<> DiskMonitor::ProbeDisk() {
     spdlog::error("disk {} is failing: {}", path_, status.ToString());
     first_probe_failure_time_ = runtime_.GetTime();
   }
+}
+
+void DiskMonitor::QuarantineDisk() {
+  spdlog::error(
+      "disk {0} damages the replicas that repair writes; replace it, or fix the cause, remove "
+      "{0}/{1} and restart the chunkserver",
+      path_, kQuarantinePath);
+  is_quarantined_ = true;
+}
+
+Task<absl::Status> DiskMonitor::PersistQuarantine() {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                      co_await device_.OpenFile(kQuarantinePath, OpenMode::kCreateOrTruncate));
+  CO_RETURN_IF_ERROR(co_await device_.SyncFile(*file));
+  co_return co_await device_.Run(device_.GetDisk().SyncDirectory("."));
 }
 
 absl::Status DiskMonitor::CheckResponsive() const {
@@ -118,7 +147,7 @@ void DiskMonitor::ExportMetrics() const {
 
 bool DiskMonitor::IsUnhealthy() const {
   // A disk whose space could not be read must not count as full, which clients do not retry.
-  return first_probe_failure_time_ || is_corrupting_writes_ || space_.capacity_bytes == 0 ||
+  return first_probe_failure_time_ || is_quarantined_ || space_.capacity_bytes == 0 ||
          !CheckResponsive().ok();
 }
 

@@ -13,9 +13,13 @@
 
 namespace rackfs {
 
+// While this file exists, its disk starts unhealthy. It has no content that the disk could damage.
+inline constexpr const char* kQuarantinePath = "quarantine";
+
 // Tracks the free space and the health of one disk. A probe (a read, a write and a sync) runs
 // periodically and after each I/O error, so a bad sector does not condemn a disk, an idle disk
-// cannot fail undetected, and a disk that recovers is used again.
+// cannot fail undetected, and a disk that recovers is used again. A disk that damages what it
+// stores passes every probe, so it is quarantined until an operator removes `kQuarantinePath`.
 //
 // Thread ownership: belongs to the device's runtime. Lifetime: must outlive Runtime::Shutdown().
 class DiskMonitor {
@@ -28,6 +32,9 @@ class DiskMonitor {
 
   DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence, std::string path,
               const ChunkserverSettings& settings, Callbacks callbacks);
+
+  // Reads the quarantine and the free space.
+  Task<absl::Status> LoadState();
 
   // Refreshes the free space, probes the disk and persists the fence, until the disk is replaced.
   Task<> RunChecks();
@@ -50,6 +57,8 @@ class DiskMonitor {
 
  private:
   Task<> ProbeDisk();
+  void QuarantineDisk();
+  Task<absl::Status> PersistQuarantine();
   bool IsUnhealthy() const;
   uint64_t GetReserveBytes() const;
 
@@ -66,7 +75,8 @@ class DiskMonitor {
   Duration mean_wait_{};
   uint64_t probed_error_count_ = 0;
   TimePoint next_probe_time_;
-  bool is_corrupting_writes_ = false;
+  bool is_quarantined_ = false;
+  bool is_quarantine_durable_ = false;
   std::optional<TimePoint> first_probe_failure_time_;
 };
 

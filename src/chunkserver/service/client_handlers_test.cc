@@ -54,6 +54,7 @@ TEST_F(WriteTest, ConcurrentFramesShareSyncs) {
 }
 
 TEST_F(WriteTest, BurstIsOneWriteAndDoesNotWaitForAMissingFrame) {
+  first_.disk->GetConditions().seek_time = 8ms;
   const TestChunk chunk = MakeChunk(4 * kMiB);
   ASSERT_OK(Await(WriteFrame({&first_}, chunk, 0, kMiB)));
   const uint64_t initial_sync_count = first_.disk->GetCounters().sync_count;
