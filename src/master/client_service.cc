@@ -107,6 +107,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
   }
+  log_.GetState().FenceStagingWriters(metadata::GetCaller(command), mutation);
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation,
@@ -163,6 +164,9 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   proto::ClientCommand command = CreateClientCommand(context.principal);
   command.set_batch(std::move(*request.header.mutable_requests()));
   CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
+  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel2)) {
+    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, mutations));
+  }
   const size_t mutation_count = mutations.size();
   const size_t cost = std::max(mutation_count, command.batch().size() / kMutationBytesPerCost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
@@ -222,6 +226,20 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
     response.add_master_addresses(status.member.address);
   }
   co_return Message<proto::KeepAliveResponse>{std::move(response)};
+}
+
+Task<absl::Status> ClientService::ApplyFencedPublications(
+    RequestContext context, std::span<const std::string_view> mutations) {
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
+  const TeamId caller = metadata::GetCaller(CreateClientCommand(context.principal));
+  for (const std::string_view bytes : mutations) {
+    Message<proto::MutationRequest> request;
+    if (request.header.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+        log_.GetState().FenceStagingWriters(caller, request.header)) {
+      CO_RETURN_IF_ERROR((co_await HandleMutation(context, std::move(request))).status());
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {

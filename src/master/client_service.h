@@ -28,6 +28,12 @@ class ClientService {
                 TeamLoadTracker& team_load, const metadata::MemoryLimits& memory_limits);
 
  private:
+  // Logs each publication of a batch that MetadataState::FenceStagingWriters() replaces, because a
+  // batch cannot hold the replacement. The batch then gets the result from the session. `mutations`
+  // must outlive the call.
+  Task<absl::Status> ApplyFencedPublications(RequestContext context,
+                                             std::span<const std::string_view> mutations);
+
   Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
       RequestContext context, Message<proto::MutationRequest> request);
   Task<absl::StatusOr<Message<proto::QueryResponse>>> HandleQuery(

@@ -11,8 +11,7 @@
 namespace rackfs {
 
 // Each returns FailedPrecondition if a mutation, or one of a batch, has a field or operation that
-// the state machine would ignore at `level`. Below the highest level, a batch must also have the
-// canonical encoding.
+// the state machine would ignore at `level`.
 absl::Status CheckFeatureLevel(const proto::MutationRequest& mutation, FeatureLevel level);
 absl::Status CheckFeatureLevel(std::span<const std::string_view> mutations, FeatureLevel level);
 

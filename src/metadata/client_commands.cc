@@ -5,6 +5,7 @@
 #include "common/error_proto.h"
 #include "common/status.h"
 #include "metadata/file_prefetching.h"
+#include "metadata/level2_fields.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
 #include "protocol/request_batch.h"
@@ -134,7 +135,7 @@ std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int6
   std::vector<const proto::FileReference*> files;
   for (const std::string_view bytes : *messages) {
     auto* request = google::protobuf::Arena::CreateMessage<proto::MutationRequest>(&arena);
-    if (!request->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) request->Clear();
+    ParseLoggedMessage(bytes, tables.cluster.GetFeatureLevel(), *request);
     requests.push_back(request);
     if (request->commit().has_file()) files.push_back(&request->commit().file());
   }

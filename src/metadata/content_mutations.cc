@@ -101,7 +101,7 @@ absl::Status Mutation::CommitToFile(const proto::Commit& request, std::span<cons
   const uint64_t offset = request.has_write_at() ? request.write_at().offset() : size;
   const uint64_t length = GetTotalLength(extents);
   RETURN_IF_ERROR(CheckFileRange(offset, length));
-  if (request.write_at().expects_no_data() && tables_.cluster.HasFeatureLevel(kFeatureLevel2)) {
+  if (request.write_at().expects_no_data()) {
     RETURN_IF_ERROR(CheckNoData(file.slot, offset, length));
   }
   RETURN_IF_ERROR(CheckGrowth(file, offset + length, extents.size()));

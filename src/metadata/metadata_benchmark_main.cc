@@ -33,6 +33,10 @@ double GetAllocatedBytes() {
 // Times only the calls into MetadataState, not the construction of requests.
 class Benchmark : public StateDriver {
  public:
+  Benchmark() {
+    ApplyText(StrFormat("cluster {raise_feature_level {feature_level: %d}}", kMaxFeatureLevel));
+  }
+
   void MeasureManyFiles(int file_count) {
     for (int team = 0; team < kTeamCount; ++team) AddTeam(StrFormat("team%04d", team));
     const double start_bytes = GetAllocatedBytes();

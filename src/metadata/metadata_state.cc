@@ -13,6 +13,7 @@
 #include "metadata/file_info.h"
 #include "metadata/file_prefetching.h"
 #include "metadata/file_tree.h"
+#include "metadata/level2_fields.h"
 #include "metadata/maintenance.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/queries.h"
@@ -37,7 +38,7 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
     metadata::MaintainNamespace(tables, time_unix_ms, command.maintain_namespace());
     return absl::OkStatus();
   }
-  if (command.has_update_delegation_groups() && tables.cluster.HasFeatureLevel(kFeatureLevel2)) {
+  if (command.has_update_delegation_groups()) {
     const proto::UpdateDelegationGroups& update = command.update_delegation_groups();
     tables.delegation_groups.insert(update.added_groups().begin(), update.added_groups().end());
     for (const uint32_t group : update.removed_groups()) tables.delegation_groups.erase(group);
@@ -84,7 +85,7 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   alignas(std::max_align_t) std::array<char, 4096> arena_block;
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   auto& parsed = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
-  if (!parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) parsed.Clear();
+  metadata::ParseLoggedMessage(command, tables_->cluster.GetFeatureLevel(), parsed);
   if (parsed.format_version() > kCommandFormatVersion) ExitForUnknownVersion(log_index, parsed);
 
   Tables& tables = *tables_;
@@ -142,6 +143,28 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
   RETURN_IF_ERROR(Authenticate(principal));
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
   return metadata::AnswerQuery(*tables_, caller, request, response);
+}
+
+bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const {
+  if (!request.has_publish_staging_file() || tables_->cluster.HasFeatureLevel(kFeatureLevel2)) {
+    return false;
+  }
+  const proto::PublishStagingFile publication = request.publish_staging_file();
+  const auto file = metadata::ResolveStagingFile(*tables_, caller, publication.file_id());
+  if (!file.ok()) return false;
+  const metadata::Inode& inode = tables_->inodes[file->slot];
+  const metadata::FileContent& content = inode.GetFile();
+  if (inode.name.empty() || content.extents.GetSize() != publication.expected_size() ||
+      tables_->extents.ContainsHole(content.extents)) {
+    return false;
+  }
+  proto::Concatenate& concatenation = *request.mutable_concatenate();
+  proto::Concatenate::Source& source = *concatenation.add_sources();
+  source.mutable_file()->set_file_id(publication.file_id());
+  source.set_expected_version(content.version);
+  *concatenation.mutable_target() = publication.target();
+  concatenation.add_discarded_file_ids(publication.file_id());
+  return true;
 }
 
 void MetadataState::PrefetchFiles(std::span<const proto::FileReference* const> files) const {

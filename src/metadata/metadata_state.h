@@ -59,6 +59,12 @@ class MetadataState : public StateMachine {
   absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
                            proto::QueryResponse& response) const;
 
+  // For the leader, before it logs `request`. At feature level 1 a published staging file keeps its
+  // id, which earlier users of its key still write to. Replaces such a publication, if it is valid
+  // now, with a concatenation of the current version, which gives the file another id.
+  // Returns whether it has done so.
+  bool FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const;
+
   // Makes the following queries for `files` faster.
   void PrefetchFiles(std::span<const proto::FileReference* const> files) const;
 

@@ -75,16 +75,13 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
     case Request::kCreateAccessKey:
       return CreateAccessKey(request.create_access_key().team(), /*is_read_only=*/false);
     case Request::kCreateReadOnlyKey:
-      if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) break;
       return CreateAccessKey(request.create_read_only_key().team(), /*is_read_only=*/true);
     case Request::kRemoveTeam:
-      if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) break;
       return RemoveTeam(request.remove_team());
     case Request::kRevokeAccessKey:
       return RevokeAccessKey(request.revoke_access_key());
     case Request::kSetLock:
-      if (tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return SetLock(request.set_lock());
-      break;
+      return SetLock(request.set_lock());
     case Request::kOpenSession:
     case Request::kCloseSession:
     case Request::OPERATION_NOT_SET:

@@ -79,8 +79,7 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   if (!is_directory && request.expected_kind() == proto::Remove::KIND_DIRECTORY) {
     return MakeNotDirectoryError(request.path());
   }
-  if (request.expects_no_attributes() && tables_.cluster.HasFeatureLevel(kFeatureLevel2) &&
-      tables_.inodes[path.slot].attributes != nullptr) {
+  if (request.expects_no_attributes() && tables_.inodes[path.slot].attributes != nullptr) {
     return MakeFileChangedError(request.path() + " has attributes");
   }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));

@@ -4,15 +4,17 @@ import contextlib
 import itertools
 import os
 import re
+import signal
 
 import pytest
 
 from cluster_removal import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
-from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
+from local_cluster import BINARY, MIB, LocalCluster, generate_blocks, generate_bytes, wait_until
 from mounts import run_mount, run_program
 from s3_gateway import Gateway
 from stored_cluster import populate_team
+from test_resume import FILE_BYTES, signal_at_half
 from workload import Workload
 
 pytestmark = pytest.mark.upgrade
@@ -173,3 +175,21 @@ def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
         wait_until(lambda: f"server={server_name} cause=its release" in cluster.format_logs(999))
         assert cluster.get_report("status")["chunkservers"]["live"] == len(first_racks)
         cluster.install_binary(BINARY, [last_rack, *first_racks])
+
+
+def test_new_leader_refuses_a_superseded_put_of_the_previous_release(mixed_cluster, tmp_path):
+    mixed_cluster.install_binary(BINARY, mixed_cluster.racks)
+    old_client, source = mixed_cluster.clients[0], tmp_path / "source"
+    with open(source, "wb") as file:
+        file.writelines(generate_blocks(FILE_BYTES))
+    offset_option = f"--offset={FILE_BYTES - 3}"
+
+    upload = signal_at_half(old_client, signal.SIGSTOP, "put", source, "/file")
+    try:
+        old_client.run_command("put", source, "/file")
+        old_client.run_command("write", "-", "/file", offset_option, stdin=b"new")
+    finally:
+        upload.send_signal(signal.SIGCONT)
+
+    assert upload.wait() != 0
+    assert old_client.run_command("cat", "/file", offset_option) == b"new"
