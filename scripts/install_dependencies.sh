@@ -27,7 +27,7 @@ for group; do
         libcurl4-openssl-dev librados-dev shellcheck spin) ;;
     main-job)
       packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev
-        e2fsprogs iproute2 nftables procps python3-nftables xfsprogs) ;;
+        e2fsprogs iproute2 nftables procps python3-nftables time xfsprogs) ;;
     *)
       echo "unknown package group '$group'" >&2
       exit 2 ;;

@@ -5,6 +5,7 @@ rack is down, does not scrub, and is told at once that the lost rack is down.
 """
 
 import json
+import math
 import subprocess
 import threading
 import uuid
@@ -12,13 +13,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from hardware import Disk
 from local_cluster import wait_until
 from shaped_cluster import raise_priority
 from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
 from topology import Host
 
-# About 100 for each OSD, as Ceph recommends.
-PLACEMENT_GROUP_COUNT = 512
+# As Ceph recommends, before rounding the pool's count to a power of two.
+PLACEMENT_GROUPS_PER_OSD = 100
 SETTINGS = {
     "ms_bind_msgr1": "false", "mgr_initial_modules": "iostat", "log_file": "/dev/null",
     "mon_cluster_log_file": "/dev/null", "osd_pool_default_pg_autoscale_mode": "off",
@@ -44,13 +46,14 @@ class CephSystem(StorageSystem):
             disk_creation = executor.submit(self.disks.run_script, "create", "raw")
             self.start_monitor(settings)
             disk_creation.result()
-            hosts = self.hardware.list_server_hosts()
-            list(executor.map(self.start_osd, range(len(hosts)), hosts))
+            osd_count = len(self.disks.members)
+            list(executor.map(self.start_osd, range(osd_count), self.disks.members))
         self.load_program = compilation.result()
-        wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == len(hosts), 180)
+        wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == osd_count, 180)
+        self.group_count: int = 2 ** round(math.log2(osd_count * PLACEMENT_GROUPS_PER_OSD / 3))
         self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
-        self.run_ceph("osd", "pool", "create", "benchmark", PLACEMENT_GROUP_COUNT,
-                      PLACEMENT_GROUP_COUNT, "replicated", "racks")
+        self.run_ceph("osd", "pool", "create", "benchmark", self.group_count,
+                      self.group_count, "replicated", "racks")
         wait_until(self.is_clean, 180)
 
     def start_monitor(self, settings: dict[str, str]) -> None:
@@ -69,12 +72,13 @@ class CephSystem(StorageSystem):
         (self.directory / "mgr.a").mkdir()
         self.start_daemon(self.monitor_host, "mgr", "a")
 
-    def start_osd(self, index: int, host: Host) -> None:
+    def start_osd(self, index: int, disk: Disk) -> None:
+        host = disk.host
         osd_uuid = uuid.uuid4()
         self.run_ceph("osd", "new", osd_uuid, index)
         data_directory = self.directory / f"osd.{index}"
         data_directory.mkdir()
-        (data_directory / "block").symlink_to((self.disks.directories[host] / "device").resolve())
+        (data_directory / "block").symlink_to((disk.directory / "device").resolve())
         self.run_program("ceph-osd", "--conf=ceph.conf", f"--id={index}", "--mkfs",
                          f"--osd-uuid={osd_uuid}")
         self.start_daemon(host, "osd", str(index), f"--public-addr={host.get_address()}",
@@ -105,15 +109,15 @@ class CephSystem(StorageSystem):
     def list_client_configs(self, host: Host) -> list[Path]:
         path = self.directory / f"{host.get_name()}.conf"
         path.write_text((self.directory / "ceph.conf").read_text()
-                        + f"crush_location = root=default rack={host.get_rack()}\n")
+                        + f"crush_location = root=default rack={self.get_client_rack(host)}\n")
         return [path] * TEAM_COUNT
 
     def get_leader_rack(self) -> str:
         return self.monitor_host.get_rack()
 
     def cut_rack_power(self, rack: str) -> None:
-        indexes = [index for index, host in enumerate(self.hardware.list_server_hosts())
-                   if host.get_rack() == rack]
+        indexes = [index for index, disk in enumerate(self.disks.members)
+                   if disk.host.get_rack() == rack]
         self.lost_bytes = sum(int(osd["kb_used_data"]) << 10
                               for osd in self.run_ceph("osd", "df")["nodes"]
                               if osd["id"] in indexes)
@@ -126,7 +130,7 @@ class CephSystem(StorageSystem):
 
     def is_clean(self) -> bool:
         groups = self.run_ceph("status")["pgmap"]
-        return groups["num_pgs"] >= PLACEMENT_GROUP_COUNT and all(
+        return groups["num_pgs"] >= self.group_count and all(
             state["state_name"].startswith("active+clean") for state in groups["pgs_by_state"])
 
     def is_repaired(self, lost_rack: str) -> bool:

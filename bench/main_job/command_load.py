@@ -1,15 +1,17 @@
-"""Concurrent `rackfs put` and `rackfs cat` processes, whose every byte is verified."""
+"""Runs `rackfs put`, `get` and `cat` processes, and verifies every byte that they return."""
 
+import filecmp
 import itertools
+import mmap
 import random
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
-from client_load import Operation, summarize_operations
 from local_cluster import KIB, MIB
+from operations import Operation, Report, summarize_operations
 from rackfs_system import RackfsSystem
 from topology import Host
 
@@ -17,57 +19,105 @@ PAGE_BYTES = 4 * KIB
 POOL_PAGE_COUNT = 4096
 
 
+class SourceFile:
+    """The local file that every command stores or expects."""
+
+    def __init__(self, system: RackfsSystem, file_bytes: int) -> None:
+        pages = [random.randbytes(PAGE_BYTES) for _ in range(POOL_PAGE_COUNT)]
+        self.path = system.network.directory / "source"
+        with self.path.open("w+b") as file:
+            file.writelines(random.choices(pages, k=file_bytes // PAGE_BYTES))
+            file.flush()
+            self.content = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+
+
+class TeamCommands:
+    """Transfers `source` to and from files in the directory of `team`."""
+
+    def __init__(self, system: RackfsSystem, source: SourceFile, host: Host, team: int) -> None:
+        self.source = source
+        self.team = team
+        self.program = [*system.get_client_prefix(host), system.cluster.binary,
+                        f"--config={system.list_client_configs(host)[team]}"]
+
+    def get_path(self, name: str) -> str:
+        return f"/team{self.team}/{name}"
+
+    def end_operation(self, kind: str, start_time: float, exit_status: int) -> Operation:
+        return Operation(kind, self.team, start_time, time.time() - start_time,
+                         len(self.source.content) if exit_status == 0 else 0)
+
+    def put_file(self, name: str) -> Operation:
+        return self.end_operation("put", time.time(), subprocess.call(
+            [*self.program, "put", self.source.path, self.get_path(name)]))
+
+    def put_pipe(self, name: str) -> Operation:
+        with subprocess.Popen(["cat", self.source.path], stdout=subprocess.PIPE) as producer:
+            return self.end_operation("put", time.time(), subprocess.call(
+                [*self.program, "put", "-", self.get_path(name)], stdin=producer.stdout))
+
+    def get_file(self, name: str) -> Operation:
+        destination = self.source.path.with_name(name)
+        operation = self.end_operation("get", time.time(), subprocess.call(
+            [*self.program, "get", self.get_path(name), destination]))
+        if operation.byte_count:
+            assert filecmp.cmp(self.source.path, destination, shallow=False), f"wrong data: {name=}"
+            destination.unlink()
+        return operation
+
+    def cat_file(self, name: str) -> Operation:
+        content = self.source.content
+        start_time = time.time()
+        offset = 0
+        with subprocess.Popen([*self.program, "cat", self.get_path(name)], stdout=subprocess.PIPE,
+                              pipesize=MIB) as process:
+            assert process.stdout is not None
+            while block := process.stdout.read(64 * KIB):
+                assert block == content[offset:offset + len(block)], (
+                    f"wrong data: {name=} {offset=}")
+                offset += len(block)
+        assert process.returncode != 0 or offset == len(content), f"short read: {name=}"
+        return self.end_operation("cat", start_time, process.returncode)
+
+
+def measure_commands(system: RackfsSystem, file_bytes: int, host: Host) -> Iterator[Report]:
+    """Runs one command at a time, and yields its rate and peak memory."""
+    commands = TeamCommands(system, SourceFile(system, file_bytes), host, team=0)
+    memory_path = system.network.directory / "peak_memory_kib"
+    commands.program[:0] = ["/usr/bin/time", "--quiet", "--format=%M", f"--output={memory_path}"]
+    for phase, run_command, name in [
+            ("put from a file", commands.put_file, "file"),
+            ("put from a pipe", commands.put_pipe, "pipe"),
+            ("get", commands.get_file, "file"), ("cat", commands.cat_file, "file"),
+            ("cat of the piped file", commands.cat_file, "pipe")]:
+        yield {"phase": phase, **summarize_operations([run_command(name)]),
+               "peak_memory_mib": int(memory_path.read_text()) * KIB // MIB}
+
+
 class CommandLoad:
-    """Until stop_load(), each worker stores a new file, reads it, and reads the oldest file."""
+    """Until stop_load(), each worker stores a new file, reads it, and reads its oldest file."""
 
     def __init__(self, system: RackfsSystem, file_bytes: int, hosts: list[Host],
                  worker_count: int) -> None:
-        pages = [random.randbytes(PAGE_BYTES) for _ in range(POOL_PAGE_COUNT)]
-        self.content = b"".join(random.choices(pages, k=file_bytes // PAGE_BYTES))
-        self.source_path = system.network.directory / "source"
-        self.source_path.write_bytes(self.content)
+        source = SourceFile(system, file_bytes)
         self.operations: list[Operation] = []
         self.stop_event = threading.Event()
-        clients = [([*system.network.get_command_prefix(host.get_name()), system.cluster.binary,
-                     f"--config={config}"], f"/team{team}")
-                   for host in hosts
-                   for team, config in enumerate(system.list_client_configs(host))]
+        clients = [TeamCommands(system, source, host, team)
+                   for host in hosts for team in range(len(system.team_configs))]
         random.shuffle(clients)
         executor = ThreadPoolExecutor(worker_count)
-        self.workers = [
-            executor.submit(self.run_worker, program, f"{directory}/worker{index}")
-            for index, (program, directory) in zip(range(worker_count), itertools.cycle(clients))]
+        self.workers = [executor.submit(self.run_worker, commands, f"worker{index}")
+                        for index, commands in zip(range(worker_count), itertools.cycle(clients))]
 
-    def run_worker(self, program: list[str], path_prefix: str) -> None:
+    def run_worker(self, commands: TeamCommands, prefix: str) -> None:
         for index in itertools.count():
-            self.put_file(program, f"{path_prefix}-{index}")
-            self.cat_file(program, f"{path_prefix}-{index}")
+            self.operations.append(commands.put_file(f"{prefix}-{index}"))
+            self.operations.append(commands.cat_file(f"{prefix}-{index}"))
             if self.stop_event.is_set() or not threading.main_thread().is_alive():
                 return
-            self.cat_file(program, f"{path_prefix}-0")
+            self.operations.append(commands.cat_file(f"{prefix}-0"))
 
-    def put_file(self, program: list[str], path: str) -> None:
-        start_time = time.time()
-        self.record_operation("put", start_time,
-                              subprocess.call([*program, "put", self.source_path, path]))
-
-    def cat_file(self, program: list[str], path: str) -> None:
-        start_time = time.time()
-        offset = 0
-        with subprocess.Popen([*program, "cat", path], stdout=subprocess.PIPE,
-                              pipesize=MIB) as process:
-            assert process.stdout is not None
-            while block := process.stdout.read(MIB):
-                assert self.content.startswith(block, offset), f"wrong data: {path=} {offset=}"
-                offset += len(block)
-        assert process.returncode != 0 or offset == len(self.content), f"short read: {path=}"
-        self.record_operation("cat", start_time, process.returncode)
-
-    def record_operation(self, kind: str, start_time: float, exit_status: int) -> None:
-        self.operations.append(Operation(kind, start_time, time.time() - start_time,
-                                         len(self.content) if exit_status == 0 else 0))
-
-    def stop_load(self) -> dict[str, Any]:
+    def stop_load(self) -> Report:
         """Waits until every stored file has been read, and returns the summary."""
         self.stop_event.set()
         for worker in self.workers:

@@ -16,8 +16,9 @@ REQUEST_BYTES = 4 * MIB
 BACKGROUND_TRANSFER_BYTES = 8 * MIB
 CHUNK_BYTES = 256 * MIB
 FLUSH_SECONDS = 0.001
-# The average rate of a seven-day scrub of a full disk, relative to the disk's sequential rate.
-SCRUB_FRACTION = 17 / 150
+REFERENCE_DISK_BANDWIDTH = 150e6
+# The average rate of a seven-day scrub of a full reference disk.
+REFERENCE_SCRUB_RATE = 17e6
 # What fio gets with synced 8 MiB transfers on the reference disk, relative to the model's rate.
 SYNCED_TRANSFER_EFFICIENCY = 122 / 131
 
@@ -28,6 +29,17 @@ class Hardware:
     disk_bandwidth: float
     seek_seconds: float
     file_system: str
+    disks_per_server: int
+
+    def get_disks_per_rack(self) -> int:
+        return len(self.topology.chunkserver_counts) * self.disks_per_server
+
+    def get_scrub_rate(self) -> float:
+        """A slower disk is assumed to be smaller in proportion."""
+        return REFERENCE_SCRUB_RATE * min(1, self.disk_bandwidth / REFERENCE_DISK_BANDWIDTH)
+
+    def get_flush_seconds(self) -> float:
+        return min(FLUSH_SECONDS, self.seek_seconds)
 
     def list_server_hosts(self) -> list[Host]:
         return [host for host in self.topology.list_hosts() if host.chunkserver_count > 0]
@@ -50,11 +62,11 @@ class Hardware:
         topology = self.topology
         rack_count = topology.rack_count - is_degraded
         server_count = rack_count * len(topology.chunkserver_counts)
-        scrub_share = SCRUB_FRACTION * self.disk_bandwidth / self.get_background_bandwidth()
+        scrub_share = self.get_scrub_rate() / self.get_background_bandwidth()
         access_seconds = self.get_access_seconds(REQUEST_BYTES)
         request_seconds = (READ_FRACTION * access_seconds
-                           + 3 * APPEND_FRACTION * (access_seconds + FLUSH_SECONDS))
-        disk_limit = (server_count * REQUEST_BYTES / request_seconds
+                           + 3 * APPEND_FRACTION * (access_seconds + self.get_flush_seconds()))
+        disk_limit = (rack_count * self.get_disks_per_rack() * REQUEST_BYTES / request_seconds
                       * (1 - (REPAIR_SHARE if is_degraded else scrub_share)))
         link_share = (1 - REPAIR_SHARE * is_degraded) * SEGMENT_PAYLOAD_BYTES / FRAME_BYTES
         host_limit = server_count * topology.host_bandwidth / (READ_FRACTION + 2 * APPEND_FRACTION)
@@ -66,28 +78,36 @@ class Hardware:
     def compute_copy_bound_seconds(self, lost_bytes: int) -> float:
         """Returns the promised repair time without the dead timeout, for an even spread."""
         topology = self.topology
-        disk_count = (topology.rack_count - 1) * len(topology.chunkserver_counts)
+        disk_count = (topology.rack_count - 1) * self.get_disks_per_rack()
         disk_rate = REPAIR_SHARE * SYNCED_TRANSFER_EFFICIENCY * self.get_background_bandwidth()
         return max(topology.compute_copy_bound_seconds(lost_bytes, CHUNK_BYTES),
                    (CHUNK_BYTES + 1.25 * 2 * lost_bytes / disk_count) / disk_rate)
 
 
+@dataclass(frozen=True)
+class Disk:
+    host: Host
+    directory: Path
+
+
 class EmulatedDisks:
-    """One spinning disk for each server of `hardware`, below `directory`."""
+    """The disks of all servers of `hardware`, below `directory`."""
 
     def __init__(self, hardware: Hardware, directory: Path) -> None:
         self.hardware = hardware
-        self.directories = {host: directory / host.get_name()
-                            for host in hardware.list_server_hosts()}
+        self.members = [Disk(host, directory / f"{host.get_name()}d{index}")
+                        for host in hardware.list_server_hosts()
+                        for index in range(hardware.disks_per_server)]
 
     def run_script(self, action: str, *arguments: str) -> None:
         environment = {**os.environ, "DISK_MB_PER_SECOND": str(self.hardware.disk_bandwidth / 1e6),
-                       "DISK_SEEK_MS": str(self.hardware.seek_seconds * 1e3)}
-        with ThreadPoolExecutor(len(self.directories)) as executor:
-            list(executor.map(lambda directory: subprocess.run(
-                [DISK_SCRIPT, action, directory, *arguments], env=environment, check=True),
-                self.directories.values()))
+                       "DISK_SEEK_MS": f"{self.hardware.seek_seconds * 1e3:g}",
+                       "DISK_FLUSH_MS": str(self.hardware.get_flush_seconds() * 1e3)}
+        with ThreadPoolExecutor(len(self.members)) as executor:
+            list(executor.map(lambda disk: subprocess.run(
+                [DISK_SCRIPT, action, disk.directory, *arguments], env=environment, check=True),
+                self.members))
 
-    def read_statistics(self) -> dict[Host, dict[str, float]]:
-        return {host: json.loads((directory / "fuse/statistics").read_text())
-                for host, directory in self.directories.items()}
+    def read_statistics(self) -> dict[Disk, dict[str, float]]:
+        return {disk: json.loads((disk.directory / "fuse/statistics").read_text())
+                for disk in self.members}

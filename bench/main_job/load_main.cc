@@ -1,9 +1,11 @@
 // The load of one client machine. It prints one line for each operation:
 //   KIND TEAM START_UNIX_SECONDS LATENCY_SECONDS BYTES
-// BYTES is zero for a failed operation. Wrong data aborts the process.
+// BYTES is zero for a failed operation. Wrong data aborts the process. When standard input ends, a
+// line of the kind "progress" gives the bytes that each team has transferred so far.
 
 #include <atomic>
 #include <chrono>
+#include <cmath>
 #include <cstdio>
 #include <cstdlib>
 #include <iostream>
@@ -33,6 +35,8 @@ struct Options {
   std::vector<std::string> config_paths;
   uint64_t files_per_team = 4;
   uint64_t file_bytes = 0;
+  std::string file_prefix;
+  uint64_t append_bytes = kRecordBytes;
   uint64_t seed = 1;
   double read_fraction = 0.7;
 };
@@ -50,20 +54,23 @@ void RunThreads(size_t thread_count, const std::function<void(size_t)>& function
 // Thread ownership: thread-safe.
 class Load {
  public:
-  explicit Load(const Options& options) : options_(options), random_(options.seed) {
+  explicit Load(const Options& options)
+      : options_(options), team_bytes_(options.config_paths.size()), random_(options.seed) {
     std::vector<double> weights;
     for (size_t team = 0; team < options.config_paths.size(); ++team) {
       stores_.push_back(OpenStore(options.config_paths[team]).value());
       for (size_t index = 0; index < options.files_per_team; ++index) {
-        files_.push_back({team,
-                          "/team" + std::to_string(team) + "/" + std::to_string(index),
-                          files_.size(),
-                          {}});
+        files_.push_back(
+            {team,
+             "/team" + std::to_string(team) + "/" + options.file_prefix + std::to_string(index),
+             files_.size(),
+             {}});
         // Teams, and the files of each team, have a Zipf distribution.
         weights.push_back(1.0 / static_cast<double>((team + 1) * (index + 1)));
       }
     }
     file_index_ = {weights.begin(), weights.end()};
+    start_time_ = arrival_time_ = GetUnixSeconds();
   }
 
   void CreateFile(size_t file_index) {
@@ -81,7 +88,7 @@ class Load {
       }
       if (arrival.time >= stop_time_) return;
       if (GetUnixSeconds() - arrival.time > kMaxBacklogSeconds) {
-        PrintResult("dropped", arrival.file, arrival.time, 0, absl::OkStatus());
+        PrintLine("dropped", arrival.file.team, arrival.time, 0);
       } else if (arrival.is_read) {
         ReadRange("read", arrival.file, ChooseRecord(arrival), arrival.time);
       } else {
@@ -90,11 +97,12 @@ class Load {
     }
   }
 
-  // Reads or writes one whole file after another until Stop(), and at least one.
+  // Reads or writes one whole file of one team after another until Stop(), and at least one.
   void RunTransfers() {
+    const size_t first_index = DrawArrival(1).file.team * options_.files_per_team;
     do {
       const Arrival arrival = DrawArrival(1);
-      const File& file = arrival.file;
+      const File& file = files_[first_index + arrival.file.key % options_.files_per_team];
       if (arrival.is_read) {
         ReadRange("cat", file, {0, options_.file_bytes, file.key, 0}, GetUnixSeconds());
       } else {
@@ -103,7 +111,12 @@ class Load {
     } while (GetUnixSeconds() < stop_time_);
   }
 
-  void Stop() { stop_time_ = GetUnixSeconds(); }
+  void Stop() {
+    stop_time_ = GetUnixSeconds();
+    for (size_t team = 0; team < stores_.size(); ++team) {
+      PrintLine("progress", team, start_time_, team_bytes_[team]);
+    }
+  }
 
  private:
   // A range of a file, which holds the stream `key` from `stream_offset` on.
@@ -129,8 +142,9 @@ class Load {
 
   Arrival DrawArrival(double bytes_per_second) {
     const std::scoped_lock lock(mutex_);
-    if (arrival_time_ == 0) arrival_time_ = GetUnixSeconds();
-    arrival_time_ += std::exponential_distribution(bytes_per_second / kRecordBytes)(random_);
+    const double mean_bytes =
+        std::lerp(options_.append_bytes, kRecordBytes, options_.read_fraction);
+    arrival_time_ += std::exponential_distribution(bytes_per_second / mean_bytes)(random_);
     return {arrival_time_, files_[file_index_(random_)],
             std::bernoulli_distribution(options_.read_fraction)(random_), random_()};
   }
@@ -144,24 +158,28 @@ class Load {
     return {index * kRecordBytes, kRecordBytes, file.key, index * kRecordBytes};
   }
 
-  DataSource MakeSource(uint64_t key) const {
-    return std::bind_front(&PagePool::GenerateBytes, &pool_, key);
+  DataSource MakeSource(size_t team, uint64_t key) {
+    return [this, team, key](uint64_t offset, std::span<char> output) {
+      pool_.GenerateBytes(key, offset, output);
+      team_bytes_[team] += output.size();
+    };
   }
 
   void WriteFile(const File& file, const std::string& path) {
     const double start_time = GetUnixSeconds();
-    PrintResult("put", file, start_time, options_.file_bytes,
-                stores_[file.team]->WriteFile(path, options_.file_bytes, MakeSource(file.key)));
+    PrintResult(
+        "put", file, start_time, options_.file_bytes,
+        stores_[file.team]->WriteFile(path, options_.file_bytes, MakeSource(file.team, file.key)));
   }
 
   void AppendRecord(const Arrival& arrival) {
     File& file = arrival.file;
-    const absl::StatusOr<uint64_t> offset =
-        stores_[file.team]->AppendRecord(file.path, MakeSource(arrival.random_bits));
-    PrintResult("append", file, arrival.time, kRecordBytes, offset.status());
+    const absl::StatusOr<uint64_t> offset = stores_[file.team]->AppendRecord(
+        file.path, options_.append_bytes, MakeSource(file.team, arrival.random_bits));
+    PrintResult("append", file, arrival.time, options_.append_bytes, offset.status());
     const std::scoped_lock lock(mutex_);
     if (offset.ok())
-      file.appended_records.push_back({*offset, kRecordBytes, arrival.random_bits, 0});
+      file.appended_records.push_back({*offset, options_.append_bytes, arrival.random_bits, 0});
   }
 
   void ReadRange(const char* kind, const File& file, const Range& range, double start_time) {
@@ -171,6 +189,7 @@ class Load {
         AbortOnWrongData(file, range.offset + offset);
       }
       verified_bytes += bytes.size();
+      team_bytes_[file.team] += bytes.size();
     };
     const absl::Status status =
         stores_[file.team]->ReadRange(file.path, range.offset, range.length, verify_bytes);
@@ -189,14 +208,20 @@ class Load {
   static void PrintResult(const char* kind, const File& file, double start_time,
                           uint64_t byte_count, const absl::Status& status) {
     if (!status.ok()) std::cerr << file.path + ": " + status.ToString() + "\n";
-    std::printf("%s %zu %.4f %.4f %lu\n", kind, file.team, start_time,
-                GetUnixSeconds() - start_time, status.ok() ? byte_count : 0);
+    PrintLine(kind, file.team, start_time, status.ok() ? byte_count : 0);
+  }
+
+  static void PrintLine(const char* kind, size_t team, double start_time, uint64_t byte_count) {
+    std::printf("%s %zu %.4f %.4f %lu\n", kind, team, start_time, GetUnixSeconds() - start_time,
+                byte_count);
   }
 
   const Options options_;
   const PagePool pool_;
   std::vector<std::unique_ptr<Store>> stores_;
   std::vector<File> files_;
+  std::vector<std::atomic<uint64_t>> team_bytes_;
+  double start_time_ = 0;
   std::atomic<double> stop_time_ = std::numeric_limits<double>::infinity();
   // Guards the members below.
   std::mutex mutex_;
@@ -214,6 +239,9 @@ int RunLoad(int argument_count, char** arguments) {
   app.add_option("CONFIG", options.config_paths, "Client configuration of each team")->required();
   app.add_option("--file-bytes", options.file_bytes, "Size of each file")->required();
   app.add_option("--files-per-team", options.files_per_team);
+  app.add_option("--file-prefix", options.file_prefix, "Start of the name of each file");
+  app.add_option("--append-bytes", options.append_bytes)
+      ->check(CLI::Range(uint64_t{1}, kRecordBytes));
   app.add_option("--seed", options.seed);
   app.add_option("--read-fraction", options.read_fraction);
   app.add_option("--create", created_indexes, "Create the files with these indexes")

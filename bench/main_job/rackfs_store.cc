@@ -6,8 +6,8 @@
 namespace rackfs::main_job {
 namespace {
 
-Buffer MakeRecord(const DataSource& source, uint64_t offset) {
-  Buffer record = Buffer::Allocate(kRecordBytes);
+Buffer MakeRecord(const DataSource& source, uint64_t offset, uint64_t size) {
+  Buffer record = Buffer::Allocate(size);
   source(offset, {record.data(), record.size()});
   return record;
 }
@@ -20,15 +20,15 @@ class RackfsStore : public Store {
                          const DataSource& source) override {
     const FileWriter writer = client_->CreateFile({.path = path});
     for (uint64_t offset = 0; offset < size; offset += kRecordBytes) {
-      absl::Status status = writer.Write(MakeRecord(source, offset)).Get();
+      absl::Status status = writer.Write(MakeRecord(source, offset, kRecordBytes)).Get();
       if (!status.ok()) return status;
     }
     return writer.Close().Get().status();
   }
 
-  absl::StatusOr<uint64_t> AppendRecord(const std::string& path,
+  absl::StatusOr<uint64_t> AppendRecord(const std::string& path, uint64_t size,
                                         const DataSource& source) override {
-    return client_->AppendRecord(path, MakeRecord(source, 0)).Get();
+    return client_->AppendRecord(path, MakeRecord(source, 0, size)).Get();
   }
 
   absl::Status ReadRange(const std::string& path, uint64_t offset, uint64_t length,

@@ -18,7 +18,8 @@ class RackfsSystem(StorageSystem):
         super().__init__(network, disks)
         self.checkout = checkout
         self.build_directory = checkout / "build/release"
-        self.cluster = ShapedCluster(network, str(self.build_directory / "rackfs"))
+        self.cluster = ShapedCluster(network, str(self.build_directory / "rackfs"),
+                                     self.hardware.disks_per_server)
         self.team_configs: list[str] = []
 
     def start_cluster(self, settings: dict[str, str], scrub_period_seconds: float) -> None:
@@ -33,9 +34,10 @@ class RackfsSystem(StorageSystem):
             "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
             "disk.bandwidth": f"{self.hardware.disk_bandwidth:.0f}B/s",
             "scrub.period": f"{scrub_period_seconds:.0f}s", **settings})
-        for node in self.cluster.get_nodes(role="chunkserver"):
-            disk_directory = self.disks.directories[self.cluster.hosts[node.name]]
-            subprocess.run(["mount", "--bind", disk_directory / "data", node.data_directory],
+        mount_points = [path for node in self.cluster.get_nodes(role="chunkserver")
+                        for path in self.cluster.list_disk_directories(node)]
+        for disk, path in zip(self.disks.members, mount_points, strict=True):
+            subprocess.run(["mount", "--mkdir", "--bind", disk.directory / "data", path],
                            check=True)
         self.cluster.start_processes()
         self.team_configs = [
@@ -46,7 +48,7 @@ class RackfsSystem(StorageSystem):
         paths = []
         for index, config in enumerate(self.team_configs):
             paths.append(self.network.directory / f"{host.get_name()}-team{index}.toml")
-            paths[-1].write_text(f'{config}rack = "{host.get_rack()}"\n')
+            paths[-1].write_text(f'{config}rack = "{self.get_client_rack(host)}"\n')
         return paths
 
     def get_leader_rack(self) -> str:
@@ -62,18 +64,21 @@ class RackfsSystem(StorageSystem):
         return bool(status["chunkservers"]["dead"] == lost_count
                     and status["chunks"]["under_replicated"] == 0)
 
+    def is_scrub_overdue(self) -> bool:
+        return b"scrub is overdue" in self.cluster.try_command("status").stdout
+
     def audit_repair(self, lost_rack: str) -> int:
         """Uses the names of the replica files, which a repair sets after its CRC check and sync."""
         lost_chunk_ids = set()
         sealed_lengths = {}
         racks = collections.defaultdict(set)
-        for node in self.cluster.get_nodes(role="chunkserver"):
-            for path in Path(node.data_directory, "replicas").iterdir():
+        for disk in self.disks.members:
+            for path in (disk.directory / "data/replicas").iterdir():
                 chunk_id, *fields = path.name.split(".")
-                if node.rack == lost_rack:
+                if disk.host.get_rack() == lost_rack:
                     lost_chunk_ids.add(chunk_id)
                 elif path.suffix == ".sealed":
-                    racks[chunk_id].add(node.rack)
+                    racks[chunk_id].add(disk.host.get_rack())
                     sealed_lengths[chunk_id] = int(fields[0])
         lost_chunk_ids &= {extent["chunk_id"] for entry in self.cluster.get_report("ls", "-r", "/")
                            if entry["type"] == "file"

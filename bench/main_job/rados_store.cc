@@ -35,8 +35,8 @@ absl::Status TransferRecords(uint64_t length, const std::function<int(uint64_t)>
     }
     return ConvertResult(result);
   };
-  std::vector<std::future<absl::Status>> workers(std::min(kObjectsInFlight, length / kRecordBytes) -
-                                                 1);
+  std::vector<std::future<absl::Status>> workers(
+      std::min(kObjectsInFlight - 1, (length - 1) / kRecordBytes));
   for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
   absl::Status status = run_worker();
   for (auto& worker : workers) status.Update(worker.get());
@@ -52,11 +52,10 @@ class RadosStore : public Store {
     return WriteRange(path, 0, size, source);
   }
 
-  absl::StatusOr<uint64_t> AppendRecord(const std::string& path,
+  absl::StatusOr<uint64_t> AppendRecord(const std::string& path, uint64_t size,
                                         const DataSource& source) override {
     const uint64_t offset = next_append_offset_.fetch_add(kRecordBytes);
-    if (absl::Status status = WriteRange(path, offset, kRecordBytes, source); !status.ok())
-      return status;
+    if (absl::Status status = WriteRange(path, offset, size, source); !status.ok()) return status;
     return offset;
   }
 
@@ -89,7 +88,8 @@ class RadosStore : public Store {
   absl::Status WriteRange(const std::string& path, uint64_t start, uint64_t length,
                           const DataSource& source) {
     return TransferRecords(length, [&](uint64_t offset) {
-      const std::span<char> buffer = GetThreadBuffer();
+      const std::span<char> buffer =
+          GetThreadBuffer().first(std::min(kRecordBytes, length - offset));
       source(offset, buffer);
       return rados_write_full(pool_, GetObjectName(path, start + offset).c_str(), buffer.data(),
                               buffer.size());

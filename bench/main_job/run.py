@@ -14,15 +14,16 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
 sys.path[:0] = [str(TESTS_DIRECTORY / "cluster"), str(TESTS_DIRECTORY / "testbed")]
 from ceph_system import CephSystem  # noqa: E402
-from client_load import ClientLoad, summarize_latencies  # noqa: E402
-from command_load import CommandLoad  # noqa: E402
-from hardware import SCRUB_FRACTION, EmulatedDisks, Hardware  # noqa: E402
-from local_cluster import MIB  # noqa: E402
+from client_load import ClientLoad  # noqa: E402
+from command_load import CommandLoad, measure_commands  # noqa: E402
+from delay_line import delay_clients  # noqa: E402
+from hardware import EmulatedDisks, Hardware  # noqa: E402
+from local_cluster import KIB, MIB  # noqa: E402
+from operations import Report, list_violations, summarize_latencies, summarize_shares  # noqa: E402
 from rackfs_system import RackfsSystem  # noqa: E402
 from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
 from shaped_network import ShapedNetwork  # noqa: E402
@@ -37,8 +38,15 @@ UPLINK_FACTORS = {"A": 10, "B": 1}
 CLIENT_LINK_FACTOR = 10
 WARM_UP_SECONDS = 5
 MAX_REPAIR_SECONDS = 1800
+# On nearly empty disks, a shorter period would saturate the few that hold data.
+MIN_SCRUB_PERIOD_SECONDS = 60
+SMALL_APPEND_BYTES = 64 * KIB
+HOT_FILE_BYTES = 256 * MIB
 
-Report = dict[str, Any]
+
+def needs_team_files(arguments: argparse.Namespace) -> bool:
+    return any((arguments.transfers, arguments.fault_free, arguments.degraded,
+                arguments.degraded_commands, not (arguments.one_file or arguments.hot_readers)))
 
 
 def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) -> float:
@@ -46,7 +54,9 @@ def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) 
 
     The scrub rate is proportional to them, and on a full disk they would hardly grow."""
     rack_count = hardware.topology.rack_count
-    file_bytes: int = FILE_COUNT * arguments.file_mib * MIB
+    file_bytes: int = arguments.file_mib * MIB * (FILE_COUNT * needs_team_files(arguments)
+                                                  + 3 * arguments.one_file)
+    file_bytes += HOT_FILE_BYTES * bool(arguments.hot_readers)
     degraded_seconds = arguments.step_seconds
     if len(arguments.degraded) == 1:
         degraded_seconds = hardware.compute_copy_bound_seconds(3 * file_bytes // rack_count)
@@ -55,7 +65,7 @@ def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) 
         + sum(arguments.degraded) * degraded_seconds)
     repair_growth = bool(arguments.degraded or arguments.degraded_commands) / (rack_count - 1)
     return (3 * (file_bytes + appended_bytes / 2) * (1 + repair_growth / 2)
-            / len(hardware.list_server_hosts()))
+            / (rack_count * hardware.get_disks_per_rack()))
 
 
 @contextlib.contextmanager
@@ -64,7 +74,7 @@ def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSyst
     topology = Topology(link_bandwidth, link_bandwidth * UPLINK_FACTORS[arguments.topology],
                         rack_count=5, chunkserver_counts=(1,) * arguments.servers_per_rack)
     hardware = Hardware(topology, arguments.disk_mb_per_second * 1e6, arguments.seek_ms / 1e3,
-                        arguments.file_system)
+                        arguments.file_system, arguments.disks_per_server)
     disk_bytes = estimate_mean_disk_bytes(hardware, arguments)
     with contextlib.ExitStack() as stack:
         disks = EmulatedDisks(hardware, Path(stack.enter_context(
@@ -79,7 +89,10 @@ def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSyst
                   else RackfsSystem(network, disks, Path(name).resolve()))
         assignments = arguments.ceph_set if name == "ceph" else arguments.set
         system.start_cluster(dict(assignment.split("=", 1) for assignment in assignments),
-                             disk_bytes / (SCRUB_FRACTION * hardware.disk_bandwidth))
+                             max(MIN_SCRUB_PERIOD_SECONDS, disk_bytes / hardware.get_scrub_rate()))
+        if arguments.client_delay_ms:
+            delay_clients(network, arguments.client_delay_ms / 1e3)
+            system.has_remote_clients = True
         yield system
 
 
@@ -91,7 +104,14 @@ class Trial:
         self.hosts = system.hardware.list_client_hosts()
 
     def run_phases(self) -> Iterator[Report]:
-        yield {"phase": "store", **self.create_files()}
+        if self.arguments.one_file:
+            yield from self.transfer_one_file()
+        if reader_count := self.arguments.hot_readers:
+            self.load_one_file("hot", HOT_FILE_BYTES, 1, "--create=0")
+            yield {"phase": f"{reader_count} readers of one file", **self.load_one_file(
+                "hot", HOT_FILE_BYTES, reader_count, "--transfers=1")}
+        if needs_team_files(self.arguments):
+            yield {"phase": "store", **self.create_files()}
         for specification in self.arguments.transfers:
             yield {"phase": f"transfers {specification}", **self.run_transfers(specification)}
         for rate in self.arguments.fault_free:
@@ -99,25 +119,40 @@ class Trial:
         if self.arguments.degraded or self.arguments.degraded_commands:
             yield from self.lose_rack(self.arguments.degraded)
 
+    def load_one_file(self, name: str, file_bytes: int, process_count: int, action: str) -> Report:
+        options = [f"--file-prefix={name}", "--read-fraction=1", action]
+        return ClientLoad(self.system, file_bytes, [
+            (self.hosts[-1 - index % len(self.hosts)], options) for index in range(process_count)],
+            is_one_file=True).stop_load()
+
+    def transfer_one_file(self) -> Iterator[Report]:
+        for phase, action in (("one writer", "--create=0"), ("one reader", "--transfers=1")):
+            yield {"phase": phase, **self.load_one_file("large", self.file_bytes, 1, action)}
+        if isinstance(self.system, RackfsSystem):
+            yield from measure_commands(self.system, self.file_bytes, self.hosts[-1])
+
     def create_files(self) -> Report:
-        report = ClientLoad(self.system, self.file_bytes, {
-            host: ["--create=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))]
-            for index, host in enumerate(self.hosts)}).stop_load()
+        report = ClientLoad(self.system, self.file_bytes, [
+            (host, ["--create=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))])
+            for index, host in enumerate(self.hosts)]).stop_load()
         assert report["failed_count"] == 0, f"storing the files failed: {report}"
         return report
 
     def run_transfers(self, specification: str) -> Report:
         count, read_percent = map(int, specification.split(":"))
-        load = ClientLoad(self.system, self.file_bytes, {
-            host: [f"--transfers={len(range(index, count, len(self.hosts)))}",
-                   f"--read-fraction={read_percent / 100}"]
-            for index, host in enumerate(self.hosts)})
+        options = [(host, [f"--transfers={len(range(index, count, len(self.hosts)))}",
+                           f"--read-fraction={read_percent / 100}"])
+                   for index, host in enumerate(self.hosts[:count])]
+        if append_rate := self.arguments.small_appends * SMALL_APPEND_BYTES:
+            options.append((self.hosts[-1], [f"--rate={append_rate}", "--read-fraction=0",
+                                             f"--append-bytes={SMALL_APPEND_BYTES}"]))
+        load = ClientLoad(self.system, self.file_bytes, options)
         time.sleep(self.arguments.step_seconds)
-        return load.stop_load()
+        return load.stop_load() | summarize_shares(load.operations)
 
     def start_requests(self, rate: int) -> ClientLoad:
-        return ClientLoad(self.system, self.file_bytes,
-                          {host: [f"--rate={rate * 1e6 / len(self.hosts)}"] for host in self.hosts})
+        return ClientLoad(self.system, self.file_bytes, [
+            (host, [f"--rate={rate * 1e6 / len(self.hosts)}"]) for host in self.hosts])
 
     def describe_rate(self, rate: int, is_degraded: bool) -> Report:
         roofline = self.system.hardware.compute_roofline(is_degraded)
@@ -132,7 +167,7 @@ class Trial:
         leader_rack = self.system.get_leader_rack()
         lost_host = [host for host in self.hosts if host.get_rack() != leader_rack][-1]
         self.hosts.remove(lost_host)
-        rack = lost_host.get_rack()
+        rack = self.system.lost_rack = lost_host.get_rack()
         if worker_count := self.arguments.degraded_commands:
             assert isinstance(self.system, RackfsSystem), "--degraded-commands needs rackfs"
             load = CommandLoad(self.system, self.file_bytes, self.hosts, worker_count)
@@ -180,6 +215,12 @@ def parse_arguments() -> argparse.Namespace:
     add("systems", nargs="+", metavar="SYSTEM", help="'ceph', or a built checkout of rackfs")
     add("--transfers", nargs="+", default=[], metavar="COUNT:READ_PERCENT",
         help="phases of concurrent whole-file reads and writes")
+    add("--small-appends", type=float, default=0, metavar="PER_SECOND",
+        help="appends of 64 KiB beside each phase of --transfers")
+    add("--one-file", action="store_true",
+        help="one client writes and reads one file, with the library and with each command")
+    add("--hot-readers", type=int, default=0, metavar="COUNT",
+        help="this many processes read the same 256 MiB")
     add("--fault-free", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
         help="phases of reads and appends at these offered loads")
     add("--degraded", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
@@ -192,9 +233,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--file-mib", type=int, default=1152, help="size of each file, a multiple of 4")
     add("--topology", choices=UPLINK_FACTORS, default="A", help="B has oversubscribed uplinks")
     add("--servers-per-rack", type=int, default=3, help="in each of five racks")
+    add("--disks-per-server", type=int, default=1, help="in one chunkserver, or each with an OSD")
+    add("--client-delay-ms", type=float, default=0,
+        help="move the clients out of the racks, to this round-trip time")
     add("--link-mbit", type=int, default=1000, help="rate of a server's link")
     add("--disk-mb-per-second", type=float, default=150, help="sequential rate of a disk")
-    add("--seek-ms", type=float, default=8, help="seek time of a disk")
+    add("--seek-ms", type=float, default=8, help="seek time of a disk; 0 is flash")
     add("--file-system", choices=["ext4", "xfs"], default="ext4", help="of the disks of rackfs")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="setting of rackfs")
     add("--ceph-set", action="append", default=[], metavar="KEY=VALUE", help="setting of Ceph")
@@ -211,7 +255,9 @@ def main() -> None:
             random.seed(seed)
             with run_system(name, arguments) as system:
                 for report in Trial(system, arguments).run_phases():
-                    print(json.dumps({"system": name, **report}), flush=True)
+                    violations = list_violations(report, system.is_scrub_overdue())
+                    print(json.dumps({"system": name, **report, "violations": violations}),
+                          flush=True)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 from hardware import EmulatedDisks
-from shaped_network import ShapedNetwork
+from shaped_network import CLIENTS, ShapedNetwork
 from topology import Host
 
 TEAM_COUNT = 8
@@ -25,11 +25,21 @@ class StorageSystem(abc.ABC):
     """A cluster on the hosts of `network`, whose removal ends the processes."""
 
     load_program: Path
+    lost_rack: str | None = None
+    has_remote_clients = False
 
     def __init__(self, network: ShapedNetwork, disks: EmulatedDisks) -> None:
         self.network = network
         self.disks = disks
         self.hardware = disks.hardware
+
+    def get_client_prefix(self, host: Host) -> list[str]:
+        """Returns the arguments that run a client on `host`, or outside the racks."""
+        return self.network.get_command_prefix(
+            CLIENTS if self.has_remote_clients else host.get_name())
+
+    def get_client_rack(self, host: Host) -> str:
+        return "remote" if self.has_remote_clients else host.get_rack()
 
     @abc.abstractmethod
     def start_cluster(self, settings: dict[str, str], scrub_period_seconds: float) -> None:
@@ -46,6 +56,10 @@ class StorageSystem(abc.ABC):
     @abc.abstractmethod
     def is_repaired(self, lost_rack: str) -> bool:
         ...
+
+    def is_scrub_overdue(self) -> bool:
+        """Returns False for a system that does not scrub in this benchmark."""
+        return False
 
     @abc.abstractmethod
     def audit_repair(self, lost_rack: str) -> int:

@@ -28,8 +28,8 @@ class Store {
   virtual absl::Status WriteFile(const std::string& path, uint64_t size,
                                  const DataSource& source) = 0;
 
-  // Appends kRecordBytes, and returns their offset.
-  virtual absl::StatusOr<uint64_t> AppendRecord(const std::string& path,
+  // Appends `size` bytes, at most kRecordBytes, and returns their offset.
+  virtual absl::StatusOr<uint64_t> AppendRecord(const std::string& path, uint64_t size,
                                                 const DataSource& source) = 0;
 
   // `offset` and `length` are multiples of kRecordBytes.

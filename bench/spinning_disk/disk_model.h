@@ -100,7 +100,8 @@ class DiskModel {
     const double start_time = std::max(idle_since_, request.arrival_time);
     if (request.operation == Operation::kFlush) {
       completion_time_ = start_time + StartFlush();
-    } else if (GetPositioningSeconds(request) >= parameters_.seek_seconds &&
+    } else if (parameters_.seek_seconds > 0 &&
+               GetPositioningSeconds(request) >= parameters_.seek_seconds &&
                head_offset_ != request.offset) {
       completion_time_ = start_time + StartSeek(request);
     } else {

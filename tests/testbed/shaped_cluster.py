@@ -36,10 +36,12 @@ def format_table(table_name: str, **fields: object) -> list[str]:
 class ShapedCluster(LocalCluster):
     """Commands run in the clients' namespace, which is attached to the core switch unshaped."""
 
-    def __init__(self, network: ShapedNetwork, binary: str = BINARY) -> None:
+    def __init__(self, network: ShapedNetwork, binary: str = BINARY,
+                 disks_per_server: int = 1) -> None:
         super().__init__(network.directory)
         self.network = network
         self.binary = binary
+        self.disks_per_server = disks_per_server
         self.program = [*network.get_command_prefix(CLIENTS), binary]
         self.nodes: list[Node] = []
         # By node name.
@@ -57,6 +59,11 @@ class ShapedCluster(LocalCluster):
         self.nodes.append(node)
         self.hosts[name] = host
         return node
+
+    def list_disk_directories(self, node: Node) -> list[str]:
+        if self.disks_per_server == 1:
+            return [node.data_directory]
+        return [f"{node.data_directory}/disk{index}" for index in range(self.disks_per_server)]
 
     def create_nodes(self, settings: Mapping[str, object]) -> None:
         """Describes the hosts in a topology file, from which `rackfs init` configures the nodes."""
@@ -79,7 +86,7 @@ class ShapedCluster(LocalCluster):
                 name = address if port == CHUNKSERVER_PORT else f"{address}-{port}"
                 node = self.add_node(host, "chunkserver", name, port)
                 lines += format_table("chunkservers", hosts=[address], port=port,
-                                      disks=[node.data_directory])
+                                      disks=self.list_disk_directories(node))
         (self.directory / "logs").mkdir()
         self.run_command("init", "/dev/stdin", self.directory, stdin="\n".join(lines).encode())
 
