@@ -22,6 +22,8 @@ struct RequestContext {
   // The team to which the request is charged: the principal's, or CallOptions::team_id of a server.
   TeamId team_id = kAdministratorTeamId;
   TimePoint deadline;
+  // Unique among the connections of one RpcServer.
+  uint64_t connection_id = 0;
 };
 
 // The request and response headers of one call, and the handler that maps one to the other.

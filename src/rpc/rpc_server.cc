@@ -53,8 +53,9 @@ class RpcServer::ConnectionSet {
       return;
     }
     const auto position = connections_.insert(
-        connections_.end(), std::make_shared<ServerConnection>(runtime_, methods_, admission_,
-                                                               std::move(stream), *principal));
+        connections_.end(),
+        std::make_shared<ServerConnection>(runtime_, methods_, admission_, std::move(stream),
+                                           *principal, next_connection_id_++));
     if (connections_.size() > max_count && !CloseIdleConnection() && !principal->is_server) {
       (*position)->StartClosing();
     }
@@ -100,6 +101,7 @@ class RpcServer::ConnectionSet {
   AdmissionController& admission_;
   std::unique_ptr<Listener> listener_;
   ConnectionList connections_;
+  uint64_t next_connection_id_ = 1;
   bool is_checking_timeouts_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/error_proto.h"
+#include "common/queue_wait_metric.h"
 
 namespace rackfs {
 namespace {
@@ -40,16 +41,19 @@ struct ServerConnection::Call {
   // The payload of the request, and later that of the reply.
   Buffer payload;
   std::optional<proto::Error> error;
+  // When the request, and later the reply, entered its queue.
+  TimePoint enqueue_time;
 };
 
 ServerConnection::ServerConnection(Runtime& runtime, const MethodTable& methods,
                                    AdmissionController& admission, std::shared_ptr<Stream> stream,
-                                   Principal principal)
+                                   Principal principal, uint64_t connection_id)
     : runtime_(runtime),
       methods_(methods),
       admission_(admission),
       stream_(std::move(stream)),
       principal_(principal),
+      connection_id_(connection_id),
       reader_(runtime, stream_),
       writer_wakeup_(runtime),
       reader_wakeup_(runtime),
@@ -114,7 +118,8 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
   call->call_id = prefix.call_id;
   call->context = {.principal = principal_,
                    .team_id = principal_.is_server ? prefix.team_id : principal_.team_id,
-                   .deadline = now + std::chrono::milliseconds(prefix.timeout_ms)};
+                   .deadline = now + std::chrono::milliseconds(prefix.timeout_ms),
+                   .connection_id = connection_id_};
   if (const absl::Status refusal = AdmitCall(prefix, *call); !refusal.ok()) {
     QueueReply(std::move(call), refusal);
     co_return co_await reader_.SkipBytes(body_bytes);
@@ -169,9 +174,12 @@ void ServerConnection::ScheduleCall(std::unique_ptr<Call> call) {
   }
   AdmissionController::Ticket& ticket = call->ticket;
   const uint64_t reply_bytes = call->invocation->EstimateReplyBytes();
+  call->enqueue_time = runtime_.GetTime();
   admission_.Schedule(
       ticket, reply_bytes,
       [self = shared_from_this(), call = std::move(call)](const absl::Status& status) mutable {
+        static const QueueWaitMetric wait_metric("rpc_admission");
+        wait_metric.RecordWait(self->runtime_.GetTime() - call->enqueue_time);
         if (status.ok()) {
           self->runtime_.Spawn(self->RunHandler(self, std::move(call)));
         } else {
@@ -212,6 +220,7 @@ void ServerConnection::QueueReply(std::unique_ptr<Call> call, absl::StatusOr<Buf
     call->invocation.reset();
   }
   call->ticket.FinishHandler(kFramePrefixBytes + header_bytes + call->payload.size());
+  call->enqueue_time = runtime_.GetTime();
   replies_.push_back(std::move(call));
   writer_wakeup_.NotifyOne();
 }
@@ -233,6 +242,7 @@ Task<> ServerConnection::RunWriter([[maybe_unused]] std::shared_ptr<ServerConnec
 }
 
 Task<absl::Status> ServerConnection::WriteReplies() {
+  static const QueueWaitMetric wait_metric("rpc_reply");
   const TimePoint now = runtime_.GetTime();
   FrameBatch batch;
   // Keeps the replies charged to their teams until the transport has accepted them.
@@ -240,6 +250,7 @@ Task<absl::Status> ServerConnection::WriteReplies() {
   calls.reserve(replies_.size());
   for (; !replies_.empty() && !batch.IsFull(); replies_.pop_front()) {
     const Call& call = *calls.emplace_back(std::move(replies_.front()));
+    wait_metric.RecordWait(now - call.enqueue_time);
     if (call.error) {
       batch.AppendFrame({.kind = FrameKind::kError, .call_id = call.call_id}, &*call.error, {});
     } else if (call.payload.empty() || now < call.context.deadline) {

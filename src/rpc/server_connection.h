@@ -18,7 +18,7 @@ namespace rackfs {
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(Runtime& runtime, const MethodTable& methods, AdmissionController& admission,
-                   std::shared_ptr<Stream> stream, Principal principal);
+                   std::shared_ptr<Stream> stream, Principal principal, uint64_t connection_id);
   ~ServerConnection();
 
   // Serves requests until the connection is closed. Handlers that have started keep running.
@@ -52,6 +52,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   AdmissionController& admission_;
   std::shared_ptr<Stream> stream_;
   Principal principal_;
+  uint64_t connection_id_;
   FrameReader reader_;
 
   std::deque<std::unique_ptr<Call>> replies_;

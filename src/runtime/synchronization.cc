@@ -5,10 +5,15 @@
 namespace rackfs {
 
 Task<Semaphore::Permit> Semaphore::Acquire(uint64_t count, TimePoint deadline) {
-  if (Permit permit = TryAcquire(count)) co_return permit;
+  if (Permit permit = TryAcquire(count)) {
+    if (wait_metric_) wait_metric_->RecordWait(Duration::zero());
+    co_return permit;
+  }
+  const TimePoint start_time = runtime_.GetTime();
   Request request(runtime_, std::min(count, capacity_));
   requests_.push_back(request);
   co_await request.grant.Wait(deadline);
+  if (wait_metric_) wait_metric_->RecordWait(runtime_.GetTime() - start_time);
   if (!request.permit) {
     // The expired request may have blocked smaller ones behind it.
     request.unlink();

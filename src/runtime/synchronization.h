@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/queue_wait_metric.h"
 #include "runtime/runtime.h"
 
 // Synchronization between the coroutines of one runtime. Nothing here is thread-safe.
@@ -91,7 +92,9 @@ class Semaphore {
   // Returns its units on destruction. Null if the acquisition failed.
   using Permit = std::unique_ptr<Semaphore, Releaser>;
 
-  Semaphore(Runtime& runtime, uint64_t capacity) : runtime_(runtime), capacity_(capacity) {}
+  // `wait_metric` receives the duration of each Acquire().
+  Semaphore(Runtime& runtime, uint64_t capacity, std::optional<QueueWaitMetric> wait_metric = {})
+      : runtime_(runtime), capacity_(capacity), wait_metric_(wait_metric) {}
 
   // Waits for `count` units. A `count` above the capacity acquires the whole capacity.
   Task<Permit> Acquire(uint64_t count = 1, TimePoint deadline = kNoDeadline);
@@ -114,6 +117,7 @@ class Semaphore {
 
   Runtime& runtime_;
   uint64_t capacity_;
+  std::optional<QueueWaitMetric> wait_metric_;
   uint64_t acquired_count_ = 0;
   boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests_;
 };
@@ -157,6 +161,15 @@ Promise<T> StartTask(Runtime& runtime, Task<T> task) {
   const Promise<T> promise(runtime);
   runtime.Spawn(synchronization_internal::FulfillPromise(std::move(task), promise));
   return promise;
+}
+
+// Returns the result of `wait`, and records its duration in `metric`.
+template <typename T>
+Task<T> MeasureWait(Runtime& runtime, QueueWaitMetric metric, Task<T> wait) {
+  const TimePoint start_time = runtime.GetTime();
+  T result = co_await wait;
+  metric.RecordWait(runtime.GetTime() - start_time);
+  co_return result;
 }
 
 // Runs `tasks` concurrently and returns their results in order.
