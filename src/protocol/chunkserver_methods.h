@@ -18,6 +18,8 @@ inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstRespons
 // Answers when the first bytes of a read reply would be sent, without disk I/O.
 inline constexpr Method<proto::ProbeLinkRequest, proto::ProbeLinkResponse> kProbeLinkMethod{
     304, "ProbeLink", MethodAccess::kClientExempt};
+inline constexpr Method<proto::AcquireCreditRequest, proto::AcquireCreditResponse>
+    kAcquireCreditMethod{305, "AcquireCredit", MethodAccess::kClientExempt};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};

@@ -14,6 +14,8 @@ constexpr uint32_t kMinRunningCount = 2;
 // A sync writes the file system's journal and then its commit record.
 constexpr int kSeeksPerSync = 2;
 
+constexpr size_t kMinSlowOperationCount = 3;
+
 // Even without seeks, a transfer must amortize its system call. It takes at most 8 ms.
 uint64_t GetMinTransferBytes(uint64_t bandwidth) {
   return std::clamp(std::bit_floor(bandwidth / 128), kBlockBytes, kMiB);
@@ -92,6 +94,12 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
       now - std::max(grant.start_time, std::exchange(last_completion_time_, now));
   // A repair slot does not say whether it was used for a read or a write.
   if (request.priority == IoPriority::kRepair) return;
+  // A sync waits for the drive to store the bytes that it has cached.
+  slow_operations_ <<= 1;
+  slow_operations_[0] =
+      service_time > std::max(options_.min_slow_time,
+                              options_.slowdown_factor * (model_.GetSyncSeekTime() +
+                                                          model_.GetTransferTime(request.length)));
   if (request.operation == IoOperation::kWrite) {
     --running_write_count_;
   } else if (request.operation == IoOperation::kSync) {
@@ -104,6 +112,9 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
 Duration DiskScheduler::GetExpectedWait() const {
   return std::chrono::duration_cast<Duration>(pending_cost_ * model_.GetDurationRatio());
 }
+
+// Of operations that complete together, the first has the service time of all.
+bool DiskScheduler::IsSlow() const { return slow_operations_.count() >= kMinSlowOperationCount; }
 
 TimePoint DiskScheduler::GetRepairStartTime() const {
   // Requests that a stall has delayed complete together, so their number is bounded.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <map>
 
@@ -44,6 +45,10 @@ struct DiskSchedulerOptions {
   int scrub_delay_factor = 4;
   // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
   int sync_delay_factor = 16;
+
+  // An operation is slow if its service time exceeds both this multiple of its cost and this time.
+  int slowdown_factor = 8;
+  Duration min_slow_time = 20ms;
 
   // A longer client transfer is bulk.
   uint64_t max_small_bytes = 256 * kKiB;
@@ -100,6 +105,8 @@ class DiskScheduler {
   uint32_t GetWaitingCount() const { return waiting_count_; }
   // The duration of the running operations and of the waiting client transfers.
   Duration GetExpectedWait() const;
+  // True while the disk serves far below its rate. The length of its queue has no effect.
+  bool IsSlow() const;
   // The size that amortizes the configured seek time.
   uint64_t GetTransferBytes() const { return transfer_bytes_; }
   const DiskCostModel& GetCostModel() const { return model_; }
@@ -154,6 +161,8 @@ class DiskScheduler {
   uint32_t waiting_count_ = 0;
   Duration pending_cost_{};
   TimePoint last_completion_time_;
+  // One bit for each of the last operations.
+  std::bitset<8> slow_operations_;
 
   Lane small_lane_;
   Lane bulk_lane_;

@@ -107,13 +107,26 @@ absl::Status ReplicaWriter::CheckRepetition(uint64_t offset, uint64_t length,
                       replica_->chunk_id, offset, length));
 }
 
+Task<absl::Status> ReplicaWriter::WaitUntilWritten(uint64_t length, TimePoint deadline) {
+  return WaitForLength(written_length_, length, deadline);
+}
+
 Task<absl::Status> ReplicaWriter::WaitUntilDurable(uint64_t length, TimePoint deadline) {
-  co_await progress_.WaitUntil([&] { return IsStopped() || replica_->length >= length; }, deadline);
-  if (replica_->length >= length) co_return absl::OkStatus();
+  if (length > synced_length_ && !IsStopped()) {
+    sync_requests_.insert(length);
+    StartSyncing();
+  }
+  return WaitForLength(replica_->length, length, deadline);
+}
+
+Task<absl::Status> ReplicaWriter::WaitForLength(const uint64_t& current_length, uint64_t length,
+                                                TimePoint deadline) {
+  co_await progress_.WaitUntil([&] { return IsStopped() || current_length >= length; }, deadline);
+  if (current_length >= length) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(status_);
   co_return absl::DeadlineExceededError(absl::StrFormat(
-      "disk did not sync the write in time: chunk_id=%016x length=%d durable_length=%d",
-      replica_->chunk_id, length, replica_->length));
+      "disk did not complete the write in time: chunk_id=%016x length=%d completed_length=%d",
+      replica_->chunk_id, length, current_length));
 }
 
 void ReplicaWriter::Stop(absl::Status reason) {
@@ -131,12 +144,17 @@ void ReplicaWriter::UpdateBatchBytes() {
       kMaxBatchBytes, queue_.back().record.GetFileEnd() - queue_.front().record.file_offset);
 }
 
+bool ReplicaWriter::IsSyncDue() const {
+  return !sync_requests_.empty() && *sync_requests_.begin() <= written_length_;
+}
+
 void ReplicaWriter::StartSyncing() {
-  if (synced_length_ == written_length_ || std::exchange(is_syncing_, true)) return;
+  if (!IsSyncDue() || std::exchange(is_syncing_, true)) return;
   device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
 }
 
 void ReplicaWriter::PublishDurableLength() {
+  sync_requests_.erase(sync_requests_.begin(), sync_requests_.upper_bound(synced_length_));
   if (is_directory_synced_) replica_->length = synced_length_;
   progress_.NotifyAll();
 }
@@ -155,7 +173,7 @@ Task<> ReplicaWriter::RunWrites([[maybe_unused]] std::shared_ptr<ReplicaWriter> 
 }
 
 Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> self) {
-  while (!IsStopped() && synced_length_ < written_length_) {
+  while (!IsStopped() && IsSyncDue()) {
     const IoRequest request{.operation = IoOperation::kSync,
                             .length = written_length_ - synced_length_};
     const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(request);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -46,7 +47,11 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // briefly for the next append.
   void ExpectFrames(bool has_more_frames);
 
-  // Returns OK once the first `length` bytes and the directory entry are durable.
+  // Returns OK once the first `length` bytes are written. They need not be durable.
+  Task<absl::Status> WaitUntilWritten(uint64_t length, TimePoint deadline);
+
+  // Returns OK once the first `length` bytes and the directory entry are durable. Bulk data is
+  // synced only for this call.
   Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
 
   // Fails pending and later appends with `reason`, unless the writer has already stopped.
@@ -66,6 +71,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   absl::Status CheckRepetition(uint64_t offset, uint64_t length,
                                std::span<const uint32_t> checksums) const;
   void UpdateBatchBytes();
+  Task<absl::Status> WaitForLength(const uint64_t& current_length, uint64_t length,
+                                   TimePoint deadline);
+  bool IsSyncDue() const;
   void StartSyncing();
   void PublishDurableLength();
   // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
@@ -90,6 +98,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   TimePoint batch_deadline_ = TimePoint::min();
   uint64_t written_length_ = 0;
   uint64_t synced_length_ = 0;
+  // The arguments of WaitUntilDurable() that exceed `synced_length_`.
+  std::set<uint64_t> sync_requests_;
   // The file offsets at which the current run of small batches starts and the zero fill ends.
   uint64_t small_run_offset_ = 0;
   uint64_t zero_fill_end_ = 0;
