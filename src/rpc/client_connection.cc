@@ -14,8 +14,15 @@ constexpr Duration kMinConnectTimeout = 1s;
 constexpr Duration kMaxConnectTimeout = 5s;
 // Shorter than the idle timeout of servers, so that the side that knows of new calls closes first.
 constexpr Duration kIdleTimeout = 60s;
-// A call that expires after the server has been silent this long retires the connection.
-constexpr Duration kSilenceTimeout = 1s;
+
+// Applies while a call with a silence timeout is pending.
+constexpr Duration kSampleInterval = 100ms;
+// A call that expires after the connection has stalled this long retires the connection.
+constexpr Duration kMinStallTime = 1s;
+// Allows for five TCP retransmission timeouts while the server answers probes.
+constexpr Duration kMaxStallTime = 10s;
+// A gap of this fraction of a payload's transfer time does not count as an idle connection.
+constexpr int kPayloadGapDivisor = 8;
 
 constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
 // Calls that wait in socket buffers are invisible to admission control. This bounds their delay
@@ -33,7 +40,7 @@ uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
 
 void ClientConnection::Start(Address address, const RpcClientOptions& options, TimePoint deadline) {
   address_ = std::move(address);
-  const TimePoint now = start_time_ = runtime_.GetTime();
+  const TimePoint now = runtime_.GetTime();
   runtime_.Spawn(
       RunWriter(shared_from_this(), options,
                 std::clamp(deadline, now + kMinConnectTimeout, now + kMaxConnectTimeout)));
@@ -58,13 +65,12 @@ TimePoint ClientConnection::GetCheckTime(const ClientCall& call) const {
   const TimePoint deadline = call.options.deadline;
   if (call.options.silence_timeout == Duration::zero()) return deadline;
   const TimePoint now = runtime_.GetTime();
-  return std::min(now + SilenceDetector::kSampleInterval, now < deadline ? deadline : kNoDeadline);
+  return std::min(now + kSampleInterval, now < deadline ? deadline : kNoDeadline);
 }
 
 void ClientConnection::CheckCall(ClientCall& call) {
   const CallOptions& options = call.options;
-  if (options.silence_timeout > Duration::zero() && IsServerSilent(options.silence_timeout)) {
-    const absl::Status cause = absl::UnavailableError("the server is silent");
+  if (const absl::Status cause = CheckLiveness(options.silence_timeout); !cause.ok()) {
     CompleteCall(call, cause);
     // A slow handshake continues, for later calls.
     if (stream_) Retire(cause);
@@ -76,15 +82,49 @@ void ClientConnection::CheckCall(ClientCall& call) {
   if (now - (is_delivering ? options.max_extension : 0s) >= options.deadline) ExpireCall(call);
 }
 
-bool ClientConnection::IsServerSilent(Duration timeout) {
+void ClientConnection::SampleProgress() {
   const TimePoint now = runtime_.GetTime();
-  if (!stream_) return now - start_time_ >= 2 * timeout;
-  if (now - silence_detector_.GetSampleTime() >= SilenceDetector::kSampleInterval &&
-      silence_detector_.RecordSample(now, stream_->GetTransportState())) {
+  if (now < sample_time_ + kSampleInterval) return;
+  sample_time_ = now;
+  const TransportState previous = sampled_state_;
+  if (stream_) sampled_state_ = stream_->GetTransportState();
+  // The ping may wait behind requests that the server is still receiving. Other acknowledgements
+  // prove nothing, because the kernel of a stopped process sends them too.
+  const bool is_draining = is_ping_pending_ && previous.unsent_bytes > 0 &&
+                           sampled_state_.acknowledged_bytes != previous.acknowledged_bytes;
+  const bool has_received = sampled_state_.received_bytes != previous.received_bytes;
+  if (has_received || is_draining) {
+    // Without a pending ping, the bytes can be older than the probes of another connection.
+    if (is_ping_pending_) silence_detector_->RecordSignOfLife();
+    silence_detector_->SetRoundTripTime(sampled_state_.round_trip_time);
+    is_ping_pending_ = !has_received;
+    if (stall_start_) stall_start_ = now;
+  } else if (stream_ && !std::exchange(is_ping_pending_, true)) {
+    stall_start_ = now;
     is_ping_due_ = true;
     writer_wakeup_.NotifyOne();
+  } else {
+    silence_detector_->ProbeUntil(now + 2 * kSampleInterval);
   }
-  return silence_detector_.GetSilence() >= timeout;
+}
+
+absl::Status ClientConnection::CheckLiveness(Duration silence_timeout) {
+  if (silence_timeout == Duration::zero()) return absl::OkStatus();
+  SampleProgress();
+  if (stream_ && !is_ping_pending_) return absl::OkStatus();
+  const Duration round_trip_time =
+      std::max(sampled_state_.round_trip_time, silence_detector_->GetRoundTripTime());
+  if (silence_detector_->GetSilence() >= silence_timeout + 2 * round_trip_time) {
+    return absl::UnavailableError("the server is silent");
+  }
+  if (HasStalledFor(kMaxStallTime + 2 * round_trip_time)) {
+    return absl::UnavailableError("the connection is stalled");
+  }
+  return absl::OkStatus();
+}
+
+bool ClientConnection::HasStalledFor(Duration duration) const {
+  return stall_start_ && runtime_.GetTime() - *stall_start_ >= duration;
 }
 
 void ClientConnection::ExpireCall(ClientCall& call) {
@@ -92,7 +132,7 @@ void ClientConnection::ExpireCall(ClientCall& call) {
   if (!call.is_sent) phase = stream_ ? "waiting in the send queue" : "connecting";
   CompleteCall(call, absl::DeadlineExceededError(absl::StrFormat("timed out while %s", phase)));
   // Closing the connection instead would make other calls ambiguous if the server is only slow.
-  if (silence_start_ && runtime_.GetTime() - *silence_start_ >= kSilenceTimeout) {
+  if (HasStalledFor(kMinStallTime)) {
     Retire(absl::UnavailableError("the server does not reply"));
   }
   CloseIfDrained();
@@ -117,6 +157,7 @@ Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcCl
   }
   if (is_closed_) co_return;
   stream_ = options.wrap_stream(*std::move(stream));
+  silence_detector_->RecordSignOfLife();
   runtime_.Spawn(RunReader(self));
 
   while (!is_closed_) {
@@ -150,7 +191,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
     unsent_bytes_ -= call.request_bytes;
     call.is_sent = true;
     sent_calls_.push_back(call);
-    if (!silence_start_) silence_start_ = now;
+    if (!stall_start_) stall_start_ = now;
   }
   // Call ids must increase.
   if (unsent_calls_.empty() && std::exchange(is_ping_due_, false)) {
@@ -163,7 +204,10 @@ Task<> ClientConnection::RunReader([[maybe_unused]] std::shared_ptr<ClientConnec
   FrameReader reader(runtime_, stream_);
   while (!is_closed_) {
     const absl::Status status = co_await ReceiveReply(reader);
-    if (payload_end_time_ == kNoDeadline) payload_end_time_ = runtime_.GetTime();
+    if (payload_end_time_ == kNoDeadline) {
+      const TimePoint now = runtime_.GetTime();
+      payload_end_time_ = now + (now - payload_start_time_) / kPayloadGapDivisor;
+    }
     if (status.ok()) {
       CloseIfDrained();
       continue;
@@ -178,7 +222,9 @@ Task<> ClientConnection::RunReader([[maybe_unused]] std::shared_ptr<ClientConnec
 
 Task<absl::Status> ClientConnection::ReceiveReply(FrameReader& reader) {
   CO_ASSIGN_OR_RETURN(const FramePrefix prefix, co_await reader.ReadPrefix());
-  silence_start_.reset();
+  stall_start_.reset();
+  is_ping_pending_ = false;
+  silence_detector_->RecordSignOfLife();
   if (prefix.kind == FrameKind::kRequest) {
     co_return absl::InvalidArgumentError("the server sent a request frame");
   }
@@ -187,7 +233,10 @@ Task<absl::Status> ClientConnection::ReceiveReply(FrameReader& reader) {
     co_return absl::OkStatus();
   }
   CO_ASSIGN_OR_RETURN(const std::string_view header, co_await reader.ReadHeader(prefix));
-  if (prefix.payload_bytes > 0) payload_end_time_ = kNoDeadline;
+  if (prefix.payload_bytes > 0) {
+    payload_start_time_ = runtime_.GetTime();
+    payload_end_time_ = kNoDeadline;
+  }
   ClientCall* call = FindSentCall(prefix.call_id);
   if (call == nullptr) co_return co_await reader.SkipBytes(prefix.payload_bytes);
 

@@ -46,8 +46,12 @@ struct ClientCall
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
   // `on_retired` runs once, when the connection stops accepting calls.
-  ClientConnection(Runtime& runtime, std::function<void()> on_retired)
-      : runtime_(runtime), on_retired_(std::move(on_retired)), writer_wakeup_(runtime) {}
+  ClientConnection(Runtime& runtime, std::shared_ptr<SilenceDetector> silence_detector,
+                   std::function<void()> on_retired)
+      : runtime_(runtime),
+        silence_detector_(std::move(silence_detector)),
+        on_retired_(std::move(on_retired)),
+        writer_wakeup_(runtime) {}
 
   // Starts connecting. `deadline` is that of the first call.
   void Start(Address address, const RpcClientOptions& options, TimePoint deadline);
@@ -61,6 +65,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   TimePoint GetCheckTime(const ClientCall& call) const;
 
   bool IsIdle() const { return pending_call_count_ == 0; }
+  bool IsReceivingPayloads() const { return runtime_.GetTime() < payload_end_time_; }
 
   // Completes all calls with `cause`. Idempotent.
   void Close(const absl::Status& cause);
@@ -79,7 +84,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   Task<> RunReader(std::shared_ptr<ClientConnection> self);
 
   void ExpireCall(ClientCall& call);
-  bool IsServerSilent(Duration timeout);
+  // Pings the server if the connection has made no progress, and probes it if that is unanswered.
+  void SampleProgress();
+  absl::Status CheckLiveness(Duration silence_timeout);
+  bool HasStalledFor(Duration duration) const;
   std::vector<Buffer> EncodeUnsentCalls();
   Task<absl::Status> ReceiveReply(FrameReader& reader);
   absl::Status DecodeReply(FrameKind kind, std::string_view header, ClientCall& call);
@@ -92,6 +100,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void CloseIfDrained();
 
   Runtime& runtime_;
+  const std::shared_ptr<SilenceDetector> silence_detector_;
   Address address_;
   // Null once the connection is retired.
   std::function<void()> on_retired_;
@@ -103,12 +112,16 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   size_t pending_call_count_ = 0;
   uint64_t unsent_bytes_ = 0;
   uint64_t last_call_id_ = 0;
-  // When the first request after the last received frame was sent.
-  std::optional<TimePoint> silence_start_;
-  TimePoint start_time_;
-  SilenceDetector silence_detector_;
+  // Since when the connection has waited for the server without progress.
+  std::optional<TimePoint> stall_start_;
+  TimePoint sample_time_ = TimePoint::min();
+  TransportState sampled_state_;
   bool is_ping_due_ = false;
-  // When the last reply payload ended, or kNoDeadline while one is arriving.
+  // No progress has followed the last ping.
+  bool is_ping_pending_ = false;
+  TimePoint payload_start_time_;
+  // When the last reply payload ended, plus a margin for the next one's header to arrive. It is
+  // kNoDeadline during a payload.
   TimePoint payload_end_time_ = TimePoint::min();
 };
 

@@ -32,6 +32,11 @@ class RpcClient::ConnectionPool {
     return entries_.back().connection;
   }
 
+  bool IsReceivingPayloads(const Address& address, uint32_t lane) const {
+    const auto position = index_.find(Key(address, lane));
+    return position != index_.end() && position->second->connection->IsReceivingPayloads();
+  }
+
  private:
   struct Entry {
     Address address;
@@ -45,12 +50,23 @@ class RpcClient::ConnectionPool {
     const auto entry = entries_.insert(entries_.end(), {.address = address});
     const Key key(entry->address, call_options.lane);
     index_.emplace(key, entry);
-    entry->connection = std::make_shared<ClientConnection>(runtime_, [this, key, entry] {
-      index_.erase(key);
-      entries_.erase(entry);
-    });
+    entry->connection = std::make_shared<ClientConnection>(runtime_, GetSilenceDetector(address),
+                                                           [this, key, entry] {
+                                                             index_.erase(key);
+                                                             entries_.erase(entry);
+                                                           });
     entry->connection->Start(address, options_, call_options.deadline);
     return absl::OkStatus();
+  }
+
+  std::shared_ptr<SilenceDetector> GetSilenceDetector(const Address& address) {
+    if (silence_detectors_.size() >= 2 * entries_.size()) {
+      absl::erase_if(silence_detectors_, [](const auto& item) { return item.second.expired(); });
+    }
+    std::weak_ptr<SilenceDetector>& slot = silence_detectors_[address];
+    std::shared_ptr<SilenceDetector> detector = slot.lock();
+    if (!detector) slot = detector = std::make_shared<SilenceDetector>(runtime_, address);
+    return detector;
   }
 
   absl::Status CloseIdleConnection() {
@@ -70,12 +86,17 @@ class RpcClient::ConnectionPool {
   // Least recently used first.
   std::list<Entry> entries_;
   absl::flat_hash_map<Key, std::list<Entry>::iterator> index_;
+  absl::flat_hash_map<Address, std::weak_ptr<SilenceDetector>> silence_detectors_;
 };
 
 RpcClient::RpcClient(Runtime& runtime, RpcClientOptions options)
     : runtime_(runtime), pool_(std::make_unique<ConnectionPool>(runtime, std::move(options))) {}
 
 RpcClient::~RpcClient() = default;
+
+bool RpcClient::IsReceivingPayloads(const Address& address, uint32_t lane) const {
+  return pool_->IsReceivingPayloads(address, lane);
+}
 
 Task<absl::StatusOr<Buffer>> RpcClient::CallUntyped(uint16_t method_id, const char* method_name,
                                                     Address address,

@@ -23,8 +23,8 @@ struct RpcClientOptions {
   StreamWrapper wrap_stream = std::identity();
 };
 
-// The usual CallOptions::silence_timeout. It allows for two TCP retransmissions.
-inline constexpr Duration kDefaultSilenceTimeout = 600ms;
+// The usual CallOptions::silence_timeout. It allows for ten probes.
+inline constexpr Duration kDefaultSilenceTimeout = 500ms;
 
 struct CallOptions {
   // Required. The server receives the remaining time and drops the request once it has expired.
@@ -36,8 +36,8 @@ struct CallOptions {
   Buffer payload;
   // For a server that forwards a client's request: the team to which admission control charges it.
   uint32_t team_id = 0;
-  // If not zero, the call fails with Unavailable once the server has sent nothing, not even the
-  // answer to a ping, for this long, or has not accepted the connection in twice this time.
+  // If not zero, the call fails with Unavailable once the server has sent nothing and has answered
+  // no probe for this long, plus two round trips.
   Duration silence_timeout{};
   // The time for which the call outlives `deadline` while its connection keeps delivering reply
   // payloads. Requires `silence_timeout`.
@@ -69,6 +69,10 @@ class RpcClient {
                                              reply.header, std::move(options)));
     co_return reply;
   }
+
+  // Returns true if reply payloads keep the connection busy, so that its calls wait for the
+  // network.
+  bool IsReceivingPayloads(const Address& address, uint32_t lane) const;
 
  private:
   class ConnectionPool;

@@ -1,33 +1,47 @@
 #pragma once
 
-#include <cstdint>
+#include <memory>
 
 #include "runtime/network.h"
+#include "runtime/runtime.h"
 
 namespace rackfs {
 
-// Distinguishes a silent peer from a slow one. Any received byte is a sign of life, and a peer that
-// sends nothing is asked for one with a ping, which it answers without queueing. The result
-// therefore does not depend on the load. See journal/silent-peers.md.
-class SilenceDetector {
+// Distinguishes a silent server from a connection that waits for TCP retransmissions. Each probe is
+// a separate connection, so it neither waits behind data nor backs off after the loss of another.
+// The connections to one address share a detector. See journal/silent-peers.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: its coroutines hold a shared_ptr to it.
+class SilenceDetector : public std::enable_shared_from_this<SilenceDetector> {
  public:
-  // The owner calls RecordSample() at least this often while it waits for the peer.
-  static constexpr Duration kSampleInterval = 100ms;
+  SilenceDetector(Runtime& runtime, Address address)
+      : runtime_(runtime), address_(std::move(address)) {}
 
-  // Returns true if the owner must send a ping.
-  bool RecordSample(TimePoint now, const TransportState& state);
+  // Sends probes until `end_time` or the next sign of life.
+  void ProbeUntil(TimePoint end_time);
 
-  TimePoint GetSampleTime() const { return sample_time_; }
+  void RecordSignOfLife();
 
-  // The time for which a ping has been unanswered, beyond what the path's latency and loss explain.
-  Duration GetSilence() const;
+  // The time for which the server has been probed since its last sign of life. It excludes pauses
+  // of this process.
+  Duration GetSilence() const { return silence_; }
+
+  // The latest estimate of any connection to the server.
+  void SetRoundTripTime(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
+  Duration GetRoundTripTime() const { return round_trip_time_; }
 
  private:
-  TimePoint sample_time_;
-  TransportState last_state_;
-  bool is_ping_pending_ = false;
-  bool is_lossy_ = false;
+  // `self` keeps the detector alive.
+  Task<> SendProbes(std::shared_ptr<SilenceDetector> self);
+  Task<> SendProbe(std::shared_ptr<SilenceDetector> self);
+
+  Runtime& runtime_;
+  const Address address_;
+  TimePoint end_time_ = TimePoint::min();
+  bool is_probing_ = false;
+  size_t pending_probe_count_ = 0;
   Duration silence_{};
+  Duration round_trip_time_ = 250ms;
 };
 
 }  // namespace rackfs

@@ -1,37 +1,96 @@
-#include "rpc/silence_detector.h"
-
-#include <gtest/gtest.h>
-
-#include "rpc/rpc_client.h"
+#include "rpc/testing.h"
 
 namespace rackfs {
 namespace {
 
-// Returns the time until a peer counts as silent. The counts are of the segments that were lost
-// before and after its last acknowledgement.
-Duration MeasureDetectionTime(uint64_t earlier_loss_count, uint64_t later_loss_count) {
-  SilenceDetector detector;
-  TimePoint now;
-  TransportState state{.lost_segment_count = earlier_loss_count};
-  for (int count = 0; count < 3; ++count) {
-    state.received_bytes = ++state.acknowledged_bytes;
-    detector.RecordSample(now += SilenceDetector::kSampleInterval, state);
+using absl::StatusCode;
+
+class SilenceDetectorTest : public RpcTest {
+ protected:
+  void SetUp() override {
+    StartServer();
+    ASSERT_OK(Call(client_, {}));
   }
-  state.lost_segment_count += later_loss_count;
-  const TimePoint start_time = now;
-  while (detector.GetSilence() < kDefaultSilenceTimeout && now < start_time + 1min) {
-    detector.RecordSample(now += SilenceDetector::kSampleInterval, state);
+
+  const CallRecord& RunMonitoredCall(CallParameters parameters = {}) {
+    parameters.timeout = 1min;
+    parameters.silence_timeout = kDefaultSilenceTimeout;
+    const CallRecord& call = StartCall(client_, std::move(parameters));
+    AwaitCall(call).IgnoreError();
+    return call;
   }
-  return now - start_time;
+
+  // Delays one segment of the established connection, and so all later ones, as its loss would.
+  void StallConnection(Duration duration) {
+    Duration& latency = world_.GetHost("client").GetInterface().extra_latency;
+    latency = duration;
+    StartCall(client_, {.timeout = 1min});
+    world_.RunFor(1ms);
+    latency = {};
+  }
+};
+
+TEST_F(SilenceDetectorTest, DetectsAPowerCutWithinASecond) {
+  world_.GetHost("server").CutPower();
+  const CallRecord& call = RunMonitoredCall();
+  ExpectError(call.result, StatusCode::kUnavailable, ErrorReason::kNone);
+  EXPECT_LT(call.latency, 1s);
 }
 
-TEST(SilenceDetectorTest, RetransmissionsToASilentPeerDoNotDelayTheDetection) {
-  EXPECT_LT(MeasureDetectionTime(0, 5), 1s);
+TEST_F(SilenceDetectorTest, DetectsAPausedProcessWithinASecond) {
+  server_process_->Pause();
+  const CallRecord& call = RunMonitoredCall();
+  ExpectError(call.result, StatusCode::kUnavailable, ErrorReason::kNone);
+  EXPECT_LT(call.latency, 1s);
 }
 
-TEST(SilenceDetectorTest, LossyPathGetsTimeForFourRetransmissionTimeouts) {
-  EXPECT_GT(MeasureDetectionTime(5, 0), 3s);
-  EXPECT_LT(MeasureDetectionTime(5, 0), 6s);
+TEST_F(SilenceDetectorTest, RetransmissionsDoNotDelayTheDetection) {
+  StallConnection(5s);
+  world_.GetHost("server").CutPower();
+  const CallRecord& call = RunMonitoredCall();
+  ExpectError(call.result, StatusCode::kUnavailable, ErrorReason::kNone);
+  EXPECT_LT(call.latency, 1s);
+}
+
+TEST_F(SilenceDetectorTest, LaterCallsToASilentServerFailAtTheirFirstCheck) {
+  world_.GetHost("server").CutPower();
+  RunMonitoredCall();
+  const CallRecord& call = RunMonitoredCall({.lane = 1});
+  ExpectError(call.result, StatusCode::kUnavailable, ErrorReason::kNotSent);
+  EXPECT_LT(call.latency, 150ms);
+
+  StartServer();
+  EXPECT_OK(RunMonitoredCall().result);
+}
+
+TEST_F(SilenceDetectorTest, SlowHandlerIsNotSilence) {
+  EXPECT_OK(RunMonitoredCall({.handler_delay = 30s}).result);
+}
+
+TEST_F(SilenceDetectorTest, FiveRetransmissionTimeoutsAreNotSilence) {
+  StallConnection(8s);
+  const CallRecord& call = RunMonitoredCall();
+  EXPECT_OK(call.result);
+  EXPECT_GT(call.latency, 7s);
+}
+
+TEST_F(SilenceDetectorTest, RetransmittedHandshakeIsNotSilence) {
+  Duration& latency = world_.GetHost("client").GetInterface().extra_latency;
+  latency = 1500ms;
+  StartCall(client_, {.lane = 1});
+  world_.RunFor(1ms);
+  latency = {};
+  const CallRecord& call = RunMonitoredCall({.lane = 1});
+  EXPECT_OK(call.result);
+  EXPECT_GT(call.latency, 2s);
+}
+
+TEST_F(SilenceDetectorTest, ReplacesAConnectionThatStaysStalledWhileItsServerAnswers) {
+  StallConnection(1h);
+  const CallRecord& call = RunMonitoredCall();
+  ExpectError(call.result, StatusCode::kUnavailable, ErrorReason::kNone);
+  EXPECT_LT(call.latency, 11s);
+  EXPECT_OK(RunMonitoredCall().result);
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ class RpcTest : public ::testing::Test {
     Buffer payload;
     TeamId team_id = 0;
     TestMethod method = kEcho;
+    Duration silence_timeout{};
   };
 
   struct CallRecord {
@@ -103,9 +104,10 @@ class RpcTest : public ::testing::Test {
     header.set_offset(parameters.label);
     header.set_length(ToMilliseconds(parameters.handler_delay));
     const TimePoint start = world_.GetTime();
-    record.result = co_await client.Call(
-        parameters.method, kAddress, header,
-        {start + parameters.timeout, parameters.lane, parameters.payload, parameters.team_id});
+    record.result =
+        co_await client.Call(parameters.method, kAddress, header,
+                             {start + parameters.timeout, parameters.lane, parameters.payload,
+                              parameters.team_id, parameters.silence_timeout});
     record.latency = world_.GetTime() - start;
   }
 };

@@ -116,6 +116,10 @@ class Network {
                                                                 bool require_encryption,
                                                                 TimePoint deadline) = 0;
 
+  // Returns OK if the process that listens at `address` is running. It must accept a connection and
+  // close it, which the kernel of a stopped process does not do. The answer is not authenticated.
+  virtual Task<absl::Status> ProbeListener(Address address, TimePoint deadline) = 0;
+
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address,
                                                            KeyResolver resolve_key,
                                                            bool use_encryption) = 0;

@@ -18,8 +18,6 @@ namespace {
 constexpr Duration kMinCallTimeout = 5s;
 // Bounds a read on a link that keeps delivering data. It allows for about 100 kbit/s.
 constexpr Duration kMaxTransferTime = 10min;
-// Each round over the replicas doubles the silence timeout, so that a very lossy path still works.
-constexpr int kMaxSilenceTimeoutDoublings = 3;
 
 // Without a hedge token, or for a third attempt, a read waits at least this long.
 constexpr Duration kMinFailoverDelay = 500ms;
@@ -49,8 +47,7 @@ Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit p
 // Returns a nonempty verified prefix of the range.
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPointer extent,
                                                 size_t replica_index, uint64_t chunk_offset,
-                                                uint64_t length, bool is_fast,
-                                                ExtentReader::Round round) {
+                                                uint64_t length, bool is_fast, TimePoint deadline) {
   const proto::ReplicaLocation& replica = extent->replicas(replica_index);
   const ChunkId chunk_id = extent->extent().chunk_id();
   proto::ReadChunkRequest request;
@@ -64,9 +61,9 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ExtentPo
   ChunkFetch fetch{.address = replica.address(),
                    .chunk_id = chunk_id,
                    .request = std::move(request),
-                   .options = {.deadline = std::min(round.deadline, start_time + timeout),
+                   .options = {.deadline = std::min(deadline, start_time + timeout),
                                .lane = length <= kBlockBytes ? kSmallReadLane : kLargeReadLane,
-                               .silence_timeout = round.silence_timeout,
+                               .silence_timeout = kDefaultSilenceTimeout,
                                .max_extension = kMaxTransferTime}};
   auto call = is_fast && context.fetch_workers != nullptr
                   ? context.fetch_workers->FetchRange(replica_index, std::move(fetch))
@@ -178,10 +175,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
                                                          {.is_continuation = has_made_progress_}));
     const uint64_t chunk_offset = extent->extent().chunk_offset() + offset - extent->file_offset();
     const uint64_t part_length = std::min(length, GetExtentEnd(*extent) - offset);
-    const Round round{deadline, kDefaultSilenceTimeout *
-                                    (1 << std::min(failure_count, kMaxSilenceTimeoutDoublings))};
     absl::StatusOr<Part> part =
-        co_await (this->*fetch_part)(extent, chunk_offset, part_length, round);
+        co_await (this->*fetch_part)(extent, chunk_offset, part_length, deadline);
     if (part.ok() || is_cancelled_) co_return part;
 
     deadline = std::max(deadline, progress_deadline_);
@@ -214,7 +209,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer extent,
                                                                 uint64_t chunk_offset,
-                                                                uint64_t length, Round round) {
+                                                                uint64_t length,
+                                                                TimePoint deadline) {
   const ChunkId chunk_id = extent->extent().chunk_id();
   if (chunk_id == 0) {
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
@@ -239,7 +235,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       const size_t index = order[started_count++];
       context_.read_health.RecordStart(extent->replicas(index).disk_id());
       attempts.StartAttempt(
-          index, ReadReplica(context_, extent, index, chunk_offset, length, IsFast(), round));
+          index, ReadReplica(context_, extent, index, chunk_offset, length, IsFast(), deadline));
       start_time = runtime.GetTime();
     }
     const auto get_due_time = [&] {
@@ -248,7 +244,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                                    may_hedge ? delay : std::max(kMinFailoverDelay, 4 * delay));
     };
     const bool has_alternative = (started_count < order.size() || !unreachable_indexes.empty()) &&
-                                 runtime.GetTime() < round.deadline;
+                                 runtime.GetTime() < deadline;
     auto completion =
         co_await attempts.WaitForCompletion(has_alternative ? get_due_time() : kNoDeadline);
     if (!completion) {
@@ -281,7 +277,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer extent,
                                                                  uint64_t chunk_offset,
-                                                                 uint64_t length, Round round) {
+                                                                 uint64_t length,
+                                                                 TimePoint deadline) {
   if (extent->extent().chunk_id() == 0) co_return Part{{}, length, ComputeZerosCrc32c(length)};
   if (extent->extent().has_crc32c() && length == extent->extent().length()) {
     co_return Part{{}, length, extent->extent().crc32c()};
@@ -307,7 +304,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
   if (errors.HasTransientError()) co_return errors.MergeErrors();
   // The replicas may be damaged in different blocks, which only a read can get around.
   CO_ASSIGN_OR_RETURN(const Part part, co_await ReadPart(extent, chunk_offset,
-                                                         std::min(length, kFrameBytes), round));
+                                                         std::min(length, kFrameBytes), deadline));
   co_return Part{{}, part.length, part.crc32c};
 }
 

@@ -25,12 +25,6 @@ class ExtentReader {
     Duration latency{};
   };
 
-  // The time limits of one round over the replicas of a chunk.
-  struct Round {
-    TimePoint deadline;
-    Duration silence_timeout;
-  };
-
   // Reads stay below `end_offset`, which is within the file.
   ExtentReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, uint64_t end_offset)
       : context_(context),
@@ -65,7 +59,8 @@ class ExtentReader {
   };
   using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
                                                                    uint64_t chunk_offset,
-                                                                   uint64_t length, Round round);
+                                                                   uint64_t length,
+                                                                   TimePoint deadline);
 
   // Fetches consecutive parts until they cover the range or one fails.
   Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length);
@@ -75,9 +70,9 @@ class ExtentReader {
 
   // These try each replica, and fail as ReplicaErrors::MergeErrors() describes.
   Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
-                                      Round round);
+                                      TimePoint deadline);
   Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
-                                       Round round);
+                                       TimePoint deadline);
 
   // A fast reader spreads its requests over all replicas, and over the fetch workers.
   bool IsFast() const;

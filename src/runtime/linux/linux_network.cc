@@ -14,16 +14,22 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> LinuxNetwork::Connect(Address addr
                                                                     PresharedKey key,
                                                                     bool require_encryption,
                                                                     TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
-                      co_await resolver_.ResolveAddress(std::move(address), deadline));
-  absl::StatusOr<std::shared_ptr<Socket>> socket;
-  for (const Endpoint& endpoint : endpoints) {
-    socket = co_await ConnectSocket(endpoint, deadline);
-    if (!absl::IsUnavailable(socket.status())) break;
-  }
-  CO_RETURN_IF_ERROR(socket.status());
-  co_return co_await EstablishStream(workers_, *std::move(socket), {.key = std::move(key)},
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket,
+                      co_await ConnectToAnyEndpoint(std::move(address), deadline));
+  co_return co_await EstablishStream(workers_, std::move(socket), {.key = std::move(key)},
                                      require_encryption, deadline);
+}
+
+Task<absl::Status> LinuxNetwork::ProbeListener(Address address, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Socket> socket,
+                      co_await ConnectToAnyEndpoint(address, deadline));
+  // A listener closes a connection that ends before its handshake, without a key exchange.
+  shutdown(socket->GetHandle(), SHUT_WR);
+  for (char byte = 0; recv(socket->GetHandle(), &byte, 1, 0) < 0;) {
+    if (errno != EAGAIN) co_return MakeSocketError("probe", address);
+    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(IoDirection::kRead, deadline));
+  }
+  co_return absl::OkStatus();
 }
 
 absl::StatusOr<std::unique_ptr<Listener>> LinuxNetwork::Listen(const Address& address,
@@ -54,6 +60,18 @@ absl::StatusOr<std::unique_ptr<DatagramSocket>> LinuxNetwork::OpenDatagramSocket
     error = socket.status();
   }
   return error;
+}
+
+Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectToAnyEndpoint(
+    Address address, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
+                      co_await resolver_.ResolveAddress(std::move(address), deadline));
+  absl::StatusOr<std::shared_ptr<Socket>> socket;
+  for (const Endpoint& endpoint : endpoints) {
+    socket = co_await ConnectSocket(endpoint, deadline);
+    if (!absl::IsUnavailable(socket.status())) break;
+  }
+  co_return socket;
 }
 
 Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectSocket(Endpoint endpoint,

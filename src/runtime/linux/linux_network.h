@@ -17,6 +17,7 @@ class LinuxNetwork : public Network {
   Task<absl::StatusOr<std::shared_ptr<Stream>>> Connect(Address address, PresharedKey key,
                                                         bool require_encryption,
                                                         TimePoint deadline) override;
+  Task<absl::Status> ProbeListener(Address address, TimePoint deadline) override;
 
   // These two block while they resolve a host name.
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address, KeyResolver resolve_key,
@@ -25,6 +26,8 @@ class LinuxNetwork : public Network {
       const Address& address) override;
 
  private:
+  Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectToAnyEndpoint(Address address,
+                                                                     TimePoint deadline);
   Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectSocket(Endpoint endpoint,
                                                               TimePoint deadline);
   absl::StatusOr<std::shared_ptr<Socket>> OpenSocket(const Endpoint& endpoint, int type);

@@ -101,6 +101,18 @@ TEST_F(LinuxNetworkTest, TimesOutIfTheServerNeverAnswersTheHandshake) {
           .status()));
 }
 
+TEST_F(LinuxNetworkTest, OnlyARunningListenerAnswersAProbe) {
+  const auto probe_listener = [&](Duration timeout) {
+    return Await(network_.ProbeListener(port_.address, runtime_.GetTime() + timeout));
+  };
+  Listen(/*use_encryption=*/true);
+  EXPECT_OK(probe_listener(30s));
+  listener_.reset();
+  EXPECT_TRUE(absl::IsUnavailable(probe_listener(30s)));
+  ASSERT_EQ(listen(port_.descriptor.GetValue(), 1), 0);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(probe_listener(50ms)));
+}
+
 TEST_F(LinuxNetworkTest, RefusesASecondListenerOnTheSameAddress) {
   Listen(/*use_encryption=*/true);
   EXPECT_THAT(network_.Listen(port_.address, FindSecret, true).status().ToString(),

@@ -4,6 +4,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "common/status.h"
 #include "runtime/simulated/simulated_runtime.h"
 #include "runtime/simulated/simulated_stream.h"
 
@@ -168,6 +169,17 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> SimulatedNetwork::Connect(Address 
                                                                         PresharedKey key,
                                                                         bool require_encryption,
                                                                         TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(SimulatedListener* const listener,
+                      co_await ReachListener(std::move(address), deadline));
+  co_return listener->PerformHandshake(runtime_, interface_, key, require_encryption);
+}
+
+Task<absl::Status> SimulatedNetwork::ProbeListener(Address address, TimePoint deadline) {
+  co_return (co_await ReachListener(std::move(address), deadline)).status();
+}
+
+Task<absl::StatusOr<SimulatedListener*>> SimulatedNetwork::ReachListener(Address address,
+                                                                         TimePoint deadline) {
   NetworkInterface* target = fabric_.FindInterface(GetHost(address));
   if (target == nullptr) {
     co_await runtime_.Yield();
@@ -189,9 +201,7 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> SimulatedNetwork::Connect(Address 
     if (listener == nullptr) {
       co_return absl::UnavailableError(absl::StrFormat("connection refused: address=%s", address));
     }
-    if (!listener->GetRuntime().IsPaused()) {
-      co_return listener->PerformHandshake(runtime_, interface_, key, require_encryption);
-    }
+    if (!listener->GetRuntime().IsPaused()) co_return listener;
   }
 }
 

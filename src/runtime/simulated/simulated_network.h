@@ -18,6 +18,7 @@ class SimulatedNetwork final : public Network {
   Task<absl::StatusOr<std::shared_ptr<Stream>>> Connect(Address address, PresharedKey key,
                                                         bool require_encryption,
                                                         TimePoint deadline) override;
+  Task<absl::Status> ProbeListener(Address address, TimePoint deadline) override;
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address, KeyResolver resolve_key,
                                                    bool use_encryption) override;
   absl::StatusOr<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(
@@ -27,6 +28,9 @@ class SimulatedNetwork final : public Network {
   void CloseSockets();
 
  private:
+  // Waits for a round trip to a listener that is not paused.
+  Task<absl::StatusOr<SimulatedListener*>> ReachListener(Address address, TimePoint deadline);
+
   SimulatedRuntime& runtime_;
   NetworkFabric& fabric_;
   NetworkInterface& interface_;

@@ -190,8 +190,7 @@ void StreamEndpoint::TransmitSegment() {
     has_sent_end_ = byte_count == 0;
     const auto transmission = fabric_.Transmit(interface_, *peer_interface_, byte_count);
     next_transmission_time_ = transmission.departure_time;
-    transit_time_ = transmission.arrival_time - events.GetTime();
-    segments_in_flight_.push_back({transmission.arrival_time, byte_count});
+    segments_in_flight_.push_back({events.GetTime(), transmission.arrival_time, byte_count});
     if (segments_in_flight_.size() == 1) ScheduleDelivery(transmission.arrival_time);
   }
 }
@@ -223,6 +222,7 @@ void StreamEndpoint::DeliverSegment() {
   }
   segments_in_flight_.pop_front();
   if (!segments_in_flight_.empty()) ScheduleDelivery(segments_in_flight_.front().arrival_time);
+  transit_time_ = segment.arrival_time - segment.send_time;
   delivered_bytes_ += segment.byte_count;
   peer->received_bytes_ += segment.byte_count;
   peer->ReceiveSegment(send_queue_, segment.byte_count);

@@ -65,6 +65,7 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
  private:
   // A segment without bytes marks the end of the stream.
   struct Segment {
+    TimePoint send_time;
     TimePoint arrival_time;
     size_t byte_count;
   };
@@ -92,7 +93,7 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
   // Bytes that were accepted here and that the peer has not read.
   size_t unread_bytes_ = 0;
   TimePoint next_transmission_time_;
-  // Of the last transmitted segment.
+  // Of the last delivered segment.
   Duration transit_time_{};
   uint64_t delivered_bytes_ = 0;
   uint64_t received_bytes_ = 0;
