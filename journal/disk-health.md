@@ -40,9 +40,22 @@ counts only replicas that the running process wrote.
 
 In seed 690 a failed seal dropped its record of a slow bad sector, so every repetition timed out and stalled the disk.
 
+## The verdict and restarts
+
+The verdict was first kept in memory, so any rolling restart returned a corrupting disk to service.
+
+| Option, none measured | Result |
+|---|---|
+| A flag in the masters' disk record | Needs feature level 2 and a new administration request, and a reformatted or renamed disk loses it |
+| A field of `identity` or `fence` | Stores the verdict in bytes that this disk damages, and 0.1.0 rewrites `fence` |
+| An empty file, `quarantine` | Chosen. 0.1.0 ignores and keeps it, it moves with the disk, and `rm` clears it |
+
+The server retries the file's creation every second. The simulated operator removes the file, and no longer restarts a server
+whose disk has none.
+
 ## Limits
 
-The corruption score is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
+A score below the limit is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
 unmount. A damaged last log segment is dropped only after the next log write.
 
 The simulated operator restarts a corrupting disk's server only once. In seed 200568 it took a slow bad sector for that fault and

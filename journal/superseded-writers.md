@@ -19,7 +19,18 @@ seed could find this, because transfers blocked threads and started at 64 MiB, a
 At level 1, two uploads can still write to one staging file. The publisher reads the version first and checks the
 fingerprint of the source afterwards, so every byte of that version was read from the unchanged source.
 
-One case stays open: a 0.1.0 `put` whose 0.1.0 repetition published at level 1. Its commits equal those of `rackfs write`.
+## Two 0.1.0 uploads at level 1
+
+After the publication, the commits of the first upload equal those of `rackfs write`, so a leader cannot refuse them. Refusing the
+publication would stop every 0.1.0 upload of 256 MiB or more. A new leader instead logs the concatenation that a new client would
+have sent, which 0.1.0 masters apply too. A batch cannot hold a concatenation, so it is logged first under the same sequence number,
+and the batch gets its result from the session.
+
+Two cases stay open until the level is raised or the clients are upgraded:
+
+- A 0.1.0 leader logs the publication unchanged.
+- The source changes after the repetition's last check of it, and the first upload commits those bytes before the publication
+  arrives. No single command of level 1 gives a resumed file a new id, and the 0.1.0 request names no version.
 
 ## Other paths
 

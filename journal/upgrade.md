@@ -13,6 +13,14 @@ compared by reasoning; none was timed.
 The check and the logged command are not atomic, so an old boot can be registered between them. The server monitor therefore
 also rejects the heartbeats of a registered boot that lacks the level.
 
+## Fields that a 0.1.0 leader logs without knowing them
+
+Checking the level at each use of a new field was not enough, because the releases differed while parsing: a new member of a oneof
+replaces an earlier one, a malformed new message invalidates the command, and so does a `rack` that is not UTF-8. At level 1, the
+fields of level 2 are now removed from the encoded command before it is parsed. The leader's refusal uses the same list, and a test
+counts the remaining fields against those of 0.1.0. Discarding all unknown fields was rejected, because 0.1.0 copies some messages
+into its state whole. The second pass over each command ends when the level is raised.
+
 ## Tests
 
 - `test_stored_cluster.py` opens a 34 kB archive that 0.1.0 wrote. The masters' addresses are part of their state, so the archive
