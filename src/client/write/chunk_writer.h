@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/retry.h"
+#include "client/write/write_health.h"
 #include "common/identifiers.h"
 #include "proto/chunkserver.pb.h"
 #include "proto/master.pb.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/replica_health.h"
+#include "client/write/write_health.h"
 #include "proto/chunkserver.pb.h"
 #include "rpc/rpc_client.h"
 
