@@ -1,6 +1,7 @@
 #include "runtime/simulated/simulated_inode.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 
@@ -8,6 +9,8 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kSectorBytes = SimulatedInode::kSectorBytes;
+// A sector of zeros takes no memory, so that benchmarks can store more than the machine has.
+constexpr std::array<char, kSectorBytes> kZeroBytes{};
 
 // Returns a copy of `sector` with `bytes` at `offset`.
 Buffer PatchSector(const Buffer& sector, size_t offset, std::string_view bytes) {
@@ -80,6 +83,7 @@ void SimulatedInode::Write(uint64_t offset, std::span<const Buffer> parts, bool 
           if (length < kSectorBytes) {
             sector = PatchSector(GetSector(index, is_direct), sector_offset, sector.GetView());
           }
+          if (std::memcmp(sector.data(), kZeroBytes.data(), kSectorBytes) == 0) sector = {};
           if (GetChangeCount() > first_change_number && changes_.back().sector_index == index) {
             changes_.pop_back();
           }
