@@ -15,6 +15,8 @@ namespace {
 // Retries end at either limit: a drive that fails slowly has already retried internally.
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kRetryTimeout = 1s;
+// After this many slow failures of enclosing ranges, a sector gets only its last attempt.
+constexpr int kMaxSlowFailureCount = 2;
 
 constexpr Duration kBadSectorRetryInterval = 1h;
 
@@ -38,8 +40,9 @@ Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, O
 }
 
 template <typename StartAttempt>
-std::invoke_result_t<StartAttempt> Device::RetryOperation(StartAttempt start_attempt) {
-  const TimePoint deadline = runtime_.GetTime() + kRetryTimeout;
+std::invoke_result_t<StartAttempt> Device::RetryOperation(Duration timeout,
+                                                          StartAttempt start_attempt) {
+  const TimePoint deadline = runtime_.GetTime() + timeout;
   for (int attempt = 0; attempt < kMaxAttemptCount && runtime_.GetTime() < deadline; ++attempt) {
     auto result = co_await start_attempt();
     if (!absl::IsInternal(result.status())) co_return result;
@@ -52,11 +55,12 @@ std::invoke_result_t<StartAttempt> Device::RetryOperation(StartAttempt start_att
 }
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenStoredFile(std::string path) {
-  co_return co_await RetryOperation([&] { return OpenFile(path, OpenMode::kReadOnly); });
+  co_return co_await RetryOperation(kRetryTimeout,
+                                    [&] { return OpenFile(path, OpenMode::kReadOnly); });
 }
 
 Task<absl::StatusOr<uint64_t>> Device::GetFileSize(File& file) {
-  co_return co_await RetryOperation([&] { return Run(file.GetSize()); });
+  co_return co_await RetryOperation(kRetryTimeout, [&] { return Run(file.GetSize()); });
 }
 
 Task<absl::Status> Device::RemoveFile(std::string path) {
@@ -81,48 +85,56 @@ Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, ui
           GetLongestDelay());
     }
   }
-  const auto is_known_bad = [&](uint64_t position) {
-    return bad_sectors != nullptr && bad_sectors->contains(position) &&
-           runtime_.GetTime() < bad_sectors->at(position);
-  };
-  uint64_t end = offset;
-  while (end < offset + length && !is_known_bad(end)) end += kSectorBytes;
-  if (end > offset) {
-    const TimePoint start_time = runtime_.GetTime();
-    absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, end - offset));
-    if (!absl::IsInternal(data.status())) co_return data;
-    // Each read waits for a busy disk, so bisect, unless that repeats a slow failure.
-    if (length > kBlockBytes && runtime_.GetTime() - start_time < kRetryTimeout) {
-      const uint64_t half = RoundDownToSector(length / 2);
-      CO_ASSIGN_OR_RETURN(
-          const Buffer head,
-          co_await ReadSectors(file, offset, half, IoPriority::kBackground, bad_sectors));
-      if (head.size() < half || is_known_bad(offset + half - kSectorBytes)) co_return head;
-      CO_ASSIGN_OR_RETURN(const Buffer tail,
-                          co_await ReadSectors(file, offset + half, length - half,
-                                               IoPriority::kBackground, bad_sectors));
-      co_return Buffer::Concatenate(std::array{head, tail});
-    }
-  }
+  co_return co_await ReadRange(file, offset, length, bad_sectors, /*slow_failure_count=*/0);
+}
 
-  std::vector<Buffer> sectors;
-  for (uint64_t position = offset; position < offset + length; position += kSectorBytes) {
-    const TimePoint start_time = runtime_.GetTime();
-    absl::StatusOr<Buffer> sector = absl::DataLossError("the sector is unreadable");
-    if (!is_known_bad(position)) {
-      sector = co_await RetryOperation([&] { return Run(file.Read(position, kSectorBytes)); });
+Task<absl::StatusOr<Buffer>> Device::ReadRange(File& file, uint64_t offset, uint64_t length,
+                                               BadSectorMap* bad_sectors, int slow_failure_count) {
+  uint64_t end = offset;
+  while (end < offset + length && !IsKnownBad(bad_sectors, end)) end += kSectorBytes;
+  if (end == offset) co_return Buffer::AllocateZeroed(std::min(length, kSectorBytes));
+  const TimePoint start_time = runtime_.GetTime();
+  absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, end - offset));
+  if (!absl::IsInternal(data.status())) co_return data;
+  if (runtime_.GetTime() - start_time >= kRetryTimeout) ++slow_failure_count;
+
+  // Each read waits for a busy disk, so bisect, unless each step would repeat a slow failure.
+  uint64_t part_bytes = slow_failure_count == 0 ? RoundDownToSector(length / 2) : kBlockBytes;
+  if (length <= kBlockBytes) part_bytes = kSectorBytes;
+  std::vector<Buffer> parts;
+  for (uint64_t position = offset; position < end; position += part_bytes) {
+    const uint64_t part_length = std::min(part_bytes, end - position);
+    auto read = part_bytes == kSectorBytes
+                    ? ReadSector(file, position, bad_sectors, slow_failure_count)
+                    : ReadRange(file, position, part_length, bad_sectors, slow_failure_count);
+    CO_ASSIGN_OR_RETURN(const Buffer part, co_await read);
+    parts.push_back(part);
+    if (part.size() < part_length ||
+        IsKnownBad(bad_sectors, position + part_length - kSectorBytes)) {
+      break;
     }
-    if (absl::IsDataLoss(sector.status())) {
-      sector = Buffer::AllocateZeroed(kSectorBytes);
-      if (bad_sectors != nullptr && runtime_.GetTime() - start_time >= kRetryTimeout) {
-        (*bad_sectors)[position] = runtime_.GetTime() + kBadSectorRetryInterval;
-      }
-    }
-    CO_RETURN_IF_ERROR(sector.status());
-    sectors.push_back(*sector);
-    if (sector->size() < kSectorBytes || is_known_bad(position)) break;
   }
-  co_return Buffer::Concatenate(sectors);
+  co_return Buffer::Concatenate(parts);
+}
+
+Task<absl::StatusOr<Buffer>> Device::ReadSector(File& file, uint64_t offset,
+                                                BadSectorMap* bad_sectors, int slow_failure_count) {
+  if (IsKnownBad(bad_sectors, offset)) co_return Buffer::AllocateZeroed(kSectorBytes);
+  const TimePoint start_time = runtime_.GetTime();
+  const Duration timeout =
+      slow_failure_count < kMaxSlowFailureCount ? kRetryTimeout : Duration::zero();
+  absl::StatusOr<Buffer> sector =
+      co_await RetryOperation(timeout, [&] { return Run(file.Read(offset, kSectorBytes)); });
+  if (!absl::IsDataLoss(sector.status())) co_return sector;
+  if (bad_sectors != nullptr && runtime_.GetTime() - start_time >= kRetryTimeout) {
+    (*bad_sectors)[offset] = runtime_.GetTime() + kBadSectorRetryInterval;
+  }
+  co_return Buffer::AllocateZeroed(kSectorBytes);
+}
+
+bool Device::IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const {
+  return bad_sectors != nullptr && bad_sectors->contains(offset) &&
+         runtime_.GetTime() < bad_sectors->at(offset);
 }
 
 Task<absl::Status> Device::SyncFile(File& file) {

@@ -112,10 +112,18 @@ class Device {
  private:
   absl::Status HandleError(const absl::Status& error);
 
-  // Repeats `start_attempt()` after I/O errors. Returns DataLoss if they persist while the rest of
-  // the disk is readable.
+  // Repeats `start_attempt()` after I/O errors, for up to `timeout`. Returns DataLoss if a last
+  // attempt fails while the rest of the disk is readable.
   template <typename StartAttempt>
-  std::invoke_result_t<StartAttempt> RetryOperation(StartAttempt start_attempt);
+  std::invoke_result_t<StartAttempt> RetryOperation(Duration timeout, StartAttempt start_attempt);
+
+  // The parts of ReadSectors() that follow its scheduling. `slow_failure_count` is the number of
+  // enclosing ranges whose reads have failed slowly.
+  Task<absl::StatusOr<Buffer>> ReadRange(File& file, uint64_t offset, uint64_t length,
+                                         BadSectorMap* bad_sectors, int slow_failure_count);
+  Task<absl::StatusOr<Buffer>> ReadSector(File& file, uint64_t offset, BadSectorMap* bad_sectors,
+                                          int slow_failure_count);
+  bool IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const;
 
   Runtime& runtime_;
   Disk& disk_;

@@ -79,6 +79,28 @@ TEST_F(DeviceTest, LocatesAnUnreadableSectorOfALargeTransferWithFewReads) {
   EXPECT_LT(file.GetReadCount(), 40);
 }
 
+TEST_F(DeviceTest, LocatesASlowlyFailingSectorWithFewReadsAndThreeFailures) {
+  constexpr uint64_t kBadOffset = 8 * kMiB - 2 * kSectorBytes;
+  const auto file =
+      world_.RunTask(process_, device_.OpenFile("file", OpenMode::kCreateNew)).value();
+  ASSERT_OK(
+      world_.RunTask(process_, file->Write(0, {Buffer::CopyFrom(std::string(8 * kMiB, 'x'))})));
+  ASSERT_OK(simulated_disk_.SetFileFaults("file",
+                                          {.unreadable_offset = kBadOffset, .failure_delay = 7s}));
+  simulated_disk_.GetConditions().access_latency = 10ms;
+  const TimePoint start_time = world_.GetTime();
+  BadSectorMap bad_sectors;
+
+  ASSERT_OK_AND_ASSIGN(
+      const Buffer sectors,
+      world_.RunTask(process_,
+                     device_.ReadSectors(*file, 0, 8 * kMiB, IoPriority::kScrub, &bad_sectors)));
+
+  EXPECT_TRUE(sectors.GetView() == std::string(kBadOffset, 'x') + std::string(kSectorBytes, '\0'));
+  EXPECT_TRUE(bad_sectors.contains(kBadOffset));
+  EXPECT_LT(world_.GetTime() - start_time, 3 * 7s + 200 * 10ms);
+}
+
 TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
   simulated_disk_.GetConditions().error_probability = 1;
   EXPECT_TRUE(absl::IsUnavailable(ReadThreeSectors(UINT64_MAX).status()));
