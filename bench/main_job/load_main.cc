@@ -10,12 +10,12 @@
 #include <cstdlib>
 #include <iostream>
 #include <mutex>
-#include <random>
 #include <thread>
 #include <vector>
 
 #include <CLI/CLI.hpp>
 
+#include "cli/bench/arrival_schedule.h"
 #include "page_pool.h"
 #include "store.h"
 
@@ -26,8 +26,6 @@ using Seconds = std::chrono::duration<double>;
 
 // Further arrivals wait for a worker, and the wait counts as latency.
 constexpr size_t kRequestWorkerCount = 192;
-// An arrival that has waited this long fails, so that an overloaded run ends.
-constexpr double kMaxBacklogSeconds = 5;
 constexpr double kStopPollSeconds = 0.1;
 
 struct Options {
@@ -38,7 +36,13 @@ struct Options {
   std::string file_prefix;
   uint64_t append_bytes = kRecordBytes;
   uint64_t seed = 1;
-  double read_fraction = 0.7;
+  double read_fraction = kArchiveReadFraction;
+  // Zero for whole-file transfers, which ignore the arrival times.
+  double bytes_per_second = 0;
+
+  double GetArrivalsPerSecond() const {
+    return std::max(1.0, bytes_per_second) / std::lerp(append_bytes, kRecordBytes, read_fraction);
+  }
 };
 
 double GetUnixSeconds() {
@@ -55,22 +59,18 @@ void RunThreads(size_t thread_count, const std::function<void(size_t)>& function
 class Load {
  public:
   explicit Load(const Options& options)
-      : options_(options), team_bytes_(options.config_paths.size()), random_(options.seed) {
-    std::vector<double> weights;
+      : options_(options),
+        team_bytes_(options.config_paths.size()),
+        schedule_({options.seed, options.config_paths.size(), options.files_per_team,
+                   options.GetArrivalsPerSecond(), options.read_fraction}) {
     for (size_t team = 0; team < options.config_paths.size(); ++team) {
       stores_.push_back(OpenStore(options.config_paths[team]).value());
+      const std::string prefix = "/team" + std::to_string(team) + "/" + options.file_prefix;
       for (size_t index = 0; index < options.files_per_team; ++index) {
-        files_.push_back(
-            {team,
-             "/team" + std::to_string(team) + "/" + options.file_prefix + std::to_string(index),
-             files_.size(),
-             {}});
-        // Teams, and the files of each team, have a Zipf distribution.
-        weights.push_back(1.0 / static_cast<double>((team + 1) * (index + 1)));
+        files_.push_back({team, prefix + std::to_string(index), files_.size(), {}});
       }
     }
-    file_index_ = {weights.begin(), weights.end()};
-    start_time_ = arrival_time_ = GetUnixSeconds();
+    start_time_ = GetUnixSeconds();
   }
 
   void CreateFile(size_t file_index) {
@@ -78,33 +78,49 @@ class Load {
     WriteFile(file, file.path);
   }
 
-  // Executes Poisson arrivals of reads and appends until Stop().
-  void RunRequests(double bytes_per_second) {
-    while (true) {
-      const Arrival arrival = DrawArrival(bytes_per_second);
-      while (arrival.time < stop_time_ && GetUnixSeconds() < arrival.time) {
-        std::this_thread::sleep_for(
-            Seconds(std::min(kStopPollSeconds, arrival.time - GetUnixSeconds())));
+  void ReadFile(size_t file_index) {
+    const File& file = files_.at(file_index);
+    ReadRange("cat", file, {0, options_.file_bytes, file.key, 0}, GetUnixSeconds());
+  }
+
+  // Reads the records that this process appended to the files of `team`. No append may be running.
+  void VerifyAppends(size_t team) {
+    for (const File& file :
+         std::span(files_).subspan(team * options_.files_per_team, options_.files_per_team)) {
+      for (const Range& range : file.appended_records) {
+        ReadRange("verify", file, range, GetUnixSeconds());
       }
-      if (arrival.time >= stop_time_) return;
-      if (GetUnixSeconds() - arrival.time > kMaxBacklogSeconds) {
-        PrintLine("dropped", arrival.file.team, arrival.time, 0);
+    }
+  }
+
+  // Executes Poisson arrivals of reads and appends until Stop().
+  void RunRequests() {
+    while (true) {
+      const Arrival arrival = schedule_.TakeArrival();
+      const double time = start_time_ + arrival.seconds;
+      while (time < stop_time_ && GetUnixSeconds() < time) {
+        std::this_thread::sleep_for(Seconds(std::min(kStopPollSeconds, time - GetUnixSeconds())));
+      }
+      if (time >= stop_time_) return;
+      File& file = GetFile(arrival.team_index, arrival.file_index);
+      if (GetUnixSeconds() - time > kMaxBacklogSeconds) {
+        PrintLine("dropped", file.team, time, 0);
       } else if (arrival.is_read) {
-        ReadRange("read", arrival.file, ChooseRecord(arrival), arrival.time);
+        ReadRange("read", file, ChooseRecord(file, arrival.random_bits), time);
       } else {
-        AppendRecord(arrival);
+        AppendRecord(file, arrival.random_bits, time);
       }
     }
   }
 
   // Reads or writes one whole file of one team after another until Stop(), and at least one.
   void RunTransfers() {
-    const size_t first_index = DrawArrival(1).file.team * options_.files_per_team;
+    const size_t team = schedule_.TakeArrival().team_index;
     do {
-      const Arrival arrival = DrawArrival(1);
-      const File& file = files_[first_index + arrival.file.key % options_.files_per_team];
+      const Arrival arrival = schedule_.TakeArrival();
+      const File& file = GetFile(team, arrival.file_index);
       if (arrival.is_read) {
-        ReadRange("cat", file, {0, options_.file_bytes, file.key, 0}, GetUnixSeconds());
+        ReadFile(file.key);
       } else {
         WriteFile(file, file.path + "-" + std::to_string(arrival.random_bits));
       }
@@ -133,27 +149,15 @@ class Load {
     // Those of this process. Guarded by `mutex_`.
     std::vector<Range> appended_records;
   };
-  struct Arrival {
-    double time;
-    File& file;
-    bool is_read;
-    uint64_t random_bits;
-  };
 
-  Arrival DrawArrival(double bytes_per_second) {
-    const std::scoped_lock lock(mutex_);
-    const double mean_bytes =
-        std::lerp(options_.append_bytes, kRecordBytes, options_.read_fraction);
-    arrival_time_ += std::exponential_distribution(bytes_per_second / mean_bytes)(random_);
-    return {arrival_time_, files_[file_index_(random_)],
-            std::bernoulli_distribution(options_.read_fraction)(random_), random_()};
+  File& GetFile(size_t team, size_t index) {
+    return files_[team * options_.files_per_team + index];
   }
 
-  Range ChooseRecord(const Arrival& arrival) {
+  Range ChooseRecord(const File& file, uint64_t random_bits) {
     const std::scoped_lock lock(mutex_);
-    const File& file = arrival.file;
     const uint64_t initial_count = options_.file_bytes / kRecordBytes;
-    const uint64_t index = arrival.random_bits % (initial_count + file.appended_records.size());
+    const uint64_t index = random_bits % (initial_count + file.appended_records.size());
     if (index >= initial_count) return file.appended_records[index - initial_count];
     return {index * kRecordBytes, kRecordBytes, file.key, index * kRecordBytes};
   }
@@ -172,14 +176,13 @@ class Load {
         stores_[file.team]->WriteFile(path, options_.file_bytes, MakeSource(file.team, file.key)));
   }
 
-  void AppendRecord(const Arrival& arrival) {
-    File& file = arrival.file;
-    const absl::StatusOr<uint64_t> offset = stores_[file.team]->AppendRecord(
-        file.path, options_.append_bytes, MakeSource(file.team, arrival.random_bits));
-    PrintResult("append", file, arrival.time, options_.append_bytes, offset.status());
+  void AppendRecord(File& file, uint64_t key, double start_time) {
+    const uint64_t size = options_.append_bytes;
+    const absl::StatusOr<uint64_t> offset =
+        stores_[file.team]->AppendRecord(file.path, size, MakeSource(file.team, key));
+    PrintResult("append", file, start_time, size, offset.status());
     const std::scoped_lock lock(mutex_);
-    if (offset.ok())
-      file.appended_records.push_back({*offset, options_.append_bytes, arrival.random_bits, 0});
+    if (offset.ok()) file.appended_records.push_back({*offset, size, key, 0});
   }
 
   void ReadRange(const char* kind, const File& file, const Range& range, double start_time) {
@@ -221,19 +224,17 @@ class Load {
   std::vector<std::unique_ptr<Store>> stores_;
   std::vector<File> files_;
   std::vector<std::atomic<uint64_t>> team_bytes_;
+  ArrivalSchedule schedule_;
   double start_time_ = 0;
   std::atomic<double> stop_time_ = std::numeric_limits<double>::infinity();
-  // Guards the members below.
   std::mutex mutex_;
-  std::mt19937_64 random_;
-  std::discrete_distribution<size_t> file_index_;
-  double arrival_time_ = 0;
 };
 
 int RunLoad(int argument_count, char** arguments) {
   Options options;
   std::vector<size_t> created_indexes;
-  double bytes_per_second = 0;
+  std::vector<size_t> read_indexes;
+  bool verifies_appends = false;
   size_t transfer_count = 0;
   CLI::App app("Loads a storage system until standard input ends");
   app.add_option("CONFIG", options.config_paths, "Client configuration of each team")->required();
@@ -246,7 +247,10 @@ int RunLoad(int argument_count, char** arguments) {
   app.add_option("--read-fraction", options.read_fraction);
   app.add_option("--create", created_indexes, "Create the files with these indexes")
       ->delimiter(',');
-  app.add_option("--rate", bytes_per_second, "Offer reads and appends at this many bytes/s");
+  app.add_option("--read", read_indexes, "Read the files with these indexes")->delimiter(',');
+  app.add_flag("--verify-appends", verifies_appends, "Read every appended record at the end");
+  app.add_option("--rate", options.bytes_per_second,
+                 "Offer reads and appends at this many bytes/s");
   app.add_option("--transfers", transfer_count, "Run this many whole-file transfers at a time");
   CLI11_PARSE(app, argument_count, arguments);
 
@@ -257,9 +261,12 @@ int RunLoad(int argument_count, char** arguments) {
   });
   RunThreads(created_indexes.size(),
              [&](size_t index) { load.CreateFile(created_indexes[index]); });
+  RunThreads(read_indexes.size(), [&](size_t index) { load.ReadFile(read_indexes[index]); });
   RunThreads(transfer_count, [&](size_t /*index*/) { load.RunTransfers(); });
-  RunThreads(bytes_per_second > 0 ? kRequestWorkerCount : 0,
-             [&](size_t /*index*/) { load.RunRequests(bytes_per_second); });
+  RunThreads(options.bytes_per_second > 0 ? kRequestWorkerCount : 0,
+             [&](size_t /*index*/) { load.RunRequests(); });
+  RunThreads(verifies_appends ? options.config_paths.size() : 0,
+             [&](size_t team) { load.VerifyAppends(team); });
   return 0;
 }
 

@@ -77,7 +77,7 @@ def summarize_shares(operations: list[Operation]) -> Report:
     return {"steady_mb_per_second": round(sum(rates) / 1e6),
             "team_stream_counts": [stream_counts[team] for team in teams],
             "team_mb_per_second": [round(rate / 1e6) for rate in rates],
-            "min_team_share": round(min(rates) * len(rates) / sum(rates), 2)}
+            "min_team_share": round(min(rates, default=0) * len(rates) / max(sum(rates), 1), 2)}
 
 
 def list_violations(report: Report, is_scrub_overdue: bool) -> list[str]:

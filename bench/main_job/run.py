@@ -15,8 +15,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
-sys.path[:0] = [str(TESTS_DIRECTORY / "cluster"), str(TESTS_DIRECTORY / "testbed")]
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory)
+                for directory in ("bench", "tests/cluster", "tests/testbed")]
 from ceph_system import CephSystem  # noqa: E402
 from client_load import ClientLoad  # noqa: E402
 from command_load import CommandLoad, measure_commands  # noqa: E402
@@ -165,11 +165,12 @@ class Trial:
 
     def lose_rack(self, rates: list[int]) -> Iterator[Report]:
         leader_rack = self.system.get_leader_rack()
-        lost_host = [host for host in self.hosts if host.get_rack() != leader_rack][-1]
+        lost_host = [host for host in self.hosts
+                     if (host.get_rack() == leader_rack) == self.arguments.leader_rack][-1]
         self.hosts.remove(lost_host)
         rack = self.system.lost_rack = lost_host.get_rack()
         if worker_count := self.arguments.degraded_commands:
-            assert isinstance(self.system, RackfsSystem), "--degraded-commands needs rackfs"
+            assert isinstance(self.system, RackfsSystem)
             load = CommandLoad(self.system, self.file_bytes, self.hosts, worker_count)
             yield {"phase": "degraded commands", **self.sustain_load_until_repaired(rack, load)}
             return
@@ -227,6 +228,7 @@ def parse_arguments() -> argparse.Namespace:
         help="lose a rack; one load lasts until it is repaired, and several run as steps")
     add("--degraded-commands", type=int, default=0, metavar="COUNT",
         help="lose a rack under this many concurrent `put` and `cat` commands")
+    add("--leader-rack", action="store_true", help="lose the rack of the leader of rackfs")
     add("--step-seconds", type=float, default=30, help="length of a phase or step")
     add("--runs", type=int, default=1, help="runs of each system")
     add("--seed", type=int, default=1, help="seed of the first run")
@@ -242,7 +244,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--file-system", choices=["ext4", "xfs"], default="ext4", help="of the disks of rackfs")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="setting of rackfs")
     add("--ceph-set", action="append", default=[], metavar="KEY=VALUE", help="setting of Ceph")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if "ceph" in arguments.systems and (arguments.leader_rack or arguments.degraded_commands):
+        parser.error("--leader-rack and --degraded-commands do not support ceph")
+    return arguments
 
 
 def main() -> None:

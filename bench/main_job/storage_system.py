@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from hardware import EmulatedDisks
+from local_cluster import REPOSITORY
 from shaped_network import CLIENTS, ShapedNetwork
 from topology import Host
 
@@ -17,7 +18,7 @@ def compile_load_program(output_path: Path, store_source: str, *flags: str) -> P
     sources = [Path(__file__).with_name(name) for name in ("load_main.cc", store_source)]
     abseil_flags = subprocess.check_output(["pkg-config", "--libs", "absl_statusor"], text=True)
     subprocess.run(["clang++-19", "-std=c++20", "-O2", "-fclang-abi-compat=17", "-o", output_path,
-                    *sources, *flags, *abseil_flags.split()], check=True)
+                    *sources, *flags, f"-I{REPOSITORY}/src", *abseil_flags.split()], check=True)
     return output_path
 
 

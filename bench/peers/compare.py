@@ -6,8 +6,6 @@ import argparse
 import contextlib
 import json
 import os
-import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -16,14 +14,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
-from local_cluster import wait_until  # noqa: E402
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory)
+                for directory in ("bench", "tests/cluster")]
 from systems import SYSTEMS, MooseFs, System, run_program  # noqa: E402
 
 WORKLOADS = ["single", "parallel", "append", "range", "small", "empty"]
 UNSUPPORTED_WORKLOADS = {("rackfs-s3", "append"), ("seaweedfs-blob", "empty")}
 SIZE_FACTORS = {"parallel": 2, "range": 0.25}
-MAX_REPAIR_SECONDS = 120
 
 # The interface, the name of the figure and its value.
 Sample = tuple[str, str, float]
@@ -54,9 +51,9 @@ def measure_roofline(arguments: argparse.Namespace) -> Iterator[Sample]:
 
 
 @contextlib.contextmanager
-def run_system(name: str, arguments: argparse.Namespace, rack_count: int) -> Iterator[System]:
+def run_system(name: str, arguments: argparse.Namespace) -> Iterator[System]:
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
-        system = SYSTEMS[name](Path(directory, "data"), rack_count, arguments.size_mib)
+        system = SYSTEMS[name](Path(directory, "data"), arguments.size_mib)
         system.directory.mkdir()
         try:
             system.start_cluster()
@@ -66,7 +63,7 @@ def run_system(name: str, arguments: argparse.Namespace, rack_count: int) -> Ite
 
 
 def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
-    with run_system(name, arguments, rack_count=3) as system:
+    with run_system(name, arguments) as system:
         command = system.interfaces[name]
         for workload in arguments.workloads:
             if (name, workload) in UNSUPPORTED_WORKLOADS:
@@ -79,34 +76,11 @@ def measure_workloads(name: str, arguments: argparse.Namespace) -> Iterator[Samp
                 f"--duration={arguments.duration}", *(["--depth=16"] if is_striped else []))))
 
 
-def measure_rack_loss(name: str, arguments: argparse.Namespace) -> Iterator[Sample]:
-    """Runs the mixed load from the loss of one of four racks until full redundancy."""
-    with run_system(name, arguments, rack_count=4) as system:
-        command = [*map(str, system.interfaces[name]), "--json", "--workload=mixed",
-                   f"--size={arguments.size_mib}MiB", "--duration=1h"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
-            assert load.stderr is not None
-            try:
-                if b"load started" not in (line := load.stderr.readline()):
-                    sys.exit(line.decode())
-                start_time = time.monotonic()
-                system.kill_rack()
-                wait_until(system.is_fully_redundant, MAX_REPAIR_SECONDS)
-                yield name, "repair s", round(time.monotonic() - start_time, 1)
-            finally:
-                load.send_signal(signal.SIGINT)
-            report = json.loads(load.communicate()[0])
-        yield from extract_samples(name, report)
-        for figure in ("p99_ms", "max_ms"):
-            yield name, f"mixed {figure}", round(report["mixed"]["latency"][figure])
-
-
 def measure_round(arguments: argparse.Namespace) -> Iterator[Sample]:
     yield from measure_roofline(arguments)
-    measure_system = measure_rack_loss if arguments.rack_loss else measure_workloads
-    for name in arguments.systems or (["rackfs", "ceph"] if arguments.rack_loss else SYSTEMS):
+    for name in arguments.systems:
         time.sleep(arguments.pause_seconds)
-        yield from measure_system(name, arguments)
+        yield from measure_workloads(name, arguments)
 
 
 def enter_private_namespaces() -> None:
@@ -137,10 +111,8 @@ def main() -> None:
     parser.add_argument("--duration", default="1s", help="of each phase with small operations")
     parser.add_argument("--pause-seconds", type=float, default=0,
                         help="before each system, for a disk that slows after a burst of writes")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
-    parser.add_argument("--rack-loss", action="store_true",
-                        help="instead, kill a rack of rackfs and of Ceph under the mixed load")
     arguments = parser.parse_args()
     enter_private_namespaces()
 

@@ -1,23 +1,19 @@
 """Starts rackfs and its peers: two storage servers per rack, three synced copies in three racks."""
 
-import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 import urllib.request
-import uuid
 from pathlib import Path
-from typing import Any
 
+from ceph_cluster import CephCluster
 from local_cluster import BINARY, REPOSITORY, LocalCluster, wait_until
 
 PEER_LOAD = str(Path(BINARY).with_name("peer_load"))
 WEED = os.environ.get("WEED_BINARY", str(REPOSITORY / "build/seaweedfs/bin/weed"))
 MOUNT_COUNT = 4
-# The time from the loss of a rack until its data is copied again.
-REPAIR_DELAY_SECONDS = 2
+RACK_COUNT = 3
 
 
 def run_program(*arguments: object) -> str:
@@ -43,23 +39,15 @@ class System:
     """A cluster in `directory`. `interfaces` maps names to commands that run the workloads.
     `size_mib` is the scale of those workloads."""
 
-    def __init__(self, directory: Path, rack_count: int, size_mib: int) -> None:
+    def __init__(self, directory: Path, size_mib: int) -> None:
         self.directory = directory
-        self.rack_count = rack_count
         self.server_capacity_mib = max(3 * size_mib, 640)
-        self.server_count = 2 * rack_count
+        self.server_count = 2 * RACK_COUNT
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
         self.interfaces: dict[str, list[object]] = {}
 
     def start_cluster(self) -> None:
-        raise NotImplementedError
-
-    def kill_rack(self) -> None:
-        """Kills one rack, and returns once its repair has started."""
-        raise NotImplementedError
-
-    def is_fully_redundant(self) -> bool:
         raise NotImplementedError
 
     def stop_cluster(self) -> None:
@@ -100,8 +88,8 @@ class Rackfs(System):
     def start_cluster(self) -> None:
         self.cluster = LocalCluster(self.directory / "cluster")
         # The servers share one device of about 2.4 GB/s.
-        self.cluster.start_nodes(f"--racks={self.rack_count}", "--s3", settings={
-            "liveness.dead_timeout": f"{REPAIR_DELAY_SECONDS}s", "disk.bandwidth": "400MB/s",
+        self.cluster.start_nodes(f"--racks={RACK_COUNT}", "--s3", settings={
+            "disk.bandwidth": "400MB/s",
             "network.host_bandwidth": "25Gbit", "network.rack_bandwidth": "50Gbit"})
         self.cluster.run_command("mkdir", "/bucket")
         config_option = f"--config={self.cluster.config_file}"
@@ -113,89 +101,29 @@ class Rackfs(System):
                           *self.get_load_command("http", f"http://{address}/bucket")],
             "rackfs-mount": self.start_mounts(BINARY, "mount", config_option)}
 
-    def kill_rack(self) -> None:
-        leader_rack = self.cluster.get_leader().rack
-        self.cluster.signal_nodes(
-            rack=next(node.rack for node in self.cluster.get_nodes() if node.rack != leader_rack))
-        wait_until(lambda: bool(self.cluster.get_report("status")["chunkservers"]["dead"] == 2))
-
-    def is_fully_redundant(self) -> bool:
-        return bool(self.cluster.get_report("status")["chunks"]["under_replicated"] == 0)
-
     def stop_cluster(self) -> None:
         super().stop_cluster()
         self.cluster.stop_nodes()
 
 
 class Ceph(System):
-    """BlueStore on fully written files, without authentication. It acknowledges two copies while
-    a rack is down, as is its default."""
-
-    GROUP_COUNT = 128
-
-    def run_ceph(self, *arguments: object) -> Any:
-        output = run_program("/usr/bin/python3", "/usr/bin/ceph", "--conf", self.config_file,
-                             "--format=json", *arguments)
-        return json.loads(output) if output.strip().startswith("{") else None
+    """BlueStore on fully written files."""
 
     def start_cluster(self) -> None:
-        cluster_id = uuid.uuid4()
-        self.config_file = write_settings(
-            self.directory / "ceph.conf", "[global]\n", fsid=cluster_id,
-            mon_host="v2:127.0.0.1:3300", public_addr="127.0.0.1", cluster_addr="127.0.0.1",
-            ms_bind_msgr1="false", mgr_initial_modules="iostat", log_file="/dev/null",
-            mon_cluster_log_file="/dev/null", run_dir=self.directory, crash_dir=self.directory,
-            osd_pool_default_pg_autoscale_mode="off",
-            bluestore_block_size=self.server_capacity_mib << 20,
-            bluestore_debug_enforce_settings="ssd", osd_op_num_shards=8,
-            osd_op_num_threads_per_shard=2,
-            **{f"{role}_data": self.directory / "$name" for role in ("mon", "mgr", "osd")},
-            **{f"auth_{peer}_required": "none" for peer in ("cluster", "service", "client")},
-            **{f"debug_{part}": "0/0"
-               for part in ("ms", "osd", "bluestore", "bluefs", "bdev", "rocksdb")})
-        config_option = f"--conf={self.config_file}"
-        monitor_map = self.directory / "monitor.map"
-        run_program("monmaptool", "--create", "--fsid", cluster_id, "--addv", "a",
-                    "[v2:127.0.0.1:3300]", monitor_map)
-        run_program("ceph-mon", config_option, "--id=a", "--mkfs", "--monmap", monitor_map)
-        self.start_process("monitor", "ceph-mon", config_option, "--id=a", "--foreground")
-        self.run_ceph("config", "set", "mgr", "mgr/telemetry/enabled", "false", "--force")
-        (self.directory / "mgr.a").mkdir()
-        self.start_process("manager", "env", "PATH=/usr/sbin:/usr/bin", "ceph-mgr", config_option,
-                           "--id=a", "--foreground")
+        cluster = CephCluster(self.directory)
+        self.processes = cluster.processes
+        cluster.start_monitor("127.0.0.1", {
+            "public_addr": "127.0.0.1", "cluster_addr": "127.0.0.1",
+            "bluestore_block_size": self.server_capacity_mib << 20,
+            "bluestore_debug_enforce_settings": "ssd", "osd_op_num_shards": 8,
+            "osd_op_num_threads_per_shard": 2})
         for index in range(self.server_count):
-            self.start_osd(index)
-        self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
-        wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == self.server_count,
-                   timeout_seconds=120)
-        self.run_ceph("osd", "pool", "create", "benchmark", self.GROUP_COUNT, self.GROUP_COUNT,
-                      "replicated", "racks")
-        wait_until(self.is_fully_redundant)
-        self.interfaces = {"ceph": [PEER_LOAD, "stream", "rados", self.config_file]}
-
-    def start_osd(self, index: int) -> None:
-        osd_id = uuid.uuid4()
-        self.run_ceph("osd", "new", osd_id, index)
-        osd = f"ceph-osd --conf={self.config_file} --id={index}"
-        self.start_process(f"server{index}", "sh", "-ec", f"""
-            mkdir osd.{index}
-            dd if=/dev/zero of=osd.{index}/block bs=1M count={self.server_capacity_mib} \
-                oflag=direct conv=fsync
-            {osd} --mkfs --osd-uuid={osd_id}
-            exec {osd} --foreground --crush-location 'root=default rack=r{index // 2} host=h{index}'
-            """)
-
-    def kill_rack(self) -> None:
-        for name in ("server0", "server1"):
-            self.processes[name].send_signal(signal.SIGKILL)
-        time.sleep(REPAIR_DELAY_SECONDS)
-        self.run_ceph("osd", "out", 0, 1)
-        wait_until(lambda: not self.is_fully_redundant())
-
-    def is_fully_redundant(self) -> bool:
-        groups = self.run_ceph("status")["pgmap"]
-        return groups["num_pgs"] >= self.GROUP_COUNT and all(
-            state["state_name"].startswith("active+clean") for state in groups["pgs_by_state"])
+            device = self.directory / f"block{index}"
+            run_program("dd", "if=/dev/zero", f"of={device}", "bs=1M", "oflag=direct", "conv=fsync",
+                        f"count={self.server_capacity_mib}")
+            cluster.start_osd(index, device, f"rack=r{index // 2} host=h{index}", "127.0.0.1")
+        cluster.create_pool(self.server_count, group_count=128)
+        self.interfaces = {"ceph": [PEER_LOAD, "stream", "rados", cluster.config_file]}
 
 
 class SeaweedFs(System):

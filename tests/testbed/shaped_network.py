@@ -14,7 +14,6 @@ from topology import CLIENT_ADDRESS, Topology
 FABRIC = "fabric"
 CLIENTS = "clients"
 CORE_TABLE = 1000
-BLKIO_DIRECTORY = Path("/sys/fs/cgroup/blkio")
 
 # With one hardware address on all interfaces, no link needs ARP.
 LINK_OPTIONS = "address 02:00:00:00:00:01 arp off"
@@ -33,22 +32,20 @@ while pids=$(for name in $namespaces; do ip netns pids "$name"; done); [ -n "$pi
 done
 for name in $namespaces; do echo "netns delete $name"; done | ip -batch -
 findmnt --list --noheadings --output TARGET | grep "^$2/" | xargs --no-run-if-empty umount --lazy
-[ ! -d "$3" ] || rmdir "$3"
 rm -rf "$2"
 """
 
 
 class ShapedNetwork:
-    """Until remove_resources(), owns the namespaces and the processes in them, `directory` and the
-    mounts below it, and the blkio control group `name` if there is one."""
+    """Until remove_resources(), owns the namespaces and the processes in them, and `directory` and
+    the mounts below it."""
 
     def __init__(self, topology: Topology, parent_directory: Path) -> None:
         self.topology = topology
         self.name = f"rackfs-{uuid.uuid4().hex[:8]}"
         self.directory = parent_directory / self.name
         self.cleaner = subprocess.Popen(
-            ["sh", "-c", CLEANUP_SCRIPT, "cleanup", self.name, self.directory,
-             BLKIO_DIRECTORY / self.name],
+            ["sh", "-c", CLEANUP_SCRIPT, "cleanup", self.name, self.directory],
             stdin=subprocess.PIPE, start_new_session=True)
 
     def remove_resources(self) -> None:

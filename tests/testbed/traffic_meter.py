@@ -9,6 +9,7 @@ full-sized segment that its listening side sends.
 import bisect
 import json
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,8 +18,7 @@ from topology import FRAME_BYTES, SEGMENT_PAYLOAD_BYTES
 
 SAMPLES_PER_SECOND = 20
 IP_AND_TCP_HEADER_BYTES = 52
-# The ephemeral ports of a new network namespace start here.
-FIRST_EPHEMERAL_PORT = 32768
+CHUNKSERVER_PORTS = "7100-7199"
 
 
 def estimate_wire_bytes(ip_bytes: int, packet_count: int) -> float:
@@ -79,6 +79,36 @@ class TrafficRecord:
             for link, bandwidth in self.bandwidths.items())
 
 
+def format_ruleset(links: list[str], hooks: list[str],
+                   format_counting_rules: Callable[[str], list[str]],
+                   server_addresses: list[str]) -> list[str]:
+    """`format_counting_rules(KIND)` returns the rules that add a packet to a counter KIND_LINK."""
+    servers = ", ".join(server_addresses)
+    source_first = "ip saddr . tcp sport . ip daddr . tcp dport"
+    destination_first = "ip daddr . tcp dport . ip saddr . tcp sport"
+    return [
+        "table ip traffic {",
+        *(f"counter {kind}_{link} {{}}" for kind in ("total", "repair") for link in links),
+        "set repair_connections { type ipv4_addr . inet_service . ipv4_addr . inet_service;"
+        " size 1000000; flags dynamic; }",
+        "chain repair {", *format_counting_rules("repair"), "}",
+        "chain total {", *format_counting_rules("total"),
+        f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp sport {CHUNKSERVER_PORTS} "
+        f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @repair_connections {{ {source_first} }}",
+        f"{source_first} @repair_connections goto repair",
+        f"{destination_first} @repair_connections goto repair", "}",
+        *(f"chain {hook} {{ type filter hook {hook} priority 1; goto total; }}" for hook in hooks),
+        "}"]
+
+
+def start_sampler(command_prefix: list[str], sample_file: Path) -> subprocess.Popen[bytes]:
+    """The process writes the input of parse_sample() until its standard input is closed."""
+    with sample_file.open("w") as output:
+        return subprocess.Popen(
+            [*command_prefix, "/usr/bin/python3", Path(__file__).with_name("counter_sampler.py"),
+             str(1 / SAMPLES_PER_SECOND)], stdin=subprocess.PIPE, stdout=output)
+
+
 class TrafficMeter:
     """Samples the counters from its construction until stop_sampling(). One runs at a time."""
 
@@ -87,11 +117,7 @@ class TrafficMeter:
         self.sample_file = network.directory / "traffic_samples"
         self.bandwidths: dict[str, int] = {}
         network.run_script(FABRIC, "nft", self.build_ruleset())
-        with self.sample_file.open("w") as output:
-            self.sampler = subprocess.Popen(
-                [*network.get_command_prefix(FABRIC), "/usr/bin/python3",
-                 Path(__file__).with_name("counter_sampler.py"), str(1 / SAMPLES_PER_SECOND)],
-                stdin=subprocess.PIPE, stdout=output)
+        self.sampler = start_sampler(network.get_command_prefix(FABRIC), self.sample_file)
 
     def build_ruleset(self) -> list[str]:
         topology = self.network.topology
@@ -112,24 +138,9 @@ class TrafficMeter:
                     + ", ".join(f'"{port}" : "{kind}_{link}"' for port, link in links.items())
                     + " }" for key, links in links_by_port.items()]
 
-        servers = ", ".join(host.get_address() for host in topology.list_hosts()
-                            if host.chunkserver_count > 0)
-        source_first = "ip saddr . tcp sport . ip daddr . tcp dport"
-        destination_first = "ip daddr . tcp dport . ip saddr . tcp sport"
-        return [
-            "table ip traffic {",
-            *(f"counter {kind}_{link} {{}}" for kind in ("total", "repair")
-              for link in self.bandwidths),
-            "set repair_connections { type ipv4_addr . inet_service . ipv4_addr . inet_service;"
-            " size 1000000; flags dynamic; }",
-            "chain repair {", *format_counting_rules("repair"), "}",
-            "chain forward { type filter hook forward priority 1;",
-            *format_counting_rules("total"),
-            f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp sport < {FIRST_EPHEMERAL_PORT} "
-            f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @repair_connections {{ {source_first} }}",
-            f"{source_first} @repair_connections goto repair",
-            f"{destination_first} @repair_connections goto repair",
-            "}", "}"]
+        return format_ruleset(
+            list(self.bandwidths), ["forward"], format_counting_rules,
+            [host.get_address() for host in topology.list_hosts() if host.chunkserver_count > 0])
 
     def stop_sampling(self) -> TrafficRecord:
         self.sampler.communicate()

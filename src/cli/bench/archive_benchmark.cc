@@ -1,12 +1,11 @@
 #include "cli/bench/archive_benchmark.h"
 
 #include <algorithm>
-#include <optional>
-#include <random>
 #include <thread>
 
 #include <nlohmann/json.hpp>
 
+#include "cli/bench/arrival_schedule.h"
 #include "cli/bench/report.h"
 
 namespace rackfs {
@@ -14,24 +13,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr double kReadFraction = 0.7;
-
 // Further arrivals wait for a worker, and the wait counts as latency.
 constexpr size_t kWorkerCount = 256;
 
-// An arrival that has waited this long is dropped, so that an overloaded run ends.
-constexpr Duration kMaxBacklog = 5s;
-
 constexpr Duration kStopPollInterval = 50ms;
-
-struct Arrival {
-  // Since the start of the load.
-  Duration time{};
-  bool is_read = false;
-  size_t team_index = 0;
-  size_t file_index = 0;
-  uint64_t record_selector = 0;
-};
 
 struct Completion {
   Arrival arrival;
@@ -40,56 +25,26 @@ struct Completion {
   absl::Status status;
 };
 
-std::discrete_distribution<size_t> MakeZipfDistribution(size_t count) {
-  // The weight function receives the midpoints 1, 2, ..., count.
-  return {count, 0.5, static_cast<double>(count) + 0.5, [](double rank) { return 1 / rank; }};
-}
-
-// The seeded sequence of arrivals. Thread-safe.
-class ArrivalSchedule {
- public:
-  ArrivalSchedule(const ArchiveLayout& layout, const ArchiveLoad& load)
-      : random_(load.seed),
-        interval_seconds_(static_cast<double>(load.offered_bytes_per_second) /
-                          static_cast<double>(layout.record_bytes)),
-        team_index_(MakeZipfDistribution(layout.team_count)),
-        file_index_(MakeZipfDistribution(layout.files_per_team)) {}
-
-  Arrival TakeArrival() {
-    const MutexLock lock(mutex_);
-    time_ += FromSeconds(interval_seconds_(random_));
-    return {time_, std::bernoulli_distribution(kReadFraction)(random_), team_index_(random_),
-            file_index_(random_), random_()};
-  }
-
- private:
-  Mutex mutex_;
-  std::mt19937_64 random_ ABSL_GUARDED_BY(mutex_);
-  std::exponential_distribution<double> interval_seconds_ ABSL_GUARDED_BY(mutex_);
-  std::discrete_distribution<size_t> team_index_ ABSL_GUARDED_BY(mutex_);
-  std::discrete_distribution<size_t> file_index_ ABSL_GUARDED_BY(mutex_);
-  Duration time_ ABSL_GUARDED_BY(mutex_){};
-};
-
 // Executes arrivals until one is scheduled after `end_time`, which another thread may lower.
 std::vector<Completion> RunWorker(ArchiveDataset& dataset, ArrivalSchedule& schedule,
                                   TimePoint start_time, const std::atomic<Duration>& end_time) {
   std::vector<Completion> completions;
   while (true) {
     const Arrival arrival = schedule.TakeArrival();
-    const TimePoint scheduled_time = start_time + arrival.time;
-    while (arrival.time < end_time.load() && Clock::now() < scheduled_time) {
+    const Duration arrival_time = FromSeconds(arrival.seconds);
+    const TimePoint scheduled_time = start_time + arrival_time;
+    while (arrival_time < end_time.load() && Clock::now() < scheduled_time) {
       std::this_thread::sleep_until(
           std::min(scheduled_time, Clock::now() + 10 * kStopPollInterval));
     }
-    if (arrival.time >= end_time.load()) return completions;
+    if (arrival_time >= end_time.load()) return completions;
 
     Completion& completion = completions.emplace_back(arrival);
-    completion.is_dropped = Clock::now() - scheduled_time > kMaxBacklog;
+    completion.is_dropped = Clock::now() - scheduled_time > FromSeconds(kMaxBacklogSeconds);
     if (!completion.is_dropped) {
       completion.status =
           arrival.is_read
-              ? dataset.ReadRecord(arrival.team_index, arrival.file_index, arrival.record_selector)
+              ? dataset.ReadRecord(arrival.team_index, arrival.file_index, arrival.random_bits)
               : dataset.AppendRecord(arrival.team_index, arrival.file_index);
     }
     completion.latency = Clock::now() - scheduled_time;
@@ -112,7 +67,7 @@ Json BuildReport(const std::vector<Completion>& completions, uint64_t record_byt
   std::vector<uint64_t> bytes_by_second;
   for (const Completion& completion : completions) {
     if (completion.is_dropped || !completion.status.ok()) continue;
-    const Duration completion_time = completion.arrival.time + completion.latency;
+    const Duration completion_time = FromSeconds(completion.arrival.seconds) + completion.latency;
     elapsed_time = std::max(elapsed_time, completion_time);
     completed_bytes += record_bytes;
     bytes_by_second.resize(elapsed_time / 1s + 1);
@@ -138,7 +93,12 @@ Json BuildReport(const std::vector<Completion>& completions, uint64_t record_byt
 absl::Status RunArchiveLoad(ArchiveDataset& dataset, const ArchiveLayout& layout,
                             const ArchiveLoad& load, const std::stop_token& stop_token,
                             Json& report) {
-  ArrivalSchedule schedule(layout, load);
+  ArrivalSchedule schedule(
+      {.seed = load.seed,
+       .team_count = layout.team_count,
+       .files_per_team = layout.files_per_team,
+       .arrivals_per_second = static_cast<double>(load.offered_bytes_per_second) /
+                              static_cast<double>(layout.record_bytes)});
   std::atomic<Duration> end_time = load.duration;
   std::vector<std::vector<Completion>> worker_completions(kWorkerCount);
   const TimePoint start_time = Clock::now();
