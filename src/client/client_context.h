@@ -4,7 +4,7 @@
 #include "client/masters/client_session.h"
 #include "client/masters/master_client.h"
 #include "client/memory_budget.h"
-#include "client/replica_health.h"
+#include "client/read/read_health.h"
 #include "client/retry.h"
 #include "client/write/chunk_pool.h"
 #include "client/write/send_window.h"

@@ -4,15 +4,13 @@
 
 namespace rackfs {
 
-Task<absl::StatusOr<FetchedRange>> FetchChunkRange(RpcClient& rpc, ChunkFetch fetch) {
+Task<absl::StatusOr<VerifiedRange>> FetchChunkRange(RpcClient& rpc, ChunkFetch fetch) {
   const uint64_t offset = fetch.request.offset();
   const uint64_t length = fetch.request.length();
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await rpc.Call(kReadChunkMethod, std::move(fetch.address),
                                         std::move(fetch.request), std::move(fetch.options)));
-  co_return FetchedRange{
-      .range = VerifyReadReply(reply.header, reply.payload, fetch.chunk_id, offset, length),
-      .disk_queue_length = reply.header.disk_queue_length()};
+  co_return VerifyReadReply(reply.header, reply.payload, fetch.chunk_id, offset, length);
 }
 
 }  // namespace rackfs

@@ -15,12 +15,7 @@ struct ChunkFetch {
   CallOptions options;
 };
 
-struct FetchedRange {
-  VerifiedRange range;
-  uint32_t disk_queue_length = 0;
-};
-
 // Makes the call through `rpc`, and verifies the reply on the loop of `rpc`.
-Task<absl::StatusOr<FetchedRange>> FetchChunkRange(RpcClient& rpc, ChunkFetch fetch);
+Task<absl::StatusOr<VerifiedRange>> FetchChunkRange(RpcClient& rpc, ChunkFetch fetch);
 
 }  // namespace rackfs

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/read/extent_cache.h"
-#include "protocol/block_checksums.h"
+#include "client/read/replica_read.h"
 
 namespace rackfs {
 
@@ -77,9 +77,6 @@ class ExtentReader {
   // A fast reader spreads its requests over all replicas, and over the fetch workers.
   bool IsFast() const;
 
-  // A read that has not begun is retried after an overload refusal only within the retry budget.
-  bool MayRetry(const absl::Status& error);
-
   // Returns the replicas in the order in which to try them. Unless the reader is fast, the reads of
   // a chunk keep to one disk, or to one disk for each long run if that disk cannot keep up.
   std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
@@ -102,12 +99,5 @@ class ExtentReader {
   TimePoint progress_deadline_ = TimePoint::min();
   bool is_cancelled_ = false;
 };
-
-// Asks one replica of `extent` for the checksum of a range of its chunk.
-Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
-                                                                  ExtentPointer extent,
-                                                                  size_t replica_index,
-                                                                  FileRange chunk_range,
-                                                                  bool verify_data);
 
 }  // namespace rackfs

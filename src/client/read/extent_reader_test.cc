@@ -157,6 +157,27 @@ TEST_F(ExtentReaderTest, SlowClientLinkCausesFewHedges) {
   EXPECT_LT(GetClientInterface().ingress.transferred_bytes, 4 * data_.size());
 }
 
+TEST_F(ExtentReaderTest, FirstReadOnAVerySlowClientLinkRepeatsAtMostOnePiece) {
+  NetworkLink& link = GetClientInterface().ingress;
+  link = {.bytes_per_second = 375'000};
+  ExpectContent("/file", data_.GetView());
+  EXPECT_LT(link.transferred_bytes, data_.size() + 3 * kMiB / 2);
+}
+
+TEST_F(ExtentReaderTest, StreamLeavesAReplicaWithASlowLink) {
+  for (const ReplicaInfo& replica : replicas_) {
+    uint64_t& rate = world_.GetHost(replica.server_name).GetInterface().egress.bytes_per_second;
+    const uint64_t normal_rate = std::exchange(rate, 375'000);
+    for (int count = 0; count < 5; ++count) {
+      const TimePoint start_time = world_.GetTime();
+      ExpectContent("/file", data_.GetView());
+      EXPECT_LT(GetSecondsSince(start_time), 1.5);
+      world_.RunFor(15s);
+    }
+    rate = normal_rate;
+  }
+}
+
 TEST_F(ExtentReaderTest, ReadDoesNotTimeOutWhileASlowLinkDeliversData) {
   const ClientNode client = cluster_.StartClient("other", 10s);
   world_.GetHost("other").GetInterface().ingress.bytes_per_second = 100'000;

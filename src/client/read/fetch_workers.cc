@@ -6,12 +6,12 @@
 namespace rackfs {
 namespace {
 
-using FetchPromise = Promise<absl::StatusOr<FetchedRange>>;
+using FetchPromise = Promise<absl::StatusOr<VerifiedRange>>;
 
 // `promise` belongs to `caller_runtime`.
 Task<> FetchAndPostResult(RpcClient& rpc, ChunkFetch fetch, Runtime& caller_runtime,
                           FetchPromise promise) {
-  absl::StatusOr<FetchedRange> result = co_await FetchChunkRange(rpc, std::move(fetch));
+  absl::StatusOr<VerifiedRange> result = co_await FetchChunkRange(rpc, std::move(fetch));
   caller_runtime.Post([promise = std::move(promise), result = std::move(result)]() mutable {
     promise.SetValue(std::move(result));
   });
@@ -32,8 +32,8 @@ FetchWorkers::FetchWorkers(Runtime& runtime, const ClientConfig& config)
 
 FetchWorkers::~FetchWorkers() = default;
 
-Task<absl::StatusOr<FetchedRange>> FetchWorkers::FetchRange(size_t replica_index,
-                                                            ChunkFetch fetch) {
+Task<absl::StatusOr<VerifiedRange>> FetchWorkers::FetchRange(size_t replica_index,
+                                                             ChunkFetch fetch) {
   std::unique_ptr<Worker>& slot = workers_[replica_index % workers_.size()];
   if (!slot) slot = std::make_unique<Worker>(rpc_options_);
   const FetchPromise promise(runtime_);

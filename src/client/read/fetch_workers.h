@@ -19,7 +19,7 @@ class FetchWorkers {
 
   // Runs FetchChunkRange() on the worker of `replica_index`, which starts at its first use. The
   // requests for one replica therefore stay in order.
-  Task<absl::StatusOr<FetchedRange>> FetchRange(size_t replica_index, ChunkFetch fetch);
+  Task<absl::StatusOr<VerifiedRange>> FetchRange(size_t replica_index, ChunkFetch fetch);
 
   // Joins the threads. Requires that `runtime` has shut down.
   void Stop();

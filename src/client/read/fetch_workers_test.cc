@@ -14,8 +14,8 @@ class FetchWorkersTest : public ::testing::Test {
  protected:
   ~FetchWorkersTest() override { runtime_.Shutdown(); }
 
-  std::vector<Task<absl::StatusOr<FetchedRange>>> CreateFetches(size_t count) {
-    std::vector<Task<absl::StatusOr<FetchedRange>>> fetches;
+  std::vector<Task<absl::StatusOr<VerifiedRange>>> CreateFetches(size_t count) {
+    std::vector<Task<absl::StatusOr<VerifiedRange>>> fetches;
     while (fetches.size() < count) {
       fetches.push_back(workers_.FetchRange(
           fetches.size(),

@@ -1,6 +1,6 @@
-#include "client/server_probe.h"
+#include "client/load_probe.h"
 
-#include <optional>
+#include <algorithm>
 
 #include "client/masters/attempt_set.h"
 #include "protocol/chunkserver_methods.h"
@@ -14,26 +14,26 @@ constexpr Duration kCallTimeout = 5s;
 constexpr Duration kChoiceTimeout = 100ms;
 constexpr Duration kMinLead = 1ms;
 
-// Returns the time until a read of `replica` would start to deliver, without its own disk time.
-Task<std::optional<Duration>> MeasureDelay(ClientContext& context, proto::ReplicaLocation replica) {
+}  // namespace
+
+Task<absl::StatusOr<Duration>> MeasureQueueDelay(ClientContext& context,
+                                                 proto::ReplicaLocation replica) {
   const TimePoint start_time = context.runtime.GetTime();
   proto::ProbeLinkRequest request;
   request.set_disk_id(replica.disk_id());
   const auto reply =
       co_await context.rpc.Call(kProbeLinkMethod, replica.address(), std::move(request),
                                 {.deadline = start_time + kCallTimeout, .lane = kLargeReadLane});
-  if (!reply.ok()) co_return std::nullopt;
+  if (!reply.ok()) co_return reply.status();
   co_return context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
 }
-
-}  // namespace
 
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,
                                        std::vector<size_t> indexes) {
   const TimePoint start_time = context.runtime.GetTime();
-  AttemptSet<std::optional<Duration>> probes(context.runtime);
+  AttemptSet<absl::StatusOr<Duration>> probes(context.runtime);
   for (const size_t index : indexes) {
-    probes.StartAttempt(index, MeasureDelay(context, extent->replicas(index)));
+    probes.StartAttempt(index, MeasureQueueDelay(context, extent->replicas(index)));
   }
   size_t best_index = indexes.front();
   Duration best_delay = Duration::max();
@@ -42,8 +42,8 @@ Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer ext
     const auto completion =
         co_await probes.WaitForCompletion(start_time + std::min(best_delay, kChoiceTimeout));
     if (!completion) break;
-    const std::optional<Duration>& measured_delay = completion->result;
-    if (!measured_delay) continue;
+    const absl::StatusOr<Duration>& measured_delay = completion->result;
+    if (!measured_delay.ok()) continue;
     const size_t index = completion->target_index;
     const Duration delay = *measured_delay + (index == indexes.front() ? 0s : kMinLead) +
                            context.read_health.GetUplinkPenalty(extent->replicas(index));

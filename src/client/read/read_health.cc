@@ -1,4 +1,4 @@
-#include "client/replica_health.h"
+#include "client/read/read_health.h"
 
 #include <algorithm>
 #include <numeric>
@@ -20,6 +20,8 @@ constexpr double kMaxProbedRelativeLatency = 3;
 // A read on a congested uplink delays the others by about as much as it is delayed.
 constexpr int kUplinkPenaltyFactor = 2;
 constexpr double kSuspectCost = 1e12;
+// Useless hedges run for about this fraction of the time.
+constexpr int kLinkHedgeTimeDivisor = 20;
 
 }  // namespace
 
@@ -77,7 +79,7 @@ double ReadHealth::EstimateCost(const proto::ReplicaLocation& replica, DiskId pr
   const Disk& disk = disks_[replica.disk_id()];
   const bool has_sample = disk.sample_time > runtime_.GetTime() - kReadSampleLifetime;
   const double latency = EstimateRelativeLatency(disk);
-  const uint32_t load = std::max(disk.pending_count, has_sample ? disk.queue_length : 0);
+  const uint32_t load = std::max(disk.pending_count, has_sample ? disk.refusal_count : 0);
   // The noise spreads clients over replicas that look alike.
   const double noise = 1 + static_cast<double>(runtime_.GetRandomBelow(256)) / 1024;
   return (is_suspect ? kSuspectCost : 0) +
@@ -90,7 +92,7 @@ void ReadHealth::RecordStart(DiskId disk_id) {
 }
 
 void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length,
-                               Duration latency, uint32_t queue_length) {
+                               Duration latency) {
   LatencyEstimator& estimator = GetEstimator(length);
   // The limit keeps one slow disk from raising the hedge delay to its own latency.
   const Duration limited_latency = std::min(latency, 2 * GetHedgeDelay(length));
@@ -102,7 +104,7 @@ void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t l
   Disk& disk = disks_[replica.disk_id()];
   --disk.pending_count;
   disk.progress_time = disk.sample_time = runtime_.GetTime();
-  disk.queue_length = queue_length;
+  disk.refusal_count = 0;
   const double relative_latency = ToSeconds(latency) / ToSeconds(estimator.GetMean() + 1us);
   disk.relative_latency += (std::max(relative_latency, 0.5) - disk.relative_latency) / 4;
 }
@@ -112,7 +114,7 @@ void ReadHealth::RecordFailure(DiskId disk_id, const absl::Status& error) {
   --disk.pending_count;
   if (IsOverloaded(error)) {
     disk.sample_time = runtime_.GetTime();
-    ++disk.queue_length;
+    ++disk.refusal_count;
   } else if (IsRetryable(error) || absl::IsInternal(error)) {
     disk.avoided_until = runtime_.GetTime() + kReadAvoidanceTime;
   }
@@ -121,6 +123,16 @@ void ReadHealth::RecordFailure(DiskId disk_id, const absl::Status& error) {
 Duration ReadHealth::GetHedgeDelay(uint64_t length) {
   const LatencyEstimator& estimator = GetEstimator(length);
   return std::max({kMinHedgeDelay, estimator.GetUpperBound(), 2 * estimator.GetMean()});
+}
+
+bool ReadHealth::TryStartLinkHedge() {
+  if (runtime_.GetTime() < next_link_hedge_time_) return false;
+  next_link_hedge_time_ = kNoDeadline;
+  return true;
+}
+
+void ReadHealth::FinishLinkHedge(Duration latency, Duration expected_latency) {
+  next_link_hedge_time_ = runtime_.GetTime() + kLinkHedgeTimeDivisor * (latency - expected_latency);
 }
 
 LatencyEstimator& ReadHealth::GetEstimator(uint64_t length) {

@@ -38,8 +38,7 @@ class ReadHealth {
 
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
-  void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency,
-                     uint32_t queue_length);
+  void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
   uint32_t GetPendingCount(DiskId disk_id) { return disks_[disk_id].pending_count; }
@@ -47,13 +46,20 @@ class ReadHealth {
   // The time after which a read of `length` bytes is unusually slow.
   Duration GetHedgeDelay(uint64_t length);
 
+  // A read whose connection is busy receiving may be limited by the link of this client, where a
+  // hedge only adds load. Such hedges therefore run one at a time, and one that takes longer than
+  // `expected_latency` suspends them for a multiple of the excess.
+  bool TryStartLinkHedge();
+  void FinishLinkHedge(Duration latency, Duration expected_latency);
+
  private:
   struct Disk {
     uint32_t pending_count = 0;
     // The last reply, or the start of the oldest pending read if that is later.
     TimePoint progress_time = TimePoint::min();
     TimePoint sample_time = TimePoint::min();
-    uint32_t queue_length = 0;
+    // The overload refusals since the last success.
+    uint32_t refusal_count = 0;
     // The latency relative to the mean of all disks.
     double relative_latency = 1;
     TimePoint avoided_until = TimePoint::min();
@@ -69,6 +75,7 @@ class ReadHealth {
   absl::btree_map<DiskId, Disk> disks_;
   LatencyEstimator small_read_latency_{100ms};
   LatencyEstimator large_read_latency_{200ms};
+  TimePoint next_link_hedge_time_ = TimePoint::min();
   // Of large reads.
   LatencyEstimator local_latency_{0ms};
   LatencyEstimator remote_latency_{0ms};

@@ -1,0 +1,130 @@
+#include "client/read/hedged_read.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "client/masters/attempt_set.h"
+#include "client/read/replica_errors.h"
+
+namespace rackfs {
+namespace {
+
+// Without a hedge token, or for a third attempt, a read waits at least this long.
+constexpr Duration kMinFailoverDelay = 500ms;
+constexpr int kFailoverDelayFactor = 4;
+// However slow reads are, the next replica is tried within this fraction of the client's timeout.
+constexpr int kFailoverTimeoutDivisor = 4;
+// A hedge has found a faster path if it needs this fraction of the time that its read had waited.
+constexpr int kUsefulHedgeDivisor = 4;
+constexpr Duration kLinkHedgeRetryDelay = 50ms;
+
+using AttemptResult = absl::StatusOr<VerifiedRange>;
+
+// Follows ReadHealth::TryStartLinkHedge().
+Task<AttemptResult> RunLinkHedge(ClientContext& context, Task<AttemptResult> attempt,
+                                 Duration expected_latency) {
+  const TimePoint start_time = context.runtime.GetTime();
+  AttemptResult result = co_await attempt;
+  context.read_health.FinishLinkHedge(result.ok() ? context.runtime.GetTime() - start_time : 0s,
+                                      expected_latency);
+  co_return result;
+}
+
+class HedgedRead {
+ public:
+  HedgedRead(ClientContext& context, ReplicaRead read, std::vector<size_t> order)
+      : context_(context),
+        read_(std::move(read)),
+        order_(std::move(order)),
+        attempts_(context.runtime),
+        start_time_(context.runtime.GetTime()) {}
+
+  Task<absl::StatusOr<HedgedReadResult>> RunAttempts(const bool& is_cancelled) {
+    ReplicaErrors errors;
+    if (!order_.empty()) StartNextAttempt();
+    while (attempts_.GetPendingCount() > 0) {
+      auto completion = co_await attempts_.WaitForCompletion(GetHedgeTime());
+      if (!completion) {
+        if (is_cancelled) co_return absl::CancelledError("the read was cancelled");
+        // The estimate can have grown during the wait.
+        if (context_.runtime.GetTime() >= GetHedgeTime()) TryStartHedge();
+        continue;
+      }
+      auto& [index, result] = *completion;
+      if (result.ok()) co_return HedgedReadResult{*std::move(result), index};
+      const absl::Status& error = result.status();
+      errors.AddError(read_.extent->replicas(index), error);
+      if (absl::IsUnavailable(error) && !IsOverloaded(error)) unreachable_indexes_.push_back(index);
+      if (MayRetryRead(context_, error, read_.is_continuation) && started_count_ < order_.size())
+        StartNextAttempt();
+    }
+    co_return errors.MergeErrors();
+  }
+
+ private:
+  TimePoint GetHedgeTime() const {
+    if ((started_count_ == order_.size() && unreachable_indexes_.empty()) ||
+        context_.runtime.GetTime() >= read_.deadline) {
+      return kNoDeadline;
+    }
+    Duration delay = context_.read_health.GetHedgeDelay(read_.chunk_range.length);
+    if (!is_first_delay_) delay = std::max(kMinFailoverDelay, kFailoverDelayFactor * delay);
+    return delay_start_time_ + std::min(delay, context_.config.timeout / kFailoverTimeoutDivisor);
+  }
+
+  bool IsWaitingForLink() const {
+    return std::ranges::any_of(order_, [this](size_t index) {
+      return attempts_.IsPending(index) &&
+             context_.rpc.IsReceivingPayloads(read_.extent->replicas(index).address(),
+                                              read_.GetLane());
+    });
+  }
+
+  void TryStartHedge() {
+    const bool needs_token = std::exchange(is_first_delay_, false);
+    const bool is_link_hedge = IsWaitingForLink();
+    if (needs_token && (is_link_hedge || !context_.hedge_budget.TryConsumeToken())) return;
+    if (is_link_hedge && !context_.read_health.TryStartLinkHedge()) {
+      delay_start_time_ += context_.runtime.AddJitter(kLinkHedgeRetryDelay);
+      return;
+    }
+    if (started_count_ == order_.size()) {
+      std::ranges::copy(std::exchange(unreachable_indexes_, {}), std::back_inserter(order_));
+    }
+    StartNextAttempt(is_link_hedge);
+  }
+
+  void StartNextAttempt(bool is_link_hedge = false) {
+    const size_t index = order_[started_count_++];
+    delay_start_time_ = context_.runtime.GetTime();
+    context_.read_health.RecordStart(read_.extent->replicas(index).disk_id());
+    Task<AttemptResult> attempt = ReadReplica(context_, read_, index);
+    attempts_.StartAttempt(
+        index, is_link_hedge ? RunLinkHedge(context_, std::move(attempt),
+                                            (delay_start_time_ - start_time_) / kUsefulHedgeDivisor)
+                             : std::move(attempt));
+  }
+
+  ClientContext& context_;
+  const ReplicaRead read_;
+  std::vector<size_t> order_;
+  size_t started_count_ = 0;
+  // These are tried again if another attempt stays pending.
+  std::vector<size_t> unreachable_indexes_;
+  AttemptSet<AttemptResult> attempts_;
+  const TimePoint start_time_;
+  TimePoint delay_start_time_;
+  bool is_first_delay_ = true;
+};
+
+}  // namespace
+
+Task<absl::StatusOr<HedgedReadResult>> ReadWithHedges(ClientContext& context, ReplicaRead read,
+                                                      std::vector<size_t> order,
+                                                      const bool& is_cancelled) {
+  HedgedRead hedged_read(context, std::move(read), std::move(order));
+  co_return co_await hedged_read.RunAttempts(is_cancelled);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,101 @@
+#include "client/read/replica_read.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "client/read/fetch_workers.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+// An expired call also replaces a connection whose server has gone without closing it.
+constexpr Duration kMinCallTimeout = 5s;
+// Bounds a read on a link that keeps delivering data. It allows for about 100 kbit/s.
+constexpr Duration kMaxTransferTime = 10min;
+
+Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit permit,
+                    ExtentPointer extent, size_t replica_index, FileRange chunk_range) {
+  // Scrubbing finds the damage if the report is lost.
+  (co_await CheckReplicaRange(context, extent, replica_index, chunk_range, /*verify_data=*/true))
+      .IgnoreError();
+}
+
+}  // namespace
+
+bool MayRetryRead(ClientContext& context, const absl::Status& error, bool is_continuation) {
+  return !IsOverloaded(error) || is_continuation || context.retry_budget.TryConsumeToken();
+}
+
+Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,
+                                                size_t replica_index) {
+  const ExtentPointer& extent = read.extent;
+  const auto [chunk_offset, length] = read.chunk_range;
+  const proto::ReplicaLocation& replica = extent->replicas(replica_index);
+  const ChunkId chunk_id = extent->extent().chunk_id();
+  proto::ReadChunkRequest request;
+  request.set_read_token(extent->read_token());
+  request.set_disk_id(replica.disk_id());
+  request.set_offset(chunk_offset);
+  request.set_length(length);
+  ReadHealth& health = context.read_health;
+  const TimePoint start_time = context.runtime.GetTime();
+  const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
+  ChunkFetch fetch{.address = replica.address(),
+                   .chunk_id = chunk_id,
+                   .request = std::move(request),
+                   .options = {.deadline = std::min(read.deadline, start_time + timeout),
+                               .lane = read.GetLane(),
+                               .silence_timeout = kDefaultSilenceTimeout,
+                               .max_extension = kMaxTransferTime}};
+  auto call = read.uses_fetch_workers && context.fetch_workers != nullptr
+                  ? context.fetch_workers->FetchRange(replica_index, std::move(fetch))
+                  : FetchChunkRange(context.rpc, std::move(fetch));
+  const absl::StatusOr<VerifiedRange> reply = co_await call;
+  if (!reply.ok()) {
+    health.RecordFailure(replica.disk_id(), reply.status());
+    co_return reply.status();
+  }
+  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time);
+  context.retry_budget.RecordSuccess();
+  context.hedge_budget.RecordSuccess();
+
+  const VerifiedRange& range = *reply;
+  if (range.is_corrupt) {
+    const uint64_t intact_bytes = range.data.size();
+    spdlog::debug("checksum mismatch: chunk_id={:016x} offset={} address={}", chunk_id,
+                  chunk_offset + intact_bytes, replica.address());
+    if (Semaphore::Permit permit = context.damage_reports.TryAcquire()) {
+      context.runtime.Spawn(ReportDamage(context, std::move(permit), extent, replica_index,
+                                         {chunk_offset + intact_bytes, length - intact_bytes}));
+    }
+  }
+  if (!range.data.empty()) co_return range;
+  co_return absl::DataLossError(absl::StrFormat("checksum mismatch at %s", replica.address()));
+}
+
+Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
+                                                                  ExtentPointer extent,
+                                                                  size_t replica_index,
+                                                                  FileRange chunk_range,
+                                                                  bool verify_data) {
+  const proto::ReplicaLocation& replica = extent->replicas(replica_index);
+  proto::CheckRangeRequest request;
+  request.set_read_token(extent->read_token());
+  request.set_disk_id(replica.disk_id());
+  request.set_offset(chunk_range.offset);
+  request.set_length(chunk_range.length);
+  request.set_verify_data(verify_data);
+  const Duration timeout =
+      verify_data ? std::max(kMinCallTimeout, context.config.timeout) : kMinCallTimeout;
+  CO_ASSIGN_OR_RETURN(
+      Message<proto::CheckRangeResponse> reply,
+      co_await context.rpc.Call(kCheckRangeMethod, replica.address(), std::move(request),
+                                {.deadline = context.runtime.GetTime() + timeout,
+                                 .lane = kControlLane,
+                                 .silence_timeout = kMinCallTimeout}));
+  co_return std::move(reply.header);
+}
+
+}  // namespace rackfs

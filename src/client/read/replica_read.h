@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client/read/extent_cache.h"
+#include "protocol/block_checksums.h"
+
+namespace rackfs {
+
+// A read of at most kMaxFrameBytes, which any replica of `extent` can serve.
+struct ReplicaRead {
+  uint32_t GetLane() const {
+    return chunk_range.length <= kBlockBytes ? kSmallReadLane : kLargeReadLane;
+  }
+
+  ExtentPointer extent;
+  FileRange chunk_range;
+  TimePoint deadline;
+  bool uses_fetch_workers = false;
+  // An earlier read of the same operation has succeeded.
+  bool is_continuation = false;
+};
+
+// An operation that has not begun is retried after an overload refusal only within the retry
+// budget.
+bool MayRetryRead(ClientContext& context, const absl::Status& error, bool is_continuation);
+
+// Returns a nonempty verified prefix of the range. Follows ReadHealth::RecordStart().
+Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,
+                                                size_t replica_index);
+
+// Asks one replica of `extent` for the checksum of a range of its chunk.
+Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
+                                                                  ExtentPointer extent,
+                                                                  size_t replica_index,
+                                                                  FileRange chunk_range,
+                                                                  bool verify_data);
+
+}  // namespace rackfs
