@@ -27,6 +27,9 @@ void ControlSettings::Register(SettingsRegistry& registry) {
       "Time between the commit of a replica's deletion and its removal from disk.");
   registry.AddDuration("scrub.period", &scrub_period,
                        "Time within which every replica is read and verified.");
+  registry.AddRate("scrub.min_rate", &scrub_min_rate,
+                   "Least mean rate at which a disk is scrubbed. A disk that holds too little data "
+                   "for this rate is verified more often than scrub.period requires.");
   registry.AddFlag("chunkserver.enable_pacing", &enable_pacing,
                    "Enforces the rates of repair and scrub requests and the 25% cap. Disable it "
                    "only as the control of a test.");

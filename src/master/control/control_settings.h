@@ -20,6 +20,10 @@ struct ControlSettings {
   uint64_t scatter_width = 0;
   Duration deletion_delay = 15min;
   Duration scrub_period = 7 * 24h;
+  // Finds damage on a partly filled disk sooner, and gives it the scrub load that it will have when
+  // it is full. Zero by default, because the deadline does not need those reads; set it to size or
+  // burn in a new cluster. See journal/scrub-pacing.md.
+  uint64_t scrub_min_rate = 0;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
   HandoverOptions handover;

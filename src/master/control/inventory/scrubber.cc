@@ -16,8 +16,16 @@ constexpr size_t kMaxUrgentCount = 256;
 // The rest of the period absorbs failovers, restarts and the growth of the inventory.
 constexpr double kPassFraction = 0.8;
 
+// The fraction of that slack by which a pass may fall behind. A repair that outlasts the pass
+// delays the next one too, so a replica can wait for twice this fraction.
+constexpr double kMaxLagFraction = 1.0 / 3;
+
 // The least rate of a batch, as a fraction of the disk bandwidth.
 constexpr double kMinReadFraction = 0.1;
+
+// A poll starts all replicas that have become due since the last one. Frequent polls therefore
+// spread the reads evenly, and this bounds their cost to the leader.
+constexpr Duration kPollIntervalPerDisk = 5ms;
 
 // A failover repeats at most one such part of the period.
 constexpr int kLogCommandsPerPeriod = 64;
@@ -165,7 +173,8 @@ void Scrubber::LoadProgress(DiskIndex disk) {
 }
 
 size_t Scrubber::GetDueCount(DiskIndex disk) const {
-  const double due_fraction = std::max(0.0, GetElapsedFraction(disk) - GetAllowedLag(disk));
+  const double due_fraction =
+      std::max(0.0, GetElapsedSeconds(disk) - GetAllowedLagSeconds(disk)) / GetPassSeconds(disk);
   if (due_fraction >= 1) return kMaxBatchSize;
   const DiskProgress& progress = disks_[disk];
   const auto scheduled_count = static_cast<size_t>(
@@ -201,23 +210,29 @@ bool Scrubber::IsVerifiable(DiskIndex disk, ChunkId chunk_id) const {
          context_.GetChunks().FindChunk(chunk_id)->length > 0;
 }
 
-double Scrubber::GetAllowedLag(DiskIndex disk) const {
+double Scrubber::GetAllowedLagSeconds(DiskIndex disk) const {
   if (disk >= context_.GetCatalog().GetDiskCount()) return 0;
   const ResourceList resources = budget_.ListResources({disk}, std::nullopt);
   if (budget_.GetAvailableRate(resources, 1) == resources.front().capacity) return 0;
   // The start of the pass and the batch can each be one poll interval late.
-  const double period_seconds = ToSeconds(context_.settings.scrub_period);
-  const double slack_fraction =
-      1 - kPassFraction - 2 * ToSeconds(GetPollInterval()) / period_seconds;
-  return std::max(0.0, slack_fraction / 2 / kPassFraction);
+  const double slack_seconds = (1 - kPassFraction) * ToSeconds(context_.settings.scrub_period) -
+                               2 * ToSeconds(GetPollInterval());
+  return std::max(0.0, slack_seconds * kMaxLagFraction);
 }
 
-double Scrubber::GetElapsedFraction(DiskIndex disk) const {
+double Scrubber::GetElapsedSeconds(DiskIndex disk) const {
   // The absolute value keeps a pass going after the clocks were set back.
   const int64_t elapsed_ms = std::abs(context_.liveness.GetClusterTimeMs() -
                                       context_.GetServers().GetDisk(disk).scrub.pass_start_unix_ms);
-  return static_cast<double>(elapsed_ms) / 1000 * GetPolicyFraction() /
-         (kPassFraction * ToSeconds(context_.settings.scrub_period));
+  return static_cast<double>(elapsed_ms) / 1000 * GetPolicyFraction();
+}
+
+double Scrubber::GetPassSeconds(DiskIndex disk) const {
+  const double max_seconds = kPassFraction * ToSeconds(context_.settings.scrub_period);
+  if (context_.settings.scrub_min_rate == 0) return max_seconds;
+  const double seconds = static_cast<double>(context_.GetChunks().GetInventory(disk).sealed_bytes) /
+                         static_cast<double>(context_.settings.scrub_min_rate);
+  return std::min(max_seconds, std::max(seconds, ToSeconds(GetPollInterval())));
 }
 
 double Scrubber::GetPolicyFraction() const {
@@ -228,7 +243,7 @@ double Scrubber::GetPolicyFraction() const {
 uint64_t Scrubber::GetReadRate(DiskIndex disk) const {
   const double mean_rate =
       static_cast<double>(context_.GetChunks().GetInventory(disk).sealed_bytes) /
-      (kPassFraction * ToSeconds(context_.settings.scrub_period));
+      GetPassSeconds(disk);
   // Batches read faster than the mean, so that a pass can catch up and the disks can take turns
   // with the bounded number of requests.
   const double speedup =
@@ -240,7 +255,9 @@ uint64_t Scrubber::GetReadRate(DiskIndex disk) const {
 }
 
 Duration Scrubber::GetPollInterval() const {
-  return std::clamp<Duration>(context_.settings.scrub_period / 16, 10ms, 1min);
+  const Duration max_interval = std::clamp<Duration>(
+      static_cast<int64_t>(context_.GetServers().GetDiskCount()) * kPollIntervalPerDisk, 10s, 1min);
+  return std::clamp<Duration>(context_.settings.scrub_period / 16, 10ms, max_interval);
 }
 
 }  // namespace rackfs

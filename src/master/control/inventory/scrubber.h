@@ -12,9 +12,9 @@
 
 namespace rackfs {
 
-// Walks the inventory of every disk with VerifyReplicas. A pass is spread evenly over 80% of the
-// scrub period from its logged start, so a pass that has fallen behind catches up. While a disk
-// copies replicas, its pass may fall behind by half of its slack.
+// Walks the inventory of every disk with VerifyReplicas. A pass is spread evenly over at most 80%
+// of the scrub period from its logged start, so a pass that has fallen behind catches up. While a
+// disk copies replicas, its pass may fall behind by a third of its slack.
 class Scrubber {
  public:
   Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget);
@@ -62,9 +62,10 @@ class Scrubber {
   Batch SelectBatch(DiskIndex disk, size_t due_count) const;
   void AddUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   bool IsVerifiable(DiskIndex disk, ChunkId chunk_id) const;
-  // The fraction of a pass by which it may fall behind. Zero unless `disk` has a background task.
-  double GetAllowedLag(DiskIndex disk) const;
-  double GetElapsedFraction(DiskIndex disk) const;
+  // The time by which a pass may fall behind. Zero unless `disk` has a background task.
+  double GetAllowedLagSeconds(DiskIndex disk) const;
+  double GetElapsedSeconds(DiskIndex disk) const;
+  double GetPassSeconds(DiskIndex disk) const;
   double GetPolicyFraction() const;
   uint64_t GetReadRate(DiskIndex disk) const;
   Duration GetPollInterval() const;
