@@ -74,12 +74,14 @@ class ClientLoad:
                 user_bytes["read_bytes"] += operation.byte_count
             elif operation.kind != "progress":
                 user_bytes["written_bytes"] += 3 * operation.byte_count
+        read_rate, write_rate = ((totals[key] - byte_count) / seconds / 1e6
+                                 for key, byte_count in user_bytes.items())
         seek_count = totals["read_seek_count"] + totals["write_seek_count"]
         return {"disk_busy_min_mean_max": [round(fraction, 2) for fraction in (
                     min(busy_fractions), sum(busy_fractions) / len(disks), max(busy_fractions))],
                 # Scrub, repair and journals. A negative read rate indicates cache hits.
-                "background_read_write_mb_per_second": [
-                    round((totals[key] - byte_count) / seconds / 1e6)
-                    for key, byte_count in user_bytes.items()],
+                "background_read_write_mb_per_second": [round(read_rate), round(write_rate)],
+                # Repair reads what it writes. The rest includes hedged reads.
+                "scrub_mb_per_second_per_disk": round((read_rate - write_rate) / len(disks), 1),
                 "mib_per_seek": round((totals["read_bytes"] + totals["written_bytes"])
                                       / MIB / max(seek_count, 1), 2)}

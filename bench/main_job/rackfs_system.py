@@ -33,7 +33,7 @@ class RackfsSystem(StorageSystem):
         self.cluster.create_nodes({
             "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
             "disk.bandwidth": f"{self.hardware.disk_bandwidth:.0f}B/s",
-            "scrub.period": f"{scrub_period_seconds:.0f}s", **settings})
+            **self.choose_scrub_settings(scrub_period_seconds), **settings})
         mount_points = [path for node in self.cluster.get_nodes(role="chunkserver")
                         for path in self.cluster.list_disk_directories(node)]
         for disk, path in zip(self.disks.members, mount_points, strict=True):
@@ -43,6 +43,14 @@ class RackfsSystem(StorageSystem):
         self.team_configs = [
             self.cluster.run_command("team", "add", f"team{index}", "--client-config=-").decode()
             for index in range(TEAM_COUNT)]
+
+    def choose_scrub_settings(self, scrub_period_seconds: float) -> dict[str, str]:
+        """Gives each disk the scrub rate of a full one, under the default deadline of seven days.
+
+        Release 0.1.0 can only shorten the period. See journal/scrub-pacing.md."""
+        if b"scrub.min_rate" in self.cluster.run_command("settings"):
+            return {"scrub.min_rate": f"{self.hardware.get_scrub_rate():.0f}B/s"}
+        return {"scrub.period": f"{scrub_period_seconds:.0f}s"}
 
     def list_client_configs(self, host: Host) -> list[Path]:
         paths = []
