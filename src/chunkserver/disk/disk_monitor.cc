@@ -134,7 +134,6 @@ proto::DiskHealth DiskMonitor::GetHealth() {
   // New chunks stop before writes do, so that open chunks can usually be completed.
   health.set_accepts_writes(!health.is_unhealthy() &&
                             space_.available_bytes > 2 * GetReserveBytes());
-  health.set_queue_length(device_.GetQueueLength());
   mean_wait_ += (device_.GetExpectedWait() - mean_wait_) / kWaitSampleCount;
   health.set_mean_wait_us(mean_wait_ / 1us);
   return health;

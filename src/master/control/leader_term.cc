@@ -18,9 +18,6 @@ uint64_t RoundUpToSeconds(Duration duration) {
   return std::chrono::ceil<std::chrono::seconds>(duration).count();
 }
 
-// A disk that one client avoids is less likely to receive the chunks of the others for this long.
-constexpr Duration kSlowDiskDuration = 20s;
-
 }  // namespace
 
 LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& leadership)
@@ -68,13 +65,9 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
        avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
     if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
   }
-  const TimePoint now = context_.GetTime();
-  slow_until_.resize(context_.GetServers().GetDiskCount(), TimePoint::min());
-  for (const DiskIndex disk : avoided_disks) slow_until_[disk] = now + kSlowDiskDuration;
   avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
   ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
-                   placement_.ChoosePlacement(
-                       avoided_disks, [&](DiskIndex disk) { return now < slow_until_[disk]; }));
+                   placement_.ChoosePlacement(avoided_disks));
   std::array<DiskId, kReplicaCount> disk_ids = {};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     context_.GetCatalog().AddLoad(disks[index]);

@@ -62,8 +62,6 @@ class LeaderTerm final : public ClusterObserver {
   RedundancyTracker tracker_;
   RepairDispatcher dispatcher_;
   Rebalancer rebalancer_;
-  // For each disk, the time until which it counts as slow because a client has avoided it.
-  std::vector<TimePoint> slow_until_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.
   DiskList unreachable_disks_;
   bool is_ready_ = false;

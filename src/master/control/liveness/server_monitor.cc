@@ -220,7 +220,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.is_full = !health->accepts_writes() && !health->is_unhealthy();
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
-    view.load = health->queue_length() + open_chunk_count;
+    view.open_chunk_count = open_chunk_count;
     view.mean_wait = health->mean_wait_us() * 1us;
   }
   if (health != nullptr && health->bandwidth() != 0) {

@@ -46,8 +46,7 @@ struct DiskView {
   uint64_t available_bytes = 0;
   // The sealed replicas in the chunk table. The file system may hold other data as well.
   uint64_t stored_bytes = 0;
-  // Open chunks and queued requests.
-  uint32_t load = 0;
+  uint32_t open_chunk_count = 0;
   // Of client requests.
   Duration mean_wait{};
   // Absent before the first heartbeat, and for release 0.1.0.
@@ -85,7 +84,7 @@ class DiskCatalog {
   // Counts one new open chunk until the next PutDisk().
   void AddLoad(DiskIndex index) {
     DiskView& disk = disks_[index];
-    disk.mean_wait += disk.mean_wait / ++disk.load;
+    disk.mean_wait += disk.mean_wait / ++disk.open_chunk_count;
   }
 
   size_t GetDiskCount() const { return disks_.size(); }

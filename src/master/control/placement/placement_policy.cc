@@ -22,11 +22,8 @@ constexpr uint64_t kMaxDefaultScatterWidth = 200;
 // A cluster this small uses nearly every copyset anyway, so any disk may be a substitute.
 constexpr size_t kMaxUnrestrictedDiskCount = 32;
 
-// One open chunk or queued request costs as much as this fraction of a disk's capacity.
-constexpr double kLoadCost = 0.005;
-
-// The wait that is assumed for a disk that a client has found slow.
-constexpr Duration kSlowDiskWait = 1min;
+// One open chunk costs as much as this fraction of a disk's capacity.
+constexpr double kOpenChunkCost = 0.005;
 
 uint64_t CombineKeys(uint64_t first_key, uint64_t second_key) {
   return HashReplica(first_key, second_key);
@@ -59,13 +56,12 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 }
 
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
-    std::span<const DiskIndex> avoided_disks, const std::function<bool(DiskIndex)>& is_slow) {
+    std::span<const DiskIndex> avoided_disks) {
   RETURN_IF_ERROR(CheckWritableRacks());
   const auto get_longest_wait = [&](const DiskList& copyset) {
     Duration wait = copyset.empty() ? Duration::max() : Duration::zero();
     for (const DiskIndex disk : copyset) {
-      wait = std::max(wait,
-                      is_slow && is_slow(disk) ? kSlowDiskWait : catalog_.GetDisk(disk).mean_wait);
+      wait = std::max(wait, catalog_.GetDisk(disk).mean_wait);
     }
     return wait;
   };
@@ -194,7 +190,8 @@ bool PlacementPolicy::SharesRack(const DiskList& disks, RackIndex rack) const {
 double PlacementPolicy::GetCost(const DiskList& disks) const {
   double cost = 0;
   for (const DiskIndex disk : disks) {
-    cost += catalog_.GetDisk(disk).GetUsedFraction() + kLoadCost * catalog_.GetDisk(disk).load;
+    cost += catalog_.GetDisk(disk).GetUsedFraction() +
+            kOpenChunkCost * catalog_.GetDisk(disk).open_chunk_count;
   }
   return cost;
 }

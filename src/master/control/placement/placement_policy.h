@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <random>
 #include <span>
@@ -47,10 +46,8 @@ class PlacementPolicy {
   uint64_t GetScatterWidth() const;
 
   // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
-  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. Of the
-  // copysets that it samples, it prefers one without a disk for which `is_slow` is true.
-  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
-                                            const std::function<bool(DiskIndex)>& is_slow = {});
+  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace.
+  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks);
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists.

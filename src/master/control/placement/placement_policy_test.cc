@@ -77,10 +77,10 @@ TEST(PlacementPolicyTest, LackOfSpaceIsRetryableWhileADiskWithSpaceMayReturn) {
 
 TEST(PlacementPolicyTest, RarelyUsesASlowDisk) {
   ClusterModel model({.rack_sizes = std::vector<size_t>(12, 6)});
-  const auto is_slow = [](DiskIndex disk) { return disk == 7; };
-  int slow_count = 0;
+  ChangeDisk(model, 7, [](DiskView& view) { view.mean_wait = 1s; });
+  size_t slow_count = 0;
   for (int count = 0; count < 1000; ++count) {
-    slow_count += std::ranges::any_of(*model.GetPlacement().ChoosePlacement({}, is_slow), is_slow);
+    slow_count += std::ranges::count(*model.GetPlacement().ChoosePlacement({}), 7);
   }
   // An even spread would give 42.
   EXPECT_LT(slow_count, 10);
@@ -140,7 +140,7 @@ TEST(PlacementPolicyTest, AvoidsADiskWithALongWait) {
 
 TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
   ClusterModel model({.rack_sizes = {2, 2, 2}});
-  ChangeDisk(model, 0, [](DiskView& view) { view.load = 20; });
+  ChangeDisk(model, 0, [](DiskView& view) { view.open_chunk_count = 20; });
   int chunk_count = 0;
   for (int count = 0; count < 1000; ++count)
     chunk_count += std::ranges::count(model.PlaceChunk(1), 0);

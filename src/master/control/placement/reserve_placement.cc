@@ -8,7 +8,7 @@ namespace rackfs {
 ReservePlacement FindReservePlacement(const DiskCatalog& catalog) {
   const auto get_rack = [&](DiskIndex disk) { return catalog.GetDisk(disk).rack; };
   const auto get_share = [&](DiskIndex disk) {
-    return catalog.GetDisk(disk).available_bytes / (1 + catalog.GetDisk(disk).load);
+    return catalog.GetDisk(disk).available_bytes / (1 + catalog.GetDisk(disk).open_chunk_count);
   };
   ReservePlacement placement{.max_chunk_bytes = kMaxChunkBytes};
   while (placement.disks.size() < kReplicaCount) {
