@@ -5,6 +5,7 @@
 #include "chunkserver/service/client_handlers.h"
 #include "chunkserver/service/heartbeat_sender.h"
 #include "chunkserver/service/leader_handlers.h"
+#include "chunkserver/service/write_handlers.h"
 
 namespace rackfs {
 namespace {
@@ -99,6 +100,7 @@ Chunkserver::Chunkserver(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKe
     : components_(std::make_unique<Components>(runtime, heartbeat_runtime, std::move(keys),
                                                std::move(options))) {
   RegisterClientHandlers(components_->server, components_->rpc_server);
+  RegisterWriteHandlers(components_->server, components_->rpc_server);
   RegisterLeaderHandlers(components_->server, components_->rpc_server);
 }
 

@@ -44,7 +44,6 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       device(server.runtime, *disk, MakeSchedulerOptions(server.options.settings, bandwidth)),
       client_buffers(server.runtime,
                      {.max_running_count = server.limits.request_bytes / kSectorBytes}),
-      stream_pacer(bandwidth),
       background_read_buffers(server.runtime, server.limits.background_read_bytes),
       repair_buffers(server.runtime, server.limits.repair_buffer_bytes),
       fence_file(device, server.fence),
@@ -104,13 +103,6 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
         std::clamp(device.GetLongestDelay(), kMinRetryDelay, kMaxRetryDelay));
   }
   co_return ticket;
-}
-
-uint32_t ServedDisk::ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id) {
-  const Duration pause = stream_pacer.ScheduleBurst(server.runtime.GetTime(), team_id, chunk_id,
-                                                    client_buffers.GetBytesInFlight(),
-                                                    ComputeClientBufferLimit(server, *this));
-  return static_cast<uint32_t>(pause / 1us);
 }
 
 Task<absl::StatusOr<IoQueue::Slot>> ServedDisk::AdmitRepairIo(uint64_t bytes, TimePoint deadline) {

@@ -6,7 +6,6 @@
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk/disk_monitor.h"
-#include "chunkserver/disk/stream_pacer.h"
 #include "chunkserver/replica/replica_store.h"
 #include "chunkserver/replica/replica_writer.h"
 #include "chunkserver/resource_limits.h"
@@ -40,9 +39,6 @@ struct ServedDisk {
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
                                                         RequestContext context, uint64_t bytes);
 
-  // Returns the pause for the writer of `chunk_id` in microseconds.
-  uint32_t ScheduleBurst(const ServerContext& server, TeamId team_id, ChunkId chunk_id);
-
   // Waits until a repair may read or write `bytes` within its share of the disk's time.
   Task<absl::StatusOr<IoQueue::Slot>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
 
@@ -55,7 +51,6 @@ struct ServedDisk {
   const std::shared_ptr<Disk> disk;
   Device device;
   AdmissionController client_buffers;
-  StreamPacer stream_pacer;
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;

@@ -1,8 +1,24 @@
 #include "chunkserver/server_context.h"
 
+#include <algorithm>
+
 #include "common/metrics.h"
 
 namespace rackfs {
+namespace {
+
+WriteCreditOptions MakeCreditOptions(const ChunkserverOptions& options,
+                                     const ResourceLimits& limits) {
+  uint64_t disk_bandwidth = 1;
+  for (const std::string& directory : options.disk_directories) {
+    disk_bandwidth += options.GetDiskBandwidth(directory);
+  }
+  return {.bandwidth = std::min(options.bandwidth.host_bandwidth, disk_bandwidth),
+          .memory_bytes = limits.request_bytes * 2 / 3,
+          .has_several_disks = options.disk_directories.size() > 1};
+}
+
+}  // namespace
 
 TrafficCounter::TrafficCounter(const std::string& kind)
     : metric_(GetCounter("rackfs_chunkserver_bytes_total",
@@ -24,6 +40,7 @@ ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
       ingress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
       egress_cap(runtime, GetBackgroundCap(options.settings, options.bandwidth.host_bandwidth)),
       client_traffic_limiter(runtime),
+      write_credits(runtime, MakeCreditOptions(options, limits)),
       rpc_client(runtime, {.key = keys.GetServerKey(),
                            .require_encryption = options.use_encryption,
                            .wrap_stream = GetStreamWrapper()}) {}

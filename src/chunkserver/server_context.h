@@ -13,6 +13,7 @@
 #include "chunkserver/repair/read_ahead_cache.h"
 #include "chunkserver/served_disk.h"
 #include "chunkserver/service/peer_monitor.h"
+#include "chunkserver/service/write_credits.h"
 #include "rpc/credentials.h"
 #include "rpc/rpc_client.h"
 
@@ -59,6 +60,7 @@ struct ServerContext {
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;
   ClientTrafficLimiter client_traffic_limiter;
+  WriteCredits write_credits;
   TrafficCounter client_reads{"client_read"};
   TrafficCounter client_writes{"client_write"};
   TrafficCounter repair_writes{"repair"};

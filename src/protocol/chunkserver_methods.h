@@ -13,8 +13,7 @@ inline constexpr Method<proto::ReadChunkRequest, proto::ReadChunkResponse> kRead
     301, "ReadChunk", MethodAccess::kClient};
 inline constexpr Method<proto::CheckRangeRequest, proto::CheckRangeResponse> kCheckRangeMethod{
     302, "CheckRange", MethodAccess::kClient};
-inline constexpr Method<proto::ScheduleBurstRequest, proto::ScheduleBurstResponse>
-    kScheduleBurstMethod{303, "ScheduleBurst", MethodAccess::kClientExempt};
+// 0.1.0 uses 303.
 // Answers when the first bytes of a read reply would be sent, without disk I/O.
 inline constexpr Method<proto::ProbeLinkRequest, proto::ProbeLinkResponse> kProbeLinkMethod{
     304, "ProbeLink", MethodAccess::kClientExempt};

@@ -78,6 +78,9 @@ WriteTuning DrawWriteTuning(SeededRandom& random) {
   const uint64_t commit_bytes = random.GetLogUniform(1 * kMiB);
   return {.window_bytes = commit_bytes + random.ChooseValue<uint64_t>({0, 100'000, 4 * kMiB}),
           .commit_bytes = commit_bytes,
+          .burst_bytes = random.GetLogUniform(1 * kMiB),
+          .bursts_per_sync = random.ChooseValue<uint64_t>({1, 4}),
+          .chain_window_bytes = random.GetLogUniform(4 * kMiB),
           .min_stripe_bytes = random.GetLogUniform(256 * kKiB),
           .min_stripe_backlog_bytes = random.GetLogUniform(256 * kKiB)};
 }

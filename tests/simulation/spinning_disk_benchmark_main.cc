@@ -1,8 +1,9 @@
 // Simulates concurrent streams on three spinning disks, and prints the rate of each disk. Every
 // stream has its own client. A write reaches all three disks, and the reads divide among them.
 // With `uploads`, simulates STREAM_COUNT uploads to 40 servers at a fifth of the reference speed.
+// With `store`, they go to 15 servers with spinning disks at the full speed.
 //
-//   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads]
+//   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store] [FILE_MIB]
 
 #include <absl/strings/numbers.h>
 
@@ -16,7 +17,6 @@ namespace {
 
 constexpr uint64_t kDiskBytesPerSecond = 150'000'000;
 constexpr Duration kSeekTime = 8ms;
-constexpr uint64_t kFileBytes = 64 * kMiB;
 
 Task<absl::Status> WriteZeros(ClientCore& client, std::string path, uint64_t file_bytes) {
   const Buffer frame = Buffer::AllocateZeroed(kMiB);
@@ -27,13 +27,9 @@ Task<absl::Status> WriteZeros(ClientCore& client, std::string path, uint64_t fil
   co_return (co_await writer->Close({})).status();
 }
 
-Task<absl::Status> WriteWholeFile(ClientCore& client, std::string path) {
-  return WriteZeros(client, std::move(path), kFileBytes);
-}
-
-Task<absl::Status> ReadWholeFile(ClientCore& client, std::string path) {
+Task<absl::Status> ReadWholeFile(ClientCore& client, std::string path, uint64_t file_bytes) {
   CO_ASSIGN_OR_RETURN(const auto reader, co_await client.OpenReadStream(std::move(path)));
-  for (uint64_t offset = 0; offset < kFileBytes;) {
+  for (uint64_t offset = 0; offset < file_bytes;) {
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await reader->ReadNext());
     offset += data.size();
   }
@@ -53,8 +49,8 @@ size_t WaitForStreams(const Streams& streams) {
 
 // Runs `copy_count` streams for each of `file_count` files. Each disk transfers each file once.
 void MeasureStreams(SimulatedCluster& cluster, const std::vector<PresharedKey>& team_keys,
-                    const char* name, size_t file_count, size_t copy_count,
-                    Task<absl::Status> (*run_stream)(ClientCore&, std::string)) {
+                    const char* name, size_t file_count, size_t copy_count, uint64_t file_bytes,
+                    Task<absl::Status> (*run_stream)(ClientCore&, std::string, uint64_t)) {
   SimulatedWorld& world = cluster.GetWorld();
   const TimePoint start_time = world.GetTime();
   Streams streams;
@@ -64,24 +60,29 @@ void MeasureStreams(SimulatedCluster& cluster, const std::vector<PresharedKey>& 
     const ClientNode client =
         cluster.StartClient(absl::StrFormat("%s%d", name, index), 60s, team_keys[team_index]);
     const std::string path = absl::StrFormat("/team%d/file%d", team_index, file_index);
-    streams.emplace_back(client,
-                         StartTask(client.process->GetRuntime(), run_stream(*client.core, path)));
+    streams.emplace_back(client, StartTask(client.process->GetRuntime(),
+                                           run_stream(*client.core, path, file_bytes)));
   }
   const size_t failure_count = WaitForStreams(streams);
-  const double rate = file_count * kFileBytes / ToSeconds(world.GetTime() - start_time);
+  const double rate = file_count * file_bytes / ToSeconds(world.GetTime() - start_time);
   absl::PrintF("%s: %.0f MB/s, %.0f%% of sequential, %d failed streams\n", name, rate / 1e6,
                100 * rate / kDiskBytesPerSecond, failure_count);
 }
 
-void RunBenchmark(size_t stream_count, uint64_t seed, size_t team_count) {
+void SetDiskSpeeds(SimulatedCluster& cluster, Duration seek_time) {
+  for (ServerNode& node : cluster.GetNodes()) {
+    if (node.is_master) continue;
+    node.disks.front()->GetConditions().bytes_per_second =
+        cluster.GetOptions().bandwidth.disk_bandwidth;
+    node.disks.front()->GetConditions().seek_time = seek_time;
+  }
+}
+
+void RunBenchmark(size_t stream_count, uint64_t seed, size_t team_count, uint64_t file_bytes) {
   SimulatedCluster cluster(
       seed, {.rack_count = kReplicaCount, .chunkservers_per_rack = 1, .master = MasterSettings()});
   const ScopedSimulationLog log(cluster.GetWorld().GetEvents(), spdlog::level::critical);
-  for (ServerNode& node : cluster.GetNodes()) {
-    if (node.is_master) continue;
-    node.disks.front()->GetConditions().bytes_per_second = kDiskBytesPerSecond;
-    node.disks.front()->GetConditions().seek_time = kSeekTime;
-  }
+  SetDiskSpeeds(cluster, kSeekTime);
   cluster.GetWorld().RunFor(5s);
   const ClientNode administrator = cluster.StartClient("administrator");
   std::vector<PresharedKey> team_keys;
@@ -92,18 +93,21 @@ void RunBenchmark(size_t stream_count, uint64_t seed, size_t team_count) {
             .value();
     team_keys.push_back({key.access_key, key.secret_key});
   }
-  MeasureStreams(cluster, team_keys, "write", stream_count, 1, WriteWholeFile);
-  MeasureStreams(cluster, team_keys, "read", stream_count, kReplicaCount, ReadWholeFile);
+  MeasureStreams(cluster, team_keys, "write", stream_count, 1, file_bytes, WriteZeros);
+  MeasureStreams(cluster, team_keys, "read", stream_count, kReplicaCount, file_bytes,
+                 ReadWholeFile);
 }
 
-void RunUploadBenchmark(size_t stream_count, uint64_t seed) {
-  constexpr uint64_t kUploadBytes = 128 * kMiB;
-  const SimulatedClusterOptions options{
-      .rack_count = 10,
-      .chunkservers_per_rack = 4,
-      .bandwidth = {.host_bandwidth = 25'000'000, .disk_bandwidth = kDiskBytesPerSecond / 5},
-      .master = MasterSettings()};
+void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64_t file_bytes) {
+  SimulatedClusterOptions options{.chunkservers_per_rack = 3, .master = MasterSettings()};
+  if (is_slow) {
+    options.rack_count = 10;
+    options.chunkservers_per_rack = 4;
+    options.bandwidth.host_bandwidth /= 5;
+    options.bandwidth.disk_bandwidth /= 5;
+  }
   SimulatedCluster cluster(seed, options);
+  SetDiskSpeeds(cluster, is_slow ? Duration::zero() : kSeekTime);
   SimulatedWorld& world = cluster.GetWorld();
   const ScopedSimulationLog log(world.GetEvents(), spdlog::level::critical);
   world.RunFor(5s);
@@ -113,7 +117,7 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed) {
     const std::string name = absl::StrFormat("upload%d", index);
     const ClientNode client = cluster.StartClient(name, 60s);
     streams.emplace_back(client, StartTask(client.process->GetRuntime(),
-                                           WriteZeros(*client.core, "/" + name, kUploadBytes)));
+                                           WriteZeros(*client.core, "/" + name, file_bytes)));
   }
   const size_t failure_count = WaitForStreams(streams);
   uint64_t written_bytes = 0;
@@ -124,7 +128,7 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed) {
     written_bytes += disk_bytes;
     max_written_bytes = std::max(max_written_bytes, disk_bytes);
   }
-  const double needed_bytes = kReplicaCount * stream_count * kUploadBytes;
+  const double needed_bytes = kReplicaCount * stream_count * file_bytes;
   const double link_bytes =
       options.bandwidth.host_bandwidth * ToSeconds(world.GetTime() - start_time);
   absl::PrintF(
@@ -141,18 +145,21 @@ int main(int argument_count, char** arguments) {
   size_t stream_count = 0;
   uint64_t seed = 0;
   size_t team_count = 1;
-  const bool is_upload = argument_count == 4 && std::string_view(arguments[3]) == "uploads";
-  if (argument_count < 3 || argument_count > 4 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
+  uint64_t file_mib = 64;
+  const std::string mode = argument_count > 3 ? arguments[3] : "1";
+  const bool is_upload = mode == "uploads" || mode == "store";
+  if (argument_count < 3 || argument_count > 5 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
       !absl::SimpleAtoi(arguments[2], &seed) ||
-      (argument_count == 4 && !is_upload && !absl::SimpleAtoi(arguments[3], &team_count)) ||
-      team_count == 0) {
+      (!is_upload && !absl::SimpleAtoi(mode, &team_count)) || team_count == 0 ||
+      (argument_count == 5 && !absl::SimpleAtoi(arguments[4], &file_mib))) {
     absl::FPrintF(stderr,
-                  "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads]\n");
+                  "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store] "
+                  "[FILE_MIB]\n");
     return 1;
   }
   if (is_upload) {
-    rackfs::RunUploadBenchmark(stream_count, seed);
+    rackfs::RunUploadBenchmark(stream_count, seed, mode == "uploads", file_mib * rackfs::kMiB);
   } else {
-    rackfs::RunBenchmark(stream_count, seed, team_count);
+    rackfs::RunBenchmark(stream_count, seed, team_count, file_mib * rackfs::kMiB);
   }
 }

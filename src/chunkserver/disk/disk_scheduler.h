@@ -107,6 +107,7 @@ class DiskScheduler {
   Duration GetExpectedWait() const;
   // True while the disk serves far below its rate. The length of its queue has no effect.
   bool IsSlow() const;
+  TimePoint GetLastCompletionTime() const { return last_completion_time_; }
   // The size that amortizes the configured seek time.
   uint64_t GetTransferBytes() const { return transfer_bytes_; }
   const DiskCostModel& GetCostModel() const { return model_; }

@@ -24,15 +24,6 @@ TEST_F(WriteTest, PipelinedFramesOfAnySizeReachEveryReplica) {
   for (const TestNode* node : chain_) EXPECT_TRUE(HasContent(*node, chunk));
 }
 
-TEST_F(WriteTest, ReplyHasTheLatencyOfEachDisk) {
-  second_.disk->GetConditions().sync_latency = 100ms;
-  const auto reply = Await(Call(kWriteChunkMethod, first_, MakeWriteRequest(chain_, 1, 0, "data"),
-                                Buffer::CopyFrom("data")));
-  ASSERT_OK(reply);
-  EXPECT_THAT(reply->header.disk_latencies_us(),
-              ElementsAre(testing::Lt(10'000), testing::Gt(50'000), testing::Lt(10'000)));
-}
-
 TEST_F(WriteTest, TinyAppendCostsOneSectorAndOneSync) {
   const TestChunk chunk = MakeChunk(200);
   ASSERT_OK(Await(WriteFrame(chain_, chunk, 0, 100)));
@@ -69,34 +60,6 @@ TEST_F(WriteTest, BurstIsOneWriteAndDoesNotWaitForAMissingFrame) {
   for (const uint64_t index : {1, 2, 3}) writes.push_back(send_frame(index));
   EXPECT_THAT(Await(WaitForAll(runtime_, std::move(writes))), Each(absl::OkStatus()));
   EXPECT_EQ(first_.disk->GetCounters().sync_count - initial_sync_count, 1);
-}
-
-TEST_F(WriteTest, CongestedReplicaPausesOnlyStreams) {
-  third_.disk->GetConditions().bytes_per_second = 20'000'000;
-  const Buffer frame = Buffer::AllocateZeroed(kMaxFrameBytes);
-  const auto write_frame = [&](ChunkId chunk_id) -> Task<uint32_t> {
-    auto request = MakeWriteRequest(chain_, chunk_id, 0, frame.GetView());
-    request.set_is_stream(chunk_id % 2 == 0);
-    co_return (co_await Call(kWriteChunkMethod, first_, request, frame)).value().header.pause_us();
-  };
-  std::vector<Task<uint32_t>> writes;
-  for (ChunkId chunk_id = 1; chunk_id <= 16; ++chunk_id) writes.push_back(write_frame(chunk_id));
-  const std::vector<uint32_t> pauses_us = Await(WaitForAll(runtime_, std::move(writes)));
-  EXPECT_THAT(pauses_us, testing::Contains(testing::Gt(0)));
-  for (size_t index = 0; index < pauses_us.size(); index += 2) EXPECT_EQ(pauses_us[index], 0);
-}
-
-TEST_F(WriteTest, BurstRequestNeedsAWriteTokenAndAReplicaOfItsChain) {
-  proto::ScheduleBurstRequest request;
-  request.set_write_token(SignGrant(MakeGrant(1)));
-  EXPECT_TRUE(
-      absl::IsPermissionDenied(Await(Call(kScheduleBurstMethod, first_, request)).status()));
-  request.set_write_token(SignGrant(MakeGrant(1, chain_)));
-  EXPECT_EQ(Await(Call(kScheduleBurstMethod, first_, request)).value().header.pause_us(), 0);
-  EXPECT_TRUE(absl::IsInvalidArgument(
-      Await(Call(kScheduleBurstMethod, first_, request, Buffer::AllocateZeroed(4096))).status()));
-  request.set_replica_index(3);
-  EXPECT_TRUE(absl::IsInvalidArgument(Await(Call(kScheduleBurstMethod, first_, request)).status()));
 }
 
 TEST_F(WriteTest, RepetitionIsIdempotentAndAnyOtherOverlapIsRefused) {

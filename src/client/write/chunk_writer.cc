@@ -6,33 +6,19 @@
 
 #include "client/client_context.h"
 #include "client/write/frame_delivery.h"
+#include "common/coverage_probe.h"
 #include "common/crc32c.h"
-#include "common/units.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 namespace {
 
-// The unacknowledged bytes on one chain. The window grows with each acknowledgement.
-constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
-constexpr uint64_t kMaxWindowBytes = 16 * kMiB;
-
 constexpr uint64_t kMaxUnpacedBytes = 2 * kBlockBytes;
 constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 
-// Far above the stall timeout, so that a late reply still corrects the latency estimate.
+// Far above the time that the bytes of all granted credits take.
 constexpr Duration kWriteCallTimeout = 30s;
-
-// The stall timeout follows the other chains of the client, and so changes during a wait.
-constexpr Duration kProgressCheckInterval = 150ms;
-
-// A chain that refuses frames is alive, and is left only if it accepts none for much longer.
-constexpr int kOverloadStallFactor = 5;
-
-// A pause takes at most this fraction of the time for which an operation may make no progress.
-constexpr int kPauseTimeoutDivisor = 4;
-constexpr Duration kPauseCallTimeout = 1s;
 
 }  // namespace
 
@@ -43,7 +29,7 @@ ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
       session_id_(context.session.GetSessionId()),
       allocation_time_(allocation_time),
       sender_wakeup_(context.runtime),
-      window_bytes_(kInitialWindowBytes),
+      window_bytes_(context.write_tuning.chain_window_bytes),
       progress_time_(context.runtime.GetTime()) {}
 
 std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation) {
@@ -52,6 +38,7 @@ std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_
   frames_.push_back(
       std::make_shared<ChunkFrame>(ChunkFrame{.data = std::move(data), .offset = length_}));
   length_ = frames_.back()->GetEnd();
+  needs_credit_ |= GetPendingBytes() >= context_.write_tuning.burst_bytes;
   if (!std::exchange(is_sender_running_, true)) {
     context_.runtime.Spawn(RunSender(shared_from_this()));
   }
@@ -73,55 +60,89 @@ void ChunkWriter::Abandon(const absl::Status& cause) {
   }
   status_ = cause;
   frames_.clear();
-  context_.send_window.ReleaseBytes(std::exchange(send_window_bytes_, 0));
+  ReleaseSendWindow(send_window_bytes_);
   sender_wakeup_.NotifyOne();
   if (observer_ != nullptr) observer_->NotifyAll();
 }
 
 Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   while (!frames_.empty()) {
-    if (!refusal_.ok() && !is_frame_waiting_ && pending_call_count_ == 0) ScheduleResend();
-    if (pause_end_ && context_.runtime.GetTime() >= *pause_end_) EndPause();
-    TimePoint wakeup_time = CheckProgress();
-    if (frames_.empty()) break;
-    if (pause_end_) {
-      wakeup_time = std::min(wakeup_time, *pause_end_);
-    } else if (context_.runtime.GetTime() < resend_time_) {
-      wakeup_time = std::min(wakeup_time, resend_time_);
-    } else if (refusal_.ok()) {
-      SendNextFrame();
+    // A frame on the chain could overtake one that is being fanned out.
+    const bool is_draining =
+        (!refusal_.ok() || is_last_frame_fanned_out_) && pending_call_count_ > 0;
+    if (durable_length_ >= send_limit_) {
+      Abandon(absl::UnavailableError("a disk of the chain is far below its rate"));
+    } else if (!is_draining && !refusal_.ok()) {
+      co_await PrepareResend();
+    } else if (!is_draining &&
+               sent_length_ < std::min(GetSendEnd(), acknowledged_length_ + window_bytes_)) {
+      co_await SendBurst();
+    } else {
+      co_await sender_wakeup_.Wait();
     }
-    co_await sender_wakeup_.Wait(wakeup_time);
   }
   is_sender_running_ = false;
 }
 
-// Only one frame waits for the send window of the client, so that chunks take turns.
-void ChunkWriter::SendNextFrame() {
-  // A frame on the chain could overtake one that is being fanned out.
-  if (is_frame_waiting_ || (is_last_frame_fanned_out_ && pending_call_count_ > 0)) return;
-  for (const std::shared_ptr<ChunkFrame>& frame : frames_) {
-    if (frame->offset < sent_length_) continue;
-    if (frame->offset - durable_length_ >= window_bytes_) break;
-    if (frame->block_crc32cs.empty()) ComputeChecksums(*frame);
-    proto::WriteChunkRequest request;
-    request.set_write_token(chunk_.write_token());
-    request.set_offset(frame->offset);
-    request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
-    is_last_frame_fanned_out_ = ShouldFanOut(*frame);
-    request.set_is_fan_out(is_last_frame_fanned_out_);
-    request.set_is_stream(length_ - frame->GetEnd() >= kWriteBurstBytes);
-    // The frames that can follow without an acknowledgement form one disk write.
-    if (frame->offset >= burst_end_) {
-      burst_end_ =
-          std::min({length_, frame->offset + kWriteBurstBytes, durable_length_ + window_bytes_});
+// The frames of a burst form one disk write.
+Task<> ChunkWriter::SendBurst() {
+  const WriteTuning& tuning = context_.write_tuning;
+  uint64_t byte_count = std::min({GetSendEnd() - sent_length_, tuning.burst_bytes, window_bytes_,
+                                  context_.send_window.GetLimitBytes()});
+  if (needs_credit_) byte_count = co_await AcquireCredit(byte_count);
+  const uint64_t burst_end = sent_length_ + byte_count;
+  while (status_.ok() && refusal_.ok() && sent_length_ < burst_end) {
+    const std::shared_ptr<ChunkFrame> frame =
+        *std::ranges::lower_bound(frames_, sent_length_, {}, &ChunkFrame::offset);
+    uint64_t bytes_in_flight = 0;
+    // A small frame does not queue behind the bulk data of other chunks.
+    if (frame->data.size() > kMaxUnpacedBytes || frame->offset > durable_length_) {
+      bytes_in_flight = co_await context_.send_window.AcquireBytes(frame->data.size());
+      if (!status_.ok() || !refusal_.ok()) {
+        context_.send_window.ReleaseBytes(frame->data.size());
+        break;
+      }
+      send_window_bytes_ += frame->data.size();
     }
-    request.set_has_more_frames(frame->GetEnd() < burst_end_);
     sent_length_ = frame->GetEnd();
-    is_frame_waiting_ = true;
-    context_.runtime.Spawn(SendFrame(shared_from_this(), std::move(request), frame->data));
-    break;
+    is_last_frame_fanned_out_ = ShouldFanOut(*frame);
+    proto::WriteChunkRequest request;
+    request.set_is_fan_out(is_last_frame_fanned_out_);
+    request.set_has_more_frames(sent_length_ < burst_end);
+    if (!request.has_more_frames()) ++unsynced_burst_count_;
+    request.set_defers_sync(sent_length_ < GetSendEnd() &&
+                            unsynced_burst_count_ < tuning.bursts_per_sync);
+    if (!request.defers_sync()) unsynced_burst_count_ = 0;
+    ++pending_call_count_;
+    ++context_.pending_frame_count;
+    context_.runtime.Spawn(
+        SendFrame(shared_from_this(), frame, std::move(request), bytes_in_flight));
   }
+}
+
+Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
+  RACKFS_COVERAGE_PROBE("write.credit_requested");
+  proto::AcquireCreditRequest request;
+  request.set_write_token(chunk_.write_token());
+  request.set_offset(sent_length_);
+  request.set_length(byte_count);
+  request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
+  request.set_is_continuation(is_continuation_ || acknowledged_length_ > durable_length_);
+  // As a task, the request follows the preceding burst on the connection, so a credit is not held
+  // while that burst waits for the client's link. The pipeline's timeout precedes that of the call.
+  const auto call = StartTask(
+      context_.runtime,
+      context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(), std::move(request),
+                        MakeCallOptions(2 * context_.config.timeout, {})));
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
+  const auto reply = *co_await call.TakeValue();
+  is_congested_ = reply.ok() && reply->header.is_congested();
+  if (observer_ != nullptr) observer_->NotifyAll();
+  if (reply.ok()) co_return std::clamp<uint64_t>(reply->header.length(), 1, byte_count);
+  // A 0.1.0 server has no credits.
+  if (absl::IsUnimplemented(reply.status())) co_return byte_count;
+  if (status_.ok()) HandleError(reply.status());
+  co_return 0;
 }
 
 // Fan-out saves two hops in each direction, but triples what the client sends, so it is for a small
@@ -145,87 +166,86 @@ void ChunkWriter::ComputeChecksums(ChunkFrame& frame) {
   frame.chunk_crc32c = crc32c_ = CombineCrc32c(crc32c_, frame.crc32c, frame.data.size());
 }
 
+CallOptions ChunkWriter::MakeCallOptions(Duration timeout, Buffer payload) const {
+  return {.deadline = context_.runtime.GetTime() + timeout,
+          .lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount),
+          .payload = std::move(payload),
+          .silence_timeout = kDefaultSilenceTimeout};
+}
+
 Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
-                              proto::WriteChunkRequest request, Buffer data) {
-  const uint64_t byte_count = data.size();
-  const uint64_t end_offset = request.offset() + byte_count;
-  // A small frame does not queue behind the bulk data of other chunks.
-  const uint64_t window_bytes =
-      byte_count <= kMaxUnpacedBytes && request.offset() == durable_length_ ? 0 : byte_count;
-  if (!co_await WaitForSendWindow(window_bytes)) co_return;
+                              std::shared_ptr<ChunkFrame> frame, proto::WriteChunkRequest request,
+                              uint64_t bytes_in_flight) {
+  if (frame->block_crc32cs.empty()) ComputeChecksums(*frame);
+  request.set_write_token(chunk_.write_token());
+  request.set_offset(frame->offset);
+  request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
+  request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
+  const bool is_synced = !request.defers_sync();
   const TimePoint send_time = context_.runtime.GetTime();
-  const auto lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
-  ++context_.pending_frame_count;
   const auto reply =
       co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
-                            {.deadline = send_time + kWriteCallTimeout,
-                             .lane = lane,
-                             .payload = std::move(data),
-                             .silence_timeout = kDefaultSilenceTimeout});
+                            MakeCallOptions(kWriteCallTimeout, frame->data));
   --context_.pending_frame_count;
-  if (--pending_call_count_ == 0 && is_abandoned_for_stall_) {
-    context_.write_health.AddAbandonedChains(-1);
-  }
-  if (reply.ok()) {
-    context_.retry_budget.RecordSuccess();
-    context_.send_window.RecordDelivery(byte_count);
-    // If later frames have overtaken a stalled chain, its latency says nothing about the others.
-    if (!is_abandoned_for_stall_ || !context_.write_health.HasCompletedSince(send_time)) {
-      context_.write_health.RecordWrite(chunk_.replicas(), send_time, reply->disk_latencies_us());
-    }
+  --pending_call_count_;
+  if (reply.ok()) context_.retry_budget.RecordSuccess();
+  if (bytes_in_flight > 0) {
+    if (reply.ok())
+      context_.send_window.RecordLatency(bytes_in_flight, context_.runtime.GetTime() - send_time);
+    ReleaseSendWindow(frame->data.size());
   }
   if (!status_.ok()) co_return;
-  send_window_bytes_ -= window_bytes;
-  context_.send_window.ReleaseBytes(window_bytes);
   if (reply.ok()) {
-    HandleAcknowledgement(end_offset);
-    SchedulePause(reply->pause_us() * 1us);
-  } else if (end_offset > durable_length_) {
+    HandleAcknowledgement(frame->GetEnd(), is_synced);
+    HandleSlowDisks(*reply);
+  } else if (frame->GetEnd() > (is_synced ? durable_length_ : acknowledged_length_)) {
     HandleError(reply.status());
   }
   sender_wakeup_.NotifyOne();
 }
 
-Task<bool> ChunkWriter::WaitForSendWindow(uint64_t byte_count) {
-  const TimePoint start_time = context_.runtime.GetTime();
-  if (byte_count > 0) co_await context_.send_window.AcquireBytes(byte_count);
-  is_frame_waiting_ = false;
-  sender_wakeup_.NotifyOne();
-  if (!status_.ok() || !refusal_.ok()) {
-    context_.send_window.ReleaseBytes(byte_count);
-    co_return false;
-  }
-  send_window_bytes_ += byte_count;
-  // The wait is not a stall of this chain.
-  if (pending_call_count_++ == 0) {
-    progress_time_ += context_.runtime.GetTime() - std::max(start_time, progress_time_);
-  }
-  co_return true;
+void ChunkWriter::ReleaseSendWindow(uint64_t byte_count) {
+  byte_count = std::min(byte_count, send_window_bytes_);
+  send_window_bytes_ -= byte_count;
+  context_.send_window.ReleaseBytes(byte_count);
 }
 
-void ChunkWriter::HandleAcknowledgement(uint64_t end_offset) {
-  if (end_offset <= durable_length_) return;
-  window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + (end_offset - durable_length_) / 2);
-  durable_length_ = end_offset;
+void ChunkWriter::HandleAcknowledgement(uint64_t end_offset, bool is_durable) {
+  if (end_offset > acknowledged_length_) {
+    window_bytes_ = std::min(context_.write_tuning.chain_window_bytes,
+                             window_bytes_ + end_offset - acknowledged_length_);
+    acknowledged_length_ = end_offset;
+  }
+  if (is_durable) durable_length_ = std::max(durable_length_, end_offset);
   while (!frames_.empty() && frames_.front()->offset < durable_length_) frames_.pop_front();
   progress_time_ = context_.runtime.GetTime();
   is_continuation_ = true;
   backoff_ = {};
-  has_requested_pause_ = false;
-  if (frames_.empty()) refusal_ = absl::OkStatus();
+  if (frames_.empty()) {
+    refusal_ = absl::OkStatus();
+    needs_credit_ = false;
+  }
   if (observer_ != nullptr) observer_->NotifyAll();
+}
+
+// Several slow disks suggest that the configured bandwidth is too high. A disk that was allocated
+// while it was avoided has no alternative.
+void ChunkWriter::HandleSlowDisks(const proto::WriteChunkResponse& reply) {
+  if (reply.slow_disk_ids_size() != 1) return;
+  WriteHealth& health = context_.write_health;
+  if (!health.HasFailedSince(chunk_.replicas(), TimePoint::min())) {
+    health.RecordDiskFailure(reply.slow_disk_ids(0));
+  }
+  if (health.HasFailedSince(chunk_.replicas(), allocation_time_ + 1ns)) {
+    // One more frame syncs those that were sent, so that none is sent twice.
+    send_limit_ = std::min(send_limit_, sent_length_ + 1);
+  }
 }
 
 void ChunkWriter::HandleError(const absl::Status& error) {
   // The frames behind a refused one are OutOfRange, and their replies can arrive first.
   if (IsOverloaded(error) || absl::IsOutOfRange(error)) {
     if (!IsOverloaded(refusal_)) refusal_ = error;
-    if (IsOverloaded(error) && !pause_end_ && GetPendingBytes() > kWriteBurstBytes &&
-        !std::exchange(has_requested_pause_, true)) {
-      for (int index = 0; index < chunk_.replicas_size(); ++index) {
-        context_.runtime.Spawn(RequestPause(shared_from_this(), index));
-      }
-    }
     return;
   }
   const ErrorReason reason = GetReason(error);
@@ -234,7 +254,9 @@ void ChunkWriter::HandleError(const absl::Status& error) {
         GetDetail(error, ErrorDetail::kDiskId).value_or(chunk_.replicas(0).disk_id());
     for (const proto::ReplicaLocation& replica : chunk_.replicas()) {
       if (replica.disk_id() != disk_id) continue;
-      if (IsRetryable(error)) {
+      if (absl::IsDeadlineExceeded(error)) {
+        context_.write_health.RecordStall(disk_id);
+      } else if (IsRetryable(error)) {
         context_.write_health.RecordServerFailure(replica);
         // The server that could not reach this one may be at fault instead.
         if (&replica != &chunk_.replicas(0)) {
@@ -248,62 +270,18 @@ void ChunkWriter::HandleError(const absl::Status& error) {
   Abandon(error);
 }
 
-void ChunkWriter::ScheduleResend() {
+Task<> ChunkWriter::PrepareResend() {
   const absl::Status refusal = std::exchange(refusal_, absl::OkStatus());
   if (!IsOverloaded(refusal) || (!is_continuation_ && !context_.retry_budget.TryConsumeToken())) {
     Abandon(refusal);
-    return;
+    co_return;
   }
-  sent_length_ = durable_length_;
+  spdlog::debug("resending frames: chunk_id={:016x} bytes={} cause={}", chunk_.chunk_id(),
+                sent_length_ - acknowledged_length_, refusal.ToString());
+  sent_length_ = acknowledged_length_;
   window_bytes_ = std::max(kFrameBytes, window_bytes_ / 4);
-  resend_time_ = context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
-}
-
-Task<> ChunkWriter::RequestPause([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
-                                 int replica_index) {
-  proto::ScheduleBurstRequest request;
-  request.set_write_token(chunk_.write_token());
-  request.set_replica_index(replica_index);
-  const auto reply = co_await context_.rpc.Call(
-      kScheduleBurstMethod, chunk_.replicas(replica_index).address(), std::move(request),
-      {.deadline = context_.runtime.GetTime() + kPauseCallTimeout, .lane = kControlLane});
-  if (reply.ok()) SchedulePause(reply->header.pause_us() * 1us);
-}
-
-void ChunkWriter::SchedulePause(Duration pause) {
-  if (pause == Duration::zero()) return;
-  const TimePoint end_time =
-      context_.runtime.GetTime() + std::min(pause, context_.config.timeout / kPauseTimeoutDivisor);
-  pause_end_ = std::max(end_time, pause_end_.value_or(end_time));
-}
-
-void ChunkWriter::EndPause() {
-  const TimePoint now = context_.runtime.GetTime();
-  pause_end_.reset();
-  window_bytes_ = kWriteBurstBytes;
-  burst_end_ = std::min(length_, durable_length_ + kWriteBurstBytes);
-  // The pause is not a stall of this chain, nor a sign of a slow link.
-  if (pending_call_count_ == 0) progress_time_ = now;
-  context_.send_window.RecordDelivery(kWriteBurstBytes);
-}
-
-TimePoint ChunkWriter::CheckProgress() {
-  WriteHealth& health = context_.write_health;
-  const TimePoint now = context_.runtime.GetTime();
-  if (pending_call_count_ == 0 && (is_frame_waiting_ || pause_end_))
-    return now + kProgressCheckInterval;
-  const bool is_refusing = resend_time_ > progress_time_;
-  const TimePoint stall_time = progress_time_ + health.GetStallTimeout(progress_time_) *
-                                                    (is_refusing ? kOverloadStallFactor : 1);
-  if (status_.ok() && now >= stall_time && now >= resend_time_) {
-    health.RecordChainFailure(chunk_.replicas());
-    is_abandoned_for_stall_ = pending_call_count_ > 0;
-    if (is_abandoned_for_stall_) health.AddAbandonedChains(1);
-    Abandon(absl::DeadlineExceededError(absl::StrFormat(
-        "the replica chain is overloaded or stalled: chunk_id=%016x address=%s stall_time=%s",
-        chunk_.chunk_id(), chunk_.replicas(0).address(), FormatDuration(now - progress_time_))));
-  }
-  return std::min(std::max(stall_time, resend_time_), now + kProgressCheckInterval);
+  needs_credit_ = GetPendingBytes() > kMaxUnpacedBytes;
+  co_await context_.runtime.Sleep(backoff_.GetNextDelay(context_.runtime, refusal));
 }
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -12,6 +13,7 @@
 #include "proto/chunkserver.pb.h"
 #include "proto/master.pb.h"
 #include "rackfs/buffer.h"
+#include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -31,7 +33,8 @@ struct ChunkFrame {
 };
 
 // Sends frames down the replica chain of one open chunk, in order. An offset is assigned only once,
-// and after any failure other than an overload refusal the chunk takes no more frames.
+// and after any failure other than an overload refusal the chunk takes no more frames. It has no
+// timeout for queueing: the servers report a stalled disk, and the RPC layer a silent server.
 //
 // Thread ownership: belongs to the runtime. Lifetime: owned by shared_ptr.
 class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
@@ -56,29 +59,30 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   const absl::Status& GetStatus() const { return status_; }
   // The length that is synced on all replicas.
   uint64_t GetDurableLength() const { return durable_length_; }
+  // The length that all replicas have written.
+  uint64_t GetAcknowledgedLength() const { return acknowledged_length_; }
   uint64_t GetPendingBytes() const { return length_ - durable_length_; }
-  // True once a disk of the chain has asked for a pause.
-  bool IsCongested() const { return pause_end_ || burst_end_ > 0; }
+  // Whether a server of the chain was congested at the last credit. Empty until there is one.
+  std::optional<bool> GetCongestion() const { return needs_credit_ ? is_congested_ : false; }
   TimePoint GetProgressTime() const { return progress_time_; }
 
  private:
   Task<> RunSender(std::shared_ptr<ChunkWriter> self);
-  void SendNextFrame();
+  uint64_t GetSendEnd() const { return std::min(length_, send_limit_); }
+  Task<> SendBurst();
+  // Returns how many of the next `byte_count` bytes may be sent, which is zero after an error.
+  Task<uint64_t> AcquireCredit(uint64_t byte_count);
   bool ShouldFanOut(const ChunkFrame& frame) const;
   void ComputeChecksums(ChunkFrame& frame);
-  Task<> SendFrame(std::shared_ptr<ChunkWriter> self, proto::WriteChunkRequest request,
-                   Buffer data);
-  // Returns false if the frame must no longer be sent.
-  Task<bool> WaitForSendWindow(uint64_t byte_count);
-  void HandleAcknowledgement(uint64_t end_offset);
+  CallOptions MakeCallOptions(Duration timeout, Buffer payload) const;
+  // `bytes_in_flight` is the result of SendWindow::AcquireBytes(), or zero for an exempt frame.
+  Task<> SendFrame(std::shared_ptr<ChunkWriter> self, std::shared_ptr<ChunkFrame> frame,
+                   proto::WriteChunkRequest request, uint64_t bytes_in_flight);
+  void ReleaseSendWindow(uint64_t byte_count);
+  void HandleAcknowledgement(uint64_t end_offset, bool is_durable);
+  void HandleSlowDisks(const proto::WriteChunkResponse& reply);
   void HandleError(const absl::Status& error);
-  void ScheduleResend();
-  Task<> RequestPause(std::shared_ptr<ChunkWriter> self, int replica_index);
-  void SchedulePause(Duration pause);
-  void EndPause();
-
-  // Returns the time of the next check.
-  TimePoint CheckProgress();
+  Task<> PrepareResend();
 
   ClientContext& context_;
   const proto::AllocatedChunk chunk_;
@@ -92,28 +96,27 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   std::deque<std::shared_ptr<ChunkFrame>> frames_;
   uint64_t length_ = 0;
   uint64_t sent_length_ = 0;
+  uint64_t acknowledged_length_ = 0;
   uint64_t durable_length_ = 0;
+  // Once a disk is slow, the frames from this offset on are left to another chunk.
+  uint64_t send_limit_ = UINT64_MAX;
   uint32_t crc32c_ = 0;
+  // Below WriteTuning::chain_window_bytes only after a refusal.
   uint64_t window_bytes_;
-  bool is_frame_waiting_ = false;
+  uint64_t unsynced_burst_count_ = 0;
   bool is_last_frame_fanned_out_ = false;
   size_t pending_call_count_ = 0;
   // What the sent frames hold of the send window.
   uint64_t send_window_bytes_ = 0;
+  // Set from a backlog of one burst, or from a refusal, until all frames are durable.
+  bool needs_credit_ = false;
+  std::optional<bool> is_congested_;
 
   bool is_sender_running_ = false;
   bool is_continuation_ = false;
-  bool is_abandoned_for_stall_ = false;
   TimePoint progress_time_;
   // Set from a refusal until all calls have returned.
   absl::Status refusal_;
-  TimePoint resend_time_;
-  // Set during a pause that a congested disk has asked for.
-  std::optional<TimePoint> pause_end_;
-  // The chunk offset at which the burst after the last pause ends.
-  uint64_t burst_end_ = 0;
-  // One request for each acknowledgement, so that pauses cannot hide a stall.
-  bool has_requested_pause_ = false;
   Backoff backoff_;
 };
 

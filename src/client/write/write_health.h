@@ -7,7 +7,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "client/retry.h"
 #include "common/identifiers.h"
 #include "proto/common.pb.h"
 #include "runtime/runtime.h"
@@ -32,23 +31,14 @@ class WriteHealth {
   // Also avoids the rest of the rack, until the masters would have noticed that it is down.
   void RecordServerFailure(const proto::ReplicaLocation& replica);
 
-  // Records the reply to a frame that was sent at `send_time`. A disk that is much slower than the
-  // rest of its chain several times in a row is avoided.
-  void RecordWrite(const ReplicaLocations& replicas, TimePoint send_time,
-                   const google::protobuf::RepeatedField<uint32_t>& disk_latencies_us);
+  // Avoids the disk, and doubles the stall timeout for a while, in case all disks are that slow.
+  void RecordStall(DiskId disk_id);
+  // The duration of a disk operation at which its server fails the writes of this client.
+  Duration GetStallTimeout() const;
 
   // Returns true if one of `replicas` is avoided because of a failure at or after `time`.
   bool HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const;
   std::vector<DiskId> GetAvoidedDisks() const;
-
-  // Returns true if a frame that was sent after `time` has been acknowledged.
-  bool HasCompletedSince(TimePoint time) const { return newest_completed_send_time_ > time; }
-
-  // Returns how long a chain that last made progress at `progress_time` may stall. Unless a frame
-  // sent since then has completed, the cause may be common to all chains, and so the result doubles
-  // with each abandoned chain that is still transferring data.
-  Duration GetStallTimeout(TimePoint progress_time) const;
-  void AddAbandonedChains(int count) { abandoned_chain_count_ += count; }
 
  private:
   struct Avoidance {
@@ -58,21 +48,17 @@ class WriteHealth {
   struct Disk {
     std::string rack;
     Avoidance avoidance;
-    int slow_write_count = 0;
-    TimePoint slow_write_time = TimePoint::min();
   };
 
   void ExtendAvoidance(Avoidance& avoidance, Duration duration);
   bool HasDiskFailedSince(const Disk& disk, TimePoint time) const;
-  void RecordDiskLatency(DiskId disk_id, bool is_slow, TimePoint send_time);
 
   Runtime& runtime_;
   absl::btree_map<DiskId, Disk> disks_;
   std::map<std::string, Avoidance> racks_;
   TimePoint last_avoidance_end_ = TimePoint::min();
-  LatencyEstimator latency_{50ms};
-  TimePoint newest_completed_send_time_ = TimePoint::min();
-  int abandoned_chain_count_ = 0;
+  TimePoint stall_time_ = TimePoint::min();
+  Duration stall_timeout_{};
 };
 
 }  // namespace rackfs

@@ -18,7 +18,7 @@ constexpr uint64_t kMinFrameCount = 4;
 // Failures without progress in between that are retried without a delay.
 constexpr int kImmediateRetryCount = 3;
 
-// An atomic write that takes longer asks the masters to keep its chunks open.
+// A commit that waits longer for its frames asks the masters to keep the chunks open.
 constexpr Duration kSlowWriteTime = 2s;
 
 uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
@@ -46,7 +46,18 @@ void WritePipeline::AddData(const Buffer& data) {
 }
 
 void WritePipeline::AddFrame(Buffer data) {
-  frames_.push_back({.sequence = ++last_sequence_, .data = std::move(data)});
+  partial_burst_bytes_ += data.size();
+  partial_burst_.push_back(std::move(data));
+  if (partial_burst_bytes_ >= context_.write_tuning.burst_bytes) FinishPartialBurst();
+}
+
+void WritePipeline::FinishPartialBurst() {
+  if (partial_burst_.empty()) return;
+  for (Buffer& data : partial_burst_) {
+    frames_.push_back({.sequence = ++last_sequence_, .data = std::move(data)});
+  }
+  partial_burst_.clear();
+  partial_burst_bytes_ = 0;
   StartDispatcher();
 }
 
@@ -60,6 +71,7 @@ void WritePipeline::FinishPartialFrame() {
 void WritePipeline::Fail(const absl::Status& error) {
   status_.Update(error);
   partial_frame_.clear();
+  partial_burst_.clear();
   leases_.clear();
   frames_.clear();
   progress_.NotifyAll();
@@ -81,12 +93,12 @@ Task<> WritePipeline::RunDispatcher([[maybe_unused]] std::shared_ptr<WritePipeli
 
 Task<absl::Status> WritePipeline::DispatchFrames() {
   TimePoint deadline = context_.GetDeadline();
-  uint64_t durable_bytes = GetDurableBytes();
+  uint64_t acknowledged_bytes = GetAcknowledgedBytes();
   absl::Status cause = absl::UnavailableError("the chunkservers do not acknowledge writes");
   int failure_count = 0;
   Backoff backoff;
   while (status_.ok() && !std::ranges::all_of(frames_, &Frame::IsDurable)) {
-    if (std::exchange(durable_bytes, GetDurableBytes()) < durable_bytes) {
+    if (std::exchange(acknowledged_bytes, GetAcknowledgedBytes()) < acknowledged_bytes) {
       deadline = context_.GetDeadline();
       failure_count = 0;
       backoff = {};
@@ -96,7 +108,7 @@ Task<absl::Status> WritePipeline::DispatchFrames() {
     }
     if (const absl::Status failure = ReclaimFailedFrames(); !failure.ok()) {
       // A chunk fails with an overload refusal only if the retry budget is empty.
-      if (IsOverloaded(failure) && durable_bytes == 0) co_return failure;
+      if (IsOverloaded(failure) && acknowledged_bytes == 0) co_return failure;
       cause = failure;
       if (++failure_count > kImmediateRetryCount) {
         co_await backoff.WaitForRetry(context_.runtime, failure, deadline);
@@ -128,7 +140,9 @@ absl::Status WritePipeline::ReclaimFailedFrames() {
 const WritePipeline::Frame* WritePipeline::PlaceFrames() {
   for (Frame& frame : frames_) {
     if (frame.lease) continue;
-    frame.lease = ChooseChunk(frame);
+    std::optional<std::shared_ptr<ChunkLease>> lease = ChooseChunk(frame);
+    if (!lease) break;
+    frame.lease = *std::move(lease);
     if (!frame.lease) return &frame;
     if (frame.lease->last_sequence + 1 != frame.sequence) stripe_bytes_ = 0;
     stripe_bytes_ += frame.data.size();
@@ -139,7 +153,7 @@ const WritePipeline::Frame* WritePipeline::PlaceFrames() {
   return nullptr;
 }
 
-std::shared_ptr<ChunkLease> WritePipeline::ChooseChunk(const Frame& frame) {
+std::optional<std::shared_ptr<ChunkLease>> WritePipeline::ChooseChunk(const Frame& frame) {
   std::erase_if(leases_, [&](const std::shared_ptr<ChunkLease>& lease) {
     return !lease->writer->CanAppend(frame.data.size());
   });
@@ -160,26 +174,31 @@ std::shared_ptr<ChunkLease> WritePipeline::ChooseChunk(const Frame& frame) {
       !has_backlog(*most_recent) || max_chain_count_ == 1) {
     return most_recent;
   }
-  // Another chain would add to the seeks of congested disks.
-  if (has_backlog(*least_loaded) && leases_.size() < max_chain_count_ &&
-      !least_loaded->writer->IsCongested()) {
-    RACKFS_COVERAGE_PROBE("write.striped");
-    return nullptr;
-  }
-  return least_loaded;
+  if (!has_backlog(*least_loaded) || leases_.size() >= max_chain_count_) return least_loaded;
+  // On a busy cluster, another chain would only take the share of other streams.
+  const std::optional<bool> is_congested = most_recent->writer->GetCongestion();
+  if (!is_congested) return std::nullopt;
+  if (*is_congested) return least_loaded;
+  RACKFS_COVERAGE_PROBE("write.striped");
+  return nullptr;
 }
 
 // Includes the committed bytes, so that it does not decrease at a commit.
-uint64_t WritePipeline::GetDurableBytes() const {
+uint64_t WritePipeline::GetAcknowledgedBytes() const {
   uint64_t byte_count = committed_bytes_;
   for (const Frame& frame : frames_) {
-    if (frame.IsDurable()) byte_count += frame.data.size();
+    if (frame.placement &&
+        frame.placement->GetEnd() <= frame.lease->writer->GetAcknowledgedLength()) {
+      byte_count += frame.data.size();
+    }
   }
   return byte_count;
 }
 
 Task<bool> WritePipeline::WaitUntilDurable(uint64_t byte_count, TimePoint deadline) {
   if (byte_count > uncommitted_bytes_ - partial_frame_bytes_) FinishPartialFrame();
+  if (byte_count > uncommitted_bytes_ - partial_frame_bytes_ - partial_burst_bytes_)
+    FinishPartialBurst();
   co_return co_await progress_.WaitUntil(
       [&] { return !status_.ok() || MeasureDurablePrefix().second >= byte_count; }, deadline);
 }
@@ -188,7 +207,11 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
     proto::Commit target, uint64_t minimum_bytes) {
   std::optional<TimePoint> refusal_deadline;
   while (true) {
-    co_await WaitUntilDurable(minimum_bytes, kNoDeadline);
+    if (!co_await WaitUntilDurable(minimum_bytes, context_.runtime.GetTime() + kSlowWriteTime)) {
+      context_.session.AddSlowWrites(1);
+      co_await WaitUntilDurable(minimum_bytes, kNoDeadline);
+      context_.session.AddSlowWrites(-1);
+    }
     if (!status_.ok()) break;
     const auto [frame_count, byte_count] = MeasureDurablePrefix();
     proto::MutationRequest request;
@@ -323,12 +346,7 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& 
       pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));
     }
   }
-  // The write cannot be committed in parts, so its chunks appear idle to the masters.
-  const TimePoint slow_time = context.runtime.GetTime() + kSlowWriteTime;
-  const int slow_write_count = co_await pipeline->WaitUntilDurable(byte_count, slow_time) ? 0 : 1;
-  context.session.AddSlowWrites(slow_write_count);
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
-  context.session.AddSlowWrites(-slow_write_count);
   pipeline->Cancel();
   if (!result.ok()) co_return result.status();
   co_return std::move(result->response);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "client/client_context.h"
@@ -27,6 +28,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
       : context_(context), max_chain_count_(max_chain_count), progress_(context.runtime) {}
 
   // Large buffers are sent without a copy. Small ones are collected until they fill a frame.
+  // Frames are collected until they fill a burst, or a call waits for them.
   void AddData(const Buffer& data);
 
   // Returns false if the first `byte_count` (at most kMaxAtomicWriteBytes) of the uncommitted bytes
@@ -63,6 +65,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   void AddFrame(Buffer data);
   void FinishPartialFrame();
+  void FinishPartialBurst();
   void Fail(const absl::Status& error);
 
   void StartDispatcher();
@@ -72,8 +75,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   absl::Status ReclaimFailedFrames();
   // Returns the first frame for which none of `leases_` is suitable, or null.
   const Frame* PlaceFrames();
-  std::shared_ptr<ChunkLease> ChooseChunk(const Frame& frame);
-  uint64_t GetDurableBytes() const;
+  // Returns null if `frame` needs another chunk, and nullopt if that depends on a pending credit.
+  std::optional<std::shared_ptr<ChunkLease>> ChooseChunk(const Frame& frame);
+  uint64_t GetAcknowledgedBytes() const;
 
   // Returns the number of frames and bytes of the longest durable prefix that one commit can take.
   std::pair<size_t, uint64_t> MeasureDurablePrefix() const;
@@ -90,7 +94,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   std::vector<Buffer> partial_frame_;
   uint64_t partial_frame_bytes_ = 0;
-  // The uncommitted frames in file order. In each chunk they are in this order too.
+  std::vector<Buffer> partial_burst_;
+  uint64_t partial_burst_bytes_ = 0;
+  // The other uncommitted frames in file order. In each chunk they are in this order too.
   std::deque<Frame> frames_;
   uint64_t last_sequence_ = 0;
   uint64_t uncommitted_bytes_ = 0;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "chunkserver/server_context.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Registers the handlers that pass a client's frames and credit requests down a replica chain.
+void RegisterWriteHandlers(ServerContext& server, RpcServer& rpc_server);
+
+}  // namespace rackfs
