@@ -88,6 +88,11 @@ class Client {
   // destruction. It must not block, and must lead to ConfirmVersion() with the latest version.
   Future<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
       uint64_t file_id, std::function<void()> on_recall);
+  // Lists the directories that other clients renamed or removed below `directory_id`.
+  Future<absl::StatusOr<DirectoryChanges>> ListDirectoryChanges(uint64_t directory_id,
+                                                                uint64_t after_version);
+  // Returns the entries from the root to `file_id`, both included, or NotFound for the trash.
+  Future<absl::StatusOr<ListPage>> ListPathEntries(uint64_t file_id);
   // Replaces the locks of `lock.owner` in the range of `lock`. Does not wait for a conflict to end.
   Future<absl::StatusOr<LockResult>> SetLock(FileReference file, FileLock lock,
                                              LockOptions options = {});

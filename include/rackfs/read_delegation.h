@@ -11,6 +11,8 @@ namespace rackfs {
 // another client's change of the content, they recall the delegation and wait for ConfirmVersion(),
 // but for less than 2 s. The changes of its own Client update the state without a recall.
 //
+// The version of a delegated directory changes when a directory below it is renamed or removed.
+//
 // Thread ownership: thread-safe; no call blocks.
 // Lifetime: destroy it, which releases it, before its Client.
 class ReadDelegation {
@@ -20,6 +22,10 @@ class ReadDelegation {
   // Returns the state that a query would return. Returns nullopt while the file is being changed,
   // while renewals fail, and once the file is no longer readable.
   virtual std::optional<ContentState> GetCurrentState() const = 0;
+
+  // Returns false if the masters may have acknowledged another client's change without waiting for
+  // ConfirmVersion().
+  virtual bool IsConfirmationCurrent() const = 0;
 
   // Returns the newest state that is known.
   virtual ContentState GetLatestState() const = 0;

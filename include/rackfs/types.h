@@ -87,6 +87,14 @@ struct ContentState {
   uint64_t size = 0;
 };
 
+struct DirectoryChanges {
+  std::vector<uint64_t> directory_ids;
+  // If set, any directory may have changed.
+  bool is_incomplete = false;
+  // Later changes have higher versions.
+  uint64_t version = 0;
+};
+
 struct WriteAtOptions {
   // Fails with ErrorReason::kFileChanged instead of replacing data other than a hole, or leaving a
   // gap after the end of the file. Needs feature level 2.
@@ -116,6 +124,10 @@ struct LockResult {
   // Locks expire with this session, once the masters have not heard from the client for
   // session.timeout. See FileReference::lock_session_id.
   uint64_t session_id = 0;
+  // Whether this client had any lock on the file before the call, and has one after it. A client
+  // without write access loses its locks to a writer that they have blocked for its timeout.
+  bool had_locks = false;
+  bool has_locks = false;
 };
 
 struct FileInfoOptions {

@@ -104,6 +104,15 @@ Future<absl::StatusOr<std::shared_ptr<ReadDelegation>>> Client::AcquireDelegatio
   return loop_->StartOperation(loop_->GetCore().AcquireDelegation(file_id, std::move(on_recall)));
 }
 
+Future<absl::StatusOr<DirectoryChanges>> Client::ListDirectoryChanges(uint64_t directory_id,
+                                                                      uint64_t after_version) {
+  return loop_->StartOperation(loop_->GetCore().ListDirectoryChanges(directory_id, after_version));
+}
+
+Future<absl::StatusOr<ListPage>> Client::ListPathEntries(uint64_t file_id) {
+  return loop_->StartOperation(loop_->GetCore().ListPathEntries(file_id));
+}
+
 Future<absl::StatusOr<LockResult>> Client::SetLock(FileReference file, FileLock lock,
                                                    LockOptions options) {
   return loop_->StartOperation(loop_->GetCore().SetLock(std::move(file), lock, options));

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -101,6 +103,9 @@ class ClientCore {
 
   Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
       uint64_t file_id, std::function<void()> on_recall);
+  Task<absl::StatusOr<DirectoryChanges>> ListDirectoryChanges(uint64_t directory_id,
+                                                              uint64_t after_version);
+  Task<absl::StatusOr<ListPage>> ListPathEntries(uint64_t file_id);
   Task<absl::StatusOr<LockResult>> SetLock(FileReference file, FileLock lock,
                                            LockOptions options = {});
 
@@ -149,6 +154,9 @@ class ClientCore {
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
   std::unique_ptr<DelegationHolder> delegation_holder_;
+  // When each refused exclusive lock starts to revoke those of readers, by path, file id and
+  // offset.
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, TimePoint> lock_revocation_times_;
 };
 
 }  // namespace rackfs

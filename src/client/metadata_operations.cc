@@ -4,10 +4,13 @@
 
 #include "client/client_context.h"
 #include "client/client_core.h"
+#include "client/masters/delegation_holder.h"
 #include "client/proto_conversion.h"
 
 namespace rackfs {
 namespace {
+
+constexpr size_t kMaxRefusedLockCount = 4096;
 
 Task<absl::Status> MutateForStatus(ClientContext& context, proto::MutationRequest request) {
   co_return (co_await context.session.ApplyMutation(std::move(request))).status();
@@ -84,6 +87,27 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(FileReference directory
   return QueryListPage(*context_, std::move(request));
 }
 
+Task<absl::StatusOr<DirectoryChanges>> ClientCore::ListDirectoryChanges(uint64_t directory_id,
+                                                                        uint64_t after_version) {
+  proto::QueryRequest request;
+  proto::ListDirectoryChanges& operation = *request.mutable_list_directory_changes();
+  operation.set_directory_id(directory_id);
+  operation.set_after_version(after_version);
+  operation.set_ignored_session_id(delegation_holder_->GetExemptSessionId());
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  const proto::DirectoryChanges& changes = response.directory_changes();
+  co_return DirectoryChanges{{changes.directory_ids().begin(), changes.directory_ids().end()},
+                             changes.is_incomplete(),
+                             changes.current_version()};
+}
+
+Task<absl::StatusOr<ListPage>> ClientCore::ListPathEntries(uint64_t file_id) {
+  proto::QueryRequest request;
+  request.mutable_list_path_entries()->set_file_id(file_id);
+  return QueryListPage(*context_, std::move(request));
+}
+
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateDirectory(std::string path,
                                                            CreateDirectoryOptions options) {
   proto::MutationRequest request;
@@ -147,6 +171,10 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   proto::SetLock& operation = *request.mutable_set_lock();
   *operation.mutable_file() = EncodeFileReference(file);
   operation.set_is_test(options.is_test);
+  const bool is_exclusive = lock.mode == LockMode::kExclusive && !options.is_test;
+  const std::tuple key(file.path, file.file_id, lock.first_byte);
+  operation.set_revokes_readers(is_exclusive && lock_revocation_times_.contains(key) &&
+                                context_->runtime.GetTime() >= lock_revocation_times_[key]);
   proto::FileLock& encoded = *operation.mutable_lock();
   encoded.set_mode(static_cast<proto::FileLock::Mode>(lock.mode));
   encoded.set_owner(lock.owner);
@@ -155,7 +183,15 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   encoded.set_last_byte(lock.last_byte);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_->session.ApplyMutation(std::move(request)));
-  LockResult result = {.session_id = response.session_id()};
+  if (is_exclusive && response.has_conflicting_lock()) {
+    if (lock_revocation_times_.size() > kMaxRefusedLockCount) lock_revocation_times_.clear();
+    lock_revocation_times_.emplace(key, context_->GetDeadline());
+  } else if (is_exclusive) {
+    lock_revocation_times_.erase(key);
+  }
+  LockResult result = {.session_id = response.session_id(),
+                       .had_locks = response.had_locks(),
+                       .has_locks = response.has_locks()};
   if (const proto::FileLock& conflict = response.conflicting_lock();
       response.has_conflicting_lock()) {
     result.conflicting_lock = {static_cast<LockMode>(conflict.mode()), conflict.owner(),

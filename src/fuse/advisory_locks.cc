@@ -24,6 +24,25 @@ absl::Status AdvisoryLocks::ReleaseDescriptorLocks(uint64_t handle_id) {
   return absl::OkStatus();
 }
 
+absl::Status AdvisoryLocks::VerifyLocks(const std::optional<ContentState>& state) {
+  const BlockingLock mutex_lock(mutex_);
+  if (has_locks_ && !has_lost_locks_ && !(state && state->version == verified_version_)) {
+    ASSIGN_OR_RETURN(const LockResult result,
+                     WaitForResult(client_.SetLock(writes_.GetReference(), {}, {.is_test = true})));
+    RecordResult(result);
+    if (state) verified_version_ = state->version;
+  }
+  if (!has_lost_locks_) return absl::OkStatus();
+  return absl::AbortedError(absl::StrFormat("the locks have expired or were revoked: file_id=%d",
+                                            writes_.GetReference().file_id));
+}
+
+void AdvisoryLocks::RecordResult(const LockResult& result) {
+  has_owner_ = !handle_ids_.empty();
+  has_lost_locks_ = has_owner_ && (has_lost_locks_ || (has_locks_ && !result.had_locks));
+  has_locks_ = result.has_locks;
+}
+
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& lock,
                                                                 uint64_t handle_id) {
   const std::pair key(lock.owner, lock.is_flock);
@@ -41,6 +60,7 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
           : is_release && lock.first_byte == 0 && lock.last_byte == kToEndOfFile) {
     handle_ids_.erase(key);
   }
+  RecordResult(result);
   if (handle_ids_.empty()) {
     writes_.SetLockSession(0);
   } else if (!is_release) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -27,15 +28,28 @@ class AdvisoryLocks {
   // Releases the locks that were last set through the descriptor.
   absl::Status ReleaseDescriptorLocks(uint64_t handle_id);
 
+  // Does not block.
+  bool HasOwner() const { return has_owner_; }
+  // Call this after a read, with the current state of the file if that is known. Fails if the file
+  // may have changed after the expiry or revocation of the locks.
+  absl::Status VerifyLocks(const std::optional<ContentState>& state);
+
  private:
   absl::StatusOr<std::optional<FileLock>> SendLock(const FileLock& lock, uint64_t handle_id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
   WriteQueue& writes_;
   FifoMutex mutex_;
   // By FileLock::owner and FileLock::is_flock.
   std::map<std::pair<uint64_t, bool>, uint64_t> handle_ids_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> has_owner_ = false;
+  // From the last reply of the masters.
+  bool has_locks_ ABSL_GUARDED_BY(mutex_) = false;
+  // Stays set until every owner has released its locks.
+  bool has_lost_locks_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t verified_version_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace rackfs

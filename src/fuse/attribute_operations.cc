@@ -33,7 +33,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
     fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
     return absl::OkStatus();
   }
-  RETURN_IF_ERROR(CheckParentTraversal(request, inode));
+  RETURN_IF_ERROR(tracker_->CheckNode(inode));
   // Only lseek() passes a handle. It returns the size of the inode even if the reply is discarded.
   const bool is_seek = file != nullptr;
   const auto locked_request = is_seek ? sizes_.BeginLockedRequest(inode) : nullptr;
@@ -68,7 +68,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
 
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
                                        int field_mask, fuse_file_info* file) {
-  RETURN_IF_ERROR(CheckParentTraversal(request, inode));
+  RETURN_IF_ERROR(tracker_->CheckNode(inode));
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
   const bool has_capability_query = TakeCapabilityQuery(request, inode);

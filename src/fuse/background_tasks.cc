@@ -22,6 +22,11 @@ bool BackgroundTasks::Sleep(Duration duration) {
   return !is_stopping_;
 }
 
+bool BackgroundTasks::IsStopping() {
+  const MutexLock lock(mutex_);
+  return is_stopping_;
+}
+
 void BackgroundTasks::Stop() {
   MutexLock lock(mutex_);
   is_stopping_ = true;

@@ -4,9 +4,11 @@
 #include <cstddef>
 
 #include <absl/functional/any_invocable.h>
+#include <absl/status/status.h>
 
 #include "common/clock.h"
 #include "common/mutex.h"
+#include "rackfs/future.h"
 
 namespace rackfs {
 
@@ -22,10 +24,23 @@ class BackgroundTasks {
   // Returns false, possibly early, once Stop() has been called.
   bool Sleep(Duration duration);
 
+  // Returns the result of `future`, or Cancelled soon after Stop() has been called.
+  template <typename Result>
+  Result WaitForResult(Future<Result> future) {
+    while (!IsStopping()) {
+      if (future.WaitFor(kStopCheckInterval)) return future.Get();
+    }
+    return absl::CancelledError("the mount is ending");
+  }
+
   // Waits for the running tasks.
   void Stop();
 
  private:
+  static constexpr Duration kStopCheckInterval = 100ms;
+
+  bool IsStopping();
+
   Mutex mutex_;
   std::condition_variable stop_request_;
   std::condition_variable completion_;

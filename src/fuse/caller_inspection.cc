@@ -1,18 +1,11 @@
 #include "fuse/caller_inspection.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <cerrno>
-#include <climits>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -93,76 +86,7 @@ bool SearchMappings(pid_t thread_id, dev_t device, ino_t inode) {
   return false;
 }
 
-// Returns an empty string for an invalid `address`, and nullopt without ptrace permission.
-std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
-  std::array<char, PATH_MAX + 1> text{};
-  const iovec local = {text.data(), PATH_MAX};
-  const iovec remote = {std::bit_cast<void*>(address), PATH_MAX};
-  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) < 0 && errno != EFAULT)
-    return std::nullopt;
-  return text.data();
-}
-
-// Appends the node id of the target of the /proc link `path`, if that is a directory on `device`.
-// Sends no FUSE request.
-void AddDirectoryNode(const std::string& path, dev_t device, std::vector<uint64_t>& node_ids) {
-  struct statx attributes = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &attributes) != 0 ||
-      !S_ISDIR(attributes.stx_mode) ||
-      makedev(attributes.stx_dev_major, attributes.stx_dev_minor) != device) {
-    return;
-  }
-  // A FUSE file handle holds the high and low half of the node id, and the generation.
-  std::array<uint32_t, 3> words{};
-  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
-  auto* handle = reinterpret_cast<file_handle*>(storage.data());
-  handle->handle_bytes = sizeof(words);
-  int mount_id = 0;
-  if (name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) return;
-  std::memcpy(words.data(), storage.data() + sizeof(file_handle), sizeof(words));
-  node_ids.push_back(uint64_t{words[0]} << 32 | words[1]);
-}
-
-std::vector<uint64_t> ListDirectoryNodes(pid_t thread_id, dev_t device) {
-  std::vector<uint64_t> node_ids;
-  AddDirectoryNode(GetThreadFilePath(thread_id, "cwd"), device, node_ids);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(GetThreadFilePath(thread_id, "fd"), error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    AddDirectoryNode(entry->path(), device, node_ids);
-  }
-  return node_ids;
-}
-
 }  // namespace
-
-bool HasParentComponent(std::string_view path) {
-  return absl::StrContains(absl::StrFormat("/%s/", path), "/../");
-}
-
-std::vector<uint64_t> ListParentTraversalOrigins(pid_t thread_id, dev_t device) {
-  // Reading the caller's memory can wait for a thread in mmap(), which waits for a request.
-  ReleaseReceiverRole();
-  const SystemCall call = WaitForBlockedCall(thread_id);
-  if (call.state.empty() || call.state == "running" || IsIoWorker(thread_id)) {
-    return ListDirectoryNodes(thread_id, device);
-  }
-  // A path is among the first four arguments, directly after its directory descriptor if it has
-  // one. Treating any other argument as a path can only add an origin.
-  std::vector<uint64_t> node_ids;
-  for (size_t index = 0; index < call.arguments.size(); ++index) {
-    const std::optional<std::string> path = ReadPathArgument(thread_id, call.arguments[index]);
-    if (path && !HasParentComponent(*path)) continue;
-    // An absolute path can reach any of the directories through /proc.
-    if (!path || path->starts_with('/')) return ListDirectoryNodes(thread_id, device);
-    AddDirectoryNode(GetThreadFilePath(thread_id, "cwd"), device, node_ids);
-    if (index == 0) continue;
-    const auto descriptor = static_cast<int>(call.arguments[index - 1]);
-    AddDirectoryNode(GetThreadFilePath(thread_id, "fd/") + std::to_string(descriptor), device,
-                     node_ids);
-  }
-  return node_ids;
-}
 
 bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode) {
   std::packaged_task search(SearchMappings);

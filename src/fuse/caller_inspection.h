@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <string_view>
 #include <vector>
 
 // What FUSE requests do not tell about the thread that sent them, from /proc.
@@ -44,13 +43,5 @@ enum class TransferCall {
 // Classifies the call that has sent a read or write of the file `inode`. Waits about a second for
 // a running thread to block.
 TransferCall GetTransferCall(pid_t thread_id, ino_t inode);
-
-// Returns true if ".." is a component of `path`.
-bool HasParentComponent(std::string_view path);
-
-// Returns the node ids of the directories on `device` from which the call of `thread_id` may
-// resolve "..". If this process may not attach to the thread with ptrace, those are its current
-// directory and all of its open directories.
-std::vector<uint64_t> ListParentTraversalOrigins(pid_t thread_id, dev_t device);
 
 }  // namespace rackfs

@@ -123,9 +123,19 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
   const std::optional<ContentState> state =
       delegation ? delegation->GetCurrentState() : std::nullopt;
-  if (state && static_cast<uint64_t>(offset) >= state->size) {
-    ReplyWithData(request, {});
-  } else if (auto parts = descriptor.reads.ReadSequentially(offset, size, state)) {
+  std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
+  if (!state || static_cast<uint64_t>(offset) < state->size) {
+    parts = descriptor.reads.ReadSequentially(offset, size, state);
+  }
+  AdvisoryLocks& locks = descriptor.file->locks;
+  if (locks.HasOwner()) {
+    if (!parts) {
+      ASSIGN_OR_RETURN(Buffer data, WaitForResult(descriptor.reads.ReadRange(offset, size, state)));
+      parts.emplace().push_back(std::move(data));
+    }
+    RETURN_IF_ERROR(locks.VerifyLocks(delegation ? delegation->GetCurrentState() : std::nullopt));
+  }
+  if (parts) {
     ReplyWithData(request, *std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size, state),
@@ -268,6 +278,7 @@ absl::Status FileSystem::CompleteOperations() {
   replies_.WaitUntilEmpty();
   sizes_.Cancel();
   tasks_.Stop();
+  tracker_->Stop();
   return open_files_->CloseAll();
 }
 

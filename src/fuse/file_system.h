@@ -9,7 +9,9 @@
 #include <string>
 
 #include "common/clock.h"
+#include "common/status.h"
 #include "fuse/directory_cursor.h"
+#include "fuse/directory_tracker.h"
 #include "fuse/handle_table.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
@@ -42,11 +44,13 @@ class FileSystem {
   ~FileSystem() { probe_.Stop(); }
 
   // Must precede the first operation. `device` is the st_dev of the mount at `mount_path`.
-  void AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
+  absl::Status AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
     session_ = session;
     device_ = device;
     probe_.SetMountPath(std::move(mount_path));
+    if (has_feature_level_2_) RETURN_IF_ERROR(tracker_->Start());
     open_files_->Start(session);
+    return absl::OkStatus();
   }
 
   RequestAdmission GetAdmission() {
@@ -71,8 +75,6 @@ class FileSystem {
                              fuse_file_info* file);
   absl::Status ReleaseDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file);
   absl::Status GetCapacity(fuse_req_t request, fuse_ino_t inode);
-
-  // In ancestry_operations.cc. This is the only request of chdir("..").
   absl::Status CheckAccess(fuse_req_t request, fuse_ino_t inode, int mask);
 
   // Attributes, in attribute_operations.cc.
@@ -114,7 +116,7 @@ class FileSystem {
   absl::Status CompleteOperations();
 
  private:
-  // The handle of a descriptor of SizeProbe, which is in no table.
+  // The handle of a descriptor of KernelProbe, which is in no table.
   static constexpr uint64_t kProbeHandleId = 0;
 
   struct Descriptor {
@@ -134,11 +136,7 @@ class FileSystem {
   // Returns the path of `link` in its own directory, even if that has been renamed.
   absl::StatusOr<std::string> GetPath(const NodeTable::Link& link);
 
-  // Fails if the sender of `request` may have reached `inode` through ".." of a moved directory.
-  absl::Status CheckParentTraversal(fuse_req_t request, fuse_ino_t inode);
-  // Fails if a node from `inode` up to `ancestor` has another parent in the cluster.
-  absl::Status VerifyAncestry(fuse_ino_t inode, fuse_ino_t ancestor);
-
+  void StartLookup(fuse_req_t request, const NodeTable::Link& link, const std::string& path);
   // Counts the lookup that a reply with the result gives to the kernel.
   fuse_entry_param AddEntry(const NodeTable::Link& link, const FileInfo& file);
   void ForgetLookups(fuse_ino_t inode, uint64_t lookup_count);
@@ -158,6 +156,7 @@ class FileSystem {
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
                bool may_block);
 
+  absl::Status WaitForNameChange(Future<absl::Status> change);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.
@@ -172,8 +171,11 @@ class FileSystem {
   NodeTable nodes_;
   PendingReplies replies_;
   BackgroundTasks tasks_;
-  SizeProbe probe_;
+  KernelProbe probe_;
   KernelSizes sizes_{probe_};
+  KernelDirectories dentries_{nodes_, sizes_, probe_};
+  const std::shared_ptr<DirectoryTracker> tracker_ =
+      std::make_shared<DirectoryTracker>(client_, nodes_, dentries_, probe_, tasks_);
   const std::shared_ptr<OpenFileTable> open_files_ =
       std::make_shared<OpenFileTable>(client_, has_feature_level_2_, sizes_, tasks_, replies_);
   HandleTable<Descriptor> descriptors_;

@@ -56,7 +56,7 @@ void KernelSizes::ObserveState(uint64_t file_id, const ContentState& state) {
 struct stat KernelSizes::OfferAttributes(uint64_t node_id, const FileInfo& file,
                                          bool is_unconditional) {
   const struct stat attributes = ConvertToStat(file);
-  if (!S_ISREG(attributes.st_mode)) return attributes;
+  if (S_ISLNK(attributes.st_mode)) return attributes;
   const MutexLock lock(mutex_);
   bool is_newer = false;
   UpdateFile(file.file_id,
@@ -217,7 +217,7 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inod
       std::exchange(locks_inode ? node.has_locking_probe : node.has_lockless_probe, true)) {
     return;
   }
-  probe_.StartProbe(node_id, locks_inode,
+  probe_.StartProbe(KernelProbe::GetNodePath(node_id), locks_inode,
                     std::bind_front(&KernelSizes::CompleteProbe, this, file_id, node_id,
                                     locks_inode, ++sequence_));
 }

@@ -13,7 +13,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "fuse/size_probe.h"
+#include "fuse/kernel_probe.h"
 #include "rackfs/types.h"
 
 namespace rackfs {
@@ -30,7 +30,7 @@ class KernelSizes {
   // Kept until the reply to a request for which the kernel holds the lock of the inode.
   using LockedRequest = std::shared_ptr<void>;
 
-  explicit KernelSizes(SizeProbe& probe) : probe_(probe) {}
+  explicit KernelSizes(KernelProbe& probe) : probe_(probe) {}
 
   void AddDescriptor(uint64_t file_id, uint64_t node_id);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
@@ -106,7 +106,7 @@ class KernelSizes {
   void CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode, uint64_t start_sequence,
                      const absl::StatusOr<uint64_t>& size);
 
-  SizeProbe& probe_;
+  KernelProbe& probe_;
   Mutex mutex_;
   std::condition_variable change_;
   std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);

@@ -105,7 +105,8 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
   if (statx(AT_FDCWD, mount_path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &root) != 0) {
     return absl::ErrnoToStatus(errno, "statx " + options.mount_point);
   }
-  file_system.AttachSession(session, mount_path, makedev(root.stx_dev_major, root.stx_dev_minor));
+  RETURN_IF_ERROR(file_system.AttachSession(session, mount_path,
+                                            makedev(root.stx_dev_major, root.stx_dev_minor)));
   if (options.on_mounted) options.on_mounted();
 
   absl::Status status = ServeRequests(session, file_system.GetAdmission());

@@ -1,11 +1,12 @@
 // The operations of FileSystem on names and directories.
+#include <unistd.h>
+
 #include <cstdio>
 
 #include <absl/strings/numbers.h>
 
 #include "common/constants.h"
 #include "common/status.h"
-#include "fuse/caller_inspection.h"
 #include "fuse/file_system.h"
 #include "fuse/request_loop.h"
 
@@ -29,6 +30,10 @@ FileReference FileSystem::GetReference(fuse_ino_t inode) const {
 }
 
 absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
+  // An undelete does not restore the node, whose dentry has stayed in the old parent.
+  if (nodes_.GetState(link.first) == NodeTable::State::kRemoved) {
+    return absl::NotFoundError("directory was removed");
+  }
   const uint64_t directory_id = nodes_.GetFileId(link.first);
   if (has_feature_level_2_) return MakeRelativePath(directory_id, link.second);
   ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link.first));
@@ -49,23 +54,41 @@ fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInf
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
   if (probe_.IsProbeThread(fuse_req_ctx(request)->pid))
     return LookUpForProbe(request, parent, name);
-  RETURN_IF_ERROR(CheckParentTraversal(request, parent));
+  RETURN_IF_ERROR(tracker_->CheckNode(parent));
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
-  replies_.AddReply(request, client_.GetFileInfo(path), [=, this](const FileInfo& file) {
-    const fuse_entry_param entry = AddEntry(link, file);
-    fuse_reply_entry(request, &entry);
-  });
+  StartLookup(request, link, path);
   return absl::OkStatus();
+}
+
+void FileSystem::StartLookup(fuse_req_t request, const NodeTable::Link& link,
+                             const std::string& path) {
+  const auto send_reply = [=, this, watch = tracker_->WatchChanges()](const FileInfo& file) {
+    const fuse_entry_param entry = AddEntry(link, file);
+    if (file.is_directory && tracker_->HasChanged(*watch, file.file_id)) {
+      ForgetLookups(entry.ino, 1);
+      StartLookup(request, link, path);
+    } else {
+      fuse_reply_entry(request, &entry);
+    }
+  };
+  replies_.AddReply(request, client_.GetFileInfo(path), send_reply);
 }
 
 absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, const char* name) {
   fuse_entry_param entry = {};
-  if (parent == NodeTable::kRootNodeId) {
+  if (std::string_view(name) == kProbeDirectoryName) {
     entry = {.ino = NodeTable::kProbeNodeId, .entry_timeout = kProbeDirectoryCacheSeconds};
     entry.attr = ConvertToStat({.file_id = nodes_.GetFileId(entry.ino), .is_directory = true});
+  } else if (parent != NodeTable::kProbeNodeId) {
+    entry.ino = nodes_.AddDirectoryLookup({parent, name});
+    // The node id 0 means ENOENT, and is not counted as an error.
+    if (entry.ino != 0) entry.attr = sizes_.RepeatAttributes(entry.ino);
+    entry.attr.st_mode |= S_IFDIR;
   } else if (absl::SimpleAtoi(name, &entry.ino) && nodes_.AddLookup(entry.ino)) {
     entry.attr = sizes_.RepeatAttributes(entry.ino);
+    // After a change of its type, the kernel fails every use of the old inode without a request.
+    if (nodes_.GetState(entry.ino) == NodeTable::State::kRevoked) entry.attr.st_mode = S_IFREG;
   } else {
     return absl::NotFoundError("the kernel has forgotten the node");
   }
@@ -115,9 +138,6 @@ absl::Status FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t inode) {
   ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(GetReference(inode))));
   const auto target = file.attributes.find(kSymlinkAttribute);
   if (target == file.attributes.end()) return absl::InvalidArgumentError("not a symbolic link");
-  if (HasParentComponent(target->second)) {
-    RETURN_IF_ERROR(VerifyAncestry(inode, NodeTable::kRootNodeId));
-  }
   fuse_reply_readlink(request, target->second.c_str());
   return absl::OkStatus();
 }
@@ -130,11 +150,18 @@ absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, 
   return RemoveEntry(request, {parent, name}, EntryKind::kDirectory);
 }
 
+absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
+  const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
+  const absl::Status status = WaitForResult(std::move(change));
+  if (GetReason(status) == ErrorReason::kOutcomeUnknown) tracker_->RequestFullCheck();
+  return status;
+}
+
 absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
-  RETURN_IF_ERROR(WaitForResult(client_.Remove(path, {.expected_kind = kind})));
-  nodes_.RemoveLink(link);
+  RETURN_IF_ERROR(WaitForNameChange(client_.Remove(path, {.expected_kind = kind})));
+  dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
@@ -149,14 +176,24 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   ASSIGN_OR_RETURN(const std::string source_path, GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
   RETURN_IF_ERROR(
-      WaitForResult(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
-  nodes_.MoveLink(source, destination);
+      WaitForNameChange(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
+  dentries_.RevokeOtherNodes(nodes_.MoveLink(source, destination));
+  fuse_reply_err(request, 0);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::CheckAccess(fuse_req_t request, fuse_ino_t inode, int mask) {
+  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  // This is the only request of chdir() and fchdir() for the directory itself.
+  if (mask == X_OK && !nodes_.EnterDirectory(inode)) {
+    return absl::NotFoundError("directory was removed");
+  }
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  RETURN_IF_ERROR(CheckParentTraversal(request, inode));
+  RETURN_IF_ERROR(tracker_->CheckNode(inode));
   directories_.AddHandle(std::make_unique<DirectoryCursor>(client_), *file);
   // The kernel sends no release for an open that it has abandoned.
   if (fuse_reply_open(request, file) != 0) directories_.RemoveHandle(*file);
@@ -167,6 +204,7 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
                                        off_t offset, fuse_file_info* file) {
   DirectoryCursor& cursor = directories_.GetHandle(*file);
   if (offset == 0) cursor.Rewind();
+  RETURN_IF_ERROR(tracker_->CheckNode(inode));
   ASSIGN_OR_RETURN(const std::string path, GetPath({inode, ""}));
   std::vector<char> reply(size);
   size_t reply_size = 0;
@@ -174,8 +212,7 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     const char* name = offset == 0 ? "." : "..";
     struct stat attributes = {.st_ino = nodes_.GetFileId(inode), .st_mode = S_IFDIR};
     if (offset == 1) {
-      const auto steps = nodes_.ListAncestry(inode, NodeTable::kRootNodeId);
-      if (!steps.empty()) attributes.st_ino = steps.front().parent_file_id;
+      attributes.st_ino = nodes_.ListAncestry(inode).front().parent_file_id;
     } else if (offset >= kDotEntryCount) {
       ASSIGN_OR_RETURN(const DirectoryCursor::Entry* entry,
                        cursor.GetEntry(path, offset - kDotEntryCount));

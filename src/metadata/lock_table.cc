@@ -61,22 +61,25 @@ absl::Status ValidateLock(const Lock& lock) {
                       lock.first_byte(), lock.last_byte()));
 }
 
-std::optional<Lock> LockTable::FindConflict(SessionId session_id, FileId file_id,
-                                            const Lock& lock) const {
-  if (lock.mode() == Lock::MODE_UNLOCKED) return std::nullopt;
+absl::btree_map<SessionId, Lock> LockTable::FindConflicts(SessionId session_id, FileId file_id,
+                                                          const Lock& lock) const {
+  absl::btree_map<SessionId, Lock> conflicts;
+  if (lock.mode() == Lock::MODE_UNLOCKED) return conflicts;
   for (const SessionId holder_id : ListLockingSessions(file_id)) {
     for (const Lock& held : sessions_.FindSession(holder_id)->locks.at(file_id)) {
       if ((holder_id != session_id || held.owner() != lock.owner()) &&
           held.is_flock() == lock.is_flock() && HasOverlap(held, lock) &&
           (held.mode() == Lock::MODE_EXCLUSIVE || lock.mode() == Lock::MODE_EXCLUSIVE)) {
-        return held;
+        conflicts.emplace(holder_id, held);
+        break;
       }
     }
   }
-  return std::nullopt;
+  return conflicts;
 }
 
-absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock) {
+absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock,
+                                bool has_write_access) {
   Session& session = sessions_.GetMutable(session_id);
   std::span<const Lock> old_locks;
   if (const auto entry = session.locks.find(file_id); entry != session.locks.end()) {
@@ -87,7 +90,8 @@ absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock
   change.DiscardUnknownFields();
   std::vector<Lock> locks = ApplyChange(old_locks, change);
   if (locks.size() > old_locks.size()) {
-    RETURN_IF_ERROR(CheckLimits(session.team_id, file_id, locks.size() - old_locks.size()));
+    RETURN_IF_ERROR(CheckLimits(session.team_id, file_id, locks.size() - old_locks.size(),
+                                has_write_access ? kMaxFileLocks : kMaxFileLocks / 2));
   }
   size_t& lock_count = lock_counts_[session.team_id];
   lock_count = lock_count + locks.size() - old_locks.size();
@@ -102,13 +106,18 @@ absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock
   return absl::OkStatus();
 }
 
-void LockTable::ReleaseSessionLocks(SessionId session_id) {
+void LockTable::ReleaseFileLocks(SessionId session_id, FileId file_id) {
   Session& session = sessions_.GetMutable(session_id);
-  for (const auto& [file_id, locks] : std::exchange(session.locks, {})) {
-    lock_counts_[session.team_id] -= locks.size();
-    sessions_.ChargeLocks(session, -std::ssize(locks));
-    locking_sessions_.erase({file_id, session_id});
-  }
+  const auto lock_count = std::ssize(session.locks.at(file_id));
+  session.locks.erase(file_id);
+  lock_counts_[session.team_id] -= lock_count;
+  sessions_.ChargeLocks(session, -lock_count);
+  locking_sessions_.erase({file_id, session_id});
+}
+
+void LockTable::ReleaseSessionLocks(SessionId session_id) {
+  const Session& session = sessions_.GetMutable(session_id);
+  while (!session.locks.empty()) ReleaseFileLocks(session_id, session.locks.begin()->first);
 }
 
 std::vector<SessionId> LockTable::ListLockingSessions(FileId file_id) const {
@@ -120,35 +129,56 @@ std::vector<SessionId> LockTable::ListLockingSessions(FileId file_id) const {
   return session_ids;
 }
 
-absl::Status LockTable::CheckLimits(TeamId team_id, FileId file_id, size_t added_count) const {
+absl::Status LockTable::CheckLimits(TeamId team_id, FileId file_id, size_t added_count,
+                                    size_t file_limit) const {
   size_t file_count = added_count;
   for (const SessionId session_id : ListLockingSessions(file_id)) {
     file_count += sessions_.FindSession(session_id)->locks.at(file_id).size();
   }
   const auto team = lock_counts_.find(team_id);
   const size_t team_count = added_count + (team == lock_counts_.end() ? 0 : team->second);
-  if (file_count <= kMaxFileLocks && team_count <= kMaxTeamLocks) return absl::OkStatus();
+  if (file_count <= file_limit && team_count <= kMaxTeamLocks) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "too many locks: file_lock_count=%d file_limit=%d team_lock_count=%d team_limit=%d",
-      file_count, kMaxFileLocks, team_count, kMaxTeamLocks));
+      file_count, file_limit, team_count, kMaxTeamLocks));
 }
 
 absl::Status Mutation::SetLock(const proto::SetLock& request) {
   RETURN_IF_ERROR(ValidateLock(request.lock()));
   FileId file_id = request.file().file_id();
+  TeamId owner_id = caller_;
   // A purge of the file, or the loss of a grant, must not prevent the release.
   if (request.lock().mode() != Lock::MODE_UNLOCKED || file_id == 0) {
-    ASSIGN_OR_RETURN(const ResolvedFile file,
-                     ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
+    const bool needs_write_access =
+        request.lock().mode() == Lock::MODE_EXCLUSIVE && !request.is_test();
+    ASSIGN_OR_RETURN(
+        const ResolvedFile file,
+        ResolveFile(tables_, caller_, request.file(),
+                    needs_write_access ? proto::ACCESS_LEVEL_WRITE : proto::ACCESS_LEVEL_READ));
     file_id = tables_.inodes.GetFileId(file.slot);
+    owner_id = file.team_id;
   }
+  const auto has_write_access = [&](SessionId session_id) {
+    const Session& session = *tables_.sessions.FindSession(session_id);
+    return !session.is_read_only &&
+           tables_.teams.HasAccess(session.team_id, owner_id, proto::ACCESS_LEVEL_WRITE);
+  };
+  LockTable& locks = tables_.locks;
   response_.set_session_id(session_id_);
-  if (auto conflict = tables_.locks.FindConflict(session_id_, file_id, request.lock())) {
-    *response_.mutable_conflicting_lock() = *std::move(conflict);
-    return absl::OkStatus();
+  response_.set_had_locks(locks.HasLocks(session_id_, file_id));
+  const auto conflicts = locks.FindConflicts(session_id_, file_id, request.lock());
+  for (const auto& [holder_id, lock] : conflicts) {
+    if (request.revokes_readers() && !has_write_access(holder_id)) continue;
+    *response_.mutable_conflicting_lock() = lock;
+    break;
   }
-  if (request.is_test()) return absl::OkStatus();
-  return tables_.locks.SetLock(session_id_, file_id, request.lock());
+  if (!response_.has_conflicting_lock() && !request.is_test()) {
+    RETURN_IF_ERROR(
+        locks.SetLock(session_id_, file_id, request.lock(), has_write_access(session_id_)));
+    for (const auto& [holder_id, lock] : conflicts) locks.ReleaseFileLocks(holder_id, file_id);
+  }
+  response_.set_has_locks(locks.HasLocks(session_id_, file_id));
+  return absl::OkStatus();
 }
 
 }  // namespace rackfs::metadata

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -21,19 +20,27 @@ class LockTable {
  public:
   explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
 
-  // Returns a lock of another owner that prevents `lock`.
-  std::optional<proto::FileLock> FindConflict(SessionId session_id, FileId file_id,
-                                              const proto::FileLock& lock) const;
+  // Returns, by session, a lock of another owner that prevents `lock`.
+  absl::btree_map<SessionId, proto::FileLock> FindConflicts(SessionId session_id, FileId file_id,
+                                                            const proto::FileLock& lock) const;
+
+  bool HasLocks(SessionId session_id, FileId file_id) const {
+    return locking_sessions_.contains({file_id, session_id});
+  }
 
   // Replaces what the owner holds in the range of `lock`. Does not check for conflicts. Returns
-  // ResourceExhausted if the file or the team would have too many locks.
-  absl::Status SetLock(SessionId session_id, FileId file_id, const proto::FileLock& lock);
+  // ResourceExhausted if the file or the team would have too many locks. Half of the file's limit
+  // is reserved for sessions with write access.
+  absl::Status SetLock(SessionId session_id, FileId file_id, const proto::FileLock& lock,
+                       bool has_write_access = true);
 
+  void ReleaseFileLocks(SessionId session_id, FileId file_id);
   void ReleaseSessionLocks(SessionId session_id);
 
  private:
   std::vector<SessionId> ListLockingSessions(FileId file_id) const;
-  absl::Status CheckLimits(TeamId team_id, FileId file_id, size_t added_count) const;
+  absl::Status CheckLimits(TeamId team_id, FileId file_id, size_t added_count,
+                           size_t file_limit) const;
 
   SessionTable& sessions_;
   absl::btree_set<std::pair<FileId, SessionId>> locking_sessions_;

@@ -55,6 +55,33 @@ TEST_F(LockTableTest, LimitCountsMergedRanges) {
   EXPECT_OK(SetLock("SHARED", 9000, 9000));
 }
 
+TEST_F(LockTableTest, ReaderCannotExcludeAWriter) {
+  AddTeam("owner");
+  AddTeam("reader");
+  SelectClient("owner");
+  ASSERT_OK(Mutate("set_grant {team: 'owner' grantee: 'reader' level: ACCESS_LEVEL_READ}"));
+  file_id_ = PutFile("/owner/file", 1).value().file_id();
+  SelectClient("reader");
+  EXPECT_THAT(SetLock("EXCLUSIVE", 0, 0), HasCode(StatusCode::kPermissionDenied));
+  for (int offset = 0; SetLock("SHARED", offset, offset).ok();) offset += 2;
+  SelectClient("admin");
+  EXPECT_TRUE(TryLock("SHARED", 2, 2));
+
+  SelectClient("owner");
+  EXPECT_FALSE(TryLock("EXCLUSIVE", 0, 0));
+  const auto try_revoking = [&](int last_byte) {
+    return !Mutate(StrFormat("set_lock {file {file_id: %d} revokes_readers: true "
+                             "lock {mode: MODE_EXCLUSIVE last_byte: %d}}",
+                             file_id_, last_byte))
+                .value()
+                .has_conflicting_lock();
+  };
+  EXPECT_FALSE(try_revoking(2));
+  EXPECT_TRUE(try_revoking(0));
+  SelectClient("reader");
+  EXPECT_FALSE(SetLock("UNLOCKED", 0, 0).value().had_locks());
+}
+
 TEST_F(LockTableTest, ExpiryReleasesLocksAndFencesTheirHolder) {
   const SessionId session_id = SetLock("EXCLUSIVE", 0, 9).value().session_id();
   SelectClient("admin");

@@ -196,6 +196,21 @@ std::string MetadataState::GetAbsolutePath(const std::string& path) const {
   return metadata::ExpandRelativePath(*tables_, kAdministratorTeamId, path).value_or(path);
 }
 
+bool MetadataState::HasWriteAccess(const Principal& principal, FileId file_id) const {
+  const auto slot = tables_->inodes.FindInode(file_id);
+  return slot && !IsReadOnlyKey(principal.key_id) &&
+         tables_->teams.HasAccess(principal.team_id, tables_->inodes.LocateInode(*slot).team_id,
+                                  proto::ACCESS_LEVEL_WRITE);
+}
+
+std::vector<TeamId> MetadataState::ListGrantees(TeamId team_id) const {
+  std::vector<TeamId> grantee_ids;
+  for (const auto& [grantee_id, level] : tables_->teams[team_id].grants) {
+    grantee_ids.push_back(grantee_id);
+  }
+  return grantee_ids;
+}
+
 std::string MetadataState::GetTeamName(TeamId team_id) const {
   return team_id < tables_->teams.GetTeamCount() ? tables_->teams[team_id].name : "";
 }

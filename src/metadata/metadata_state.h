@@ -90,6 +90,11 @@ class MetadataState : public StateMachine {
   // Returns `path` itself unless it begins with the id of an existing directory.
   std::string GetAbsolutePath(const std::string& path) const;
 
+  // `principal` must be authenticated.
+  bool HasWriteAccess(const Principal& principal, FileId file_id) const;
+  // Returns the teams to which `team_id` has granted access.
+  std::vector<TeamId> ListGrantees(TeamId team_id) const;
+
   // Returns an empty string for an unknown team.
   std::string GetTeamName(TeamId team_id) const;
 

@@ -106,6 +106,9 @@ class Mutation {
   // lock_table.cc
   absl::Status SetLock(const proto::SetLock& request);
 
+  // In directory_history.cc. Precedes the rename or removal of `path`. Ignores all but a directory.
+  void RecordDirectoryChange(const ResolvedPath& path);
+
   // team_mutations.cc
   absl::Status CreateTeam(const proto::CreateTeam& request);
   absl::Status RemoveTeam(const proto::RemoveTeam& request);

@@ -65,6 +65,8 @@ absl::Status Mutation::Rename(const proto::Rename& request) {
   if (destination.path.team_id != source.team_id) {
     RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
   }
+  RecordDirectoryChange(source);
+  RecordDirectoryChange(destination.path);
   LinkInode(source.slot, destination);
   return absl::OkStatus();
 }
@@ -84,6 +86,7 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
   RETURN_IF_ERROR(CheckRemovable(path));
+  RecordDirectoryChange(path);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
   } else {

@@ -1,6 +1,7 @@
 #include "metadata/queries.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "common/status.h"
 #include "metadata/file_info.h"
@@ -56,6 +57,33 @@ class Query {
     } else {
       tables_.inodes.GetEntries().VisitChildren(file.slot, first_key, add_entry);
     }
+    return absl::OkStatus();
+  }
+
+  absl::Status ListDirectoryChanges(const proto::ListDirectoryChanges& request) {
+    RETURN_IF_ERROR(ResolveId(request.directory_id()).status());
+    std::vector<FileId> tree_ids = {GetTreeId(request.directory_id(), caller_)};
+    if (IsRootId(request.directory_id())) {
+      for (const TeamId team_id : tables_.teams.GetGrantors(caller_)) {
+        tree_ids.push_back(GetTreeId(request.directory_id(), team_id));
+      }
+    }
+    proto::DirectoryChanges& changes = *response_.mutable_directory_changes();
+    changes = tables_.directory_history.ListChanges(tree_ids, request);
+    changes.set_current_version(tables_.last_sequence);
+    return absl::OkStatus();
+  }
+
+  absl::Status ListPathEntries(const proto::ListPathEntries& request) {
+    ASSIGN_OR_RETURN(const ResolvedFile file, ResolveId(request.file_id()));
+    if (file.state != InodeState::kLinked) {
+      return absl::NotFoundError(absl::StrFormat("file id %d has no path", request.file_id()));
+    }
+    for (InodeSlot slot = file.slot;; slot = tables_.inodes[slot].parent) {
+      FillFileInfo(tables_, caller_, slot, *response_.add_entries());
+      if (slot == kRootSlot) break;
+    }
+    std::reverse(response_.mutable_entries()->begin(), response_.mutable_entries()->end());
     return absl::OkStatus();
   }
 
@@ -155,6 +183,12 @@ class Query {
   }
 
  private:
+  absl::StatusOr<ResolvedFile> ResolveId(FileId file_id) const {
+    proto::FileReference reference;
+    reference.set_file_id(file_id);
+    return ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_READ);
+  }
+
   std::string GetTargetPath(const Detachment& staging) const {
     if (!staging.path.empty()) return staging.path;
     return staging.team_id == kAdministratorTeamId ? "/"
@@ -234,6 +268,10 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::Query
       return query.GetFileInfo(request.get_file_info());
     case Request::kListDirectory:
       return query.ListDirectory(request.list_directory());
+    case Request::kListDirectoryChanges:
+      return query.ListDirectoryChanges(request.list_directory_changes());
+    case Request::kListPathEntries:
+      return query.ListPathEntries(request.list_path_entries());
     case Request::kLookupExtents:
       return query.LookupExtents(request.lookup_extents());
     case Request::kListStagingFiles:

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "metadata/cluster/cluster_state.h"
+#include "metadata/directory_history.h"
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
 #include "metadata/lock_table.h"
@@ -27,6 +28,7 @@ struct Tables {
   LockTable locks{sessions};
   // See proto::UpdateDelegationGroups.
   absl::btree_set<uint32_t> delegation_groups;
+  DirectoryHistory directory_history;
   ExtentStore extents{cluster};
   InodeTable inodes;
   // Includes released inodes, and those that tree snapshots have yet to copy.

@@ -66,6 +66,7 @@ absl::Status Mutation::RemoveTeam(const proto::RemoveTeam& request) {
         absl::StrFormat("team %s has unfinished uploads; abort them first", request.name()));
   }
 
+  RecordDirectoryChange(directory);
   tree_.ReleaseInode(directory.slot);
   // Only a directory in the root may have a team.
   tables_.inodes.GetMutable(directory.slot).GetDirectory().team_id = kAdministratorTeamId;

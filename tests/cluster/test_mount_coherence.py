@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import errno
 import fcntl
-import functools
 import mmap
 import os
 import signal
@@ -46,35 +45,6 @@ def test_open_directory_keeps_its_identity(mount, other_mount):
     assert (mount / "incoming/file").read_bytes() == b"new"
 
 
-@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
-@pytest.mark.parametrize("parent", [".", "old"])
-def test_parent_of_a_remotely_moved_directory_is_stale(mount, other_mount, parent, flags):
-    (mount / parent / "work").mkdir(parents=True)
-    (mount / parent / "work/link").symlink_to("../file")
-    (mount / parent / "file").write_bytes(b"old")
-    (mount / "new").mkdir()
-    (mount / "new/file").write_bytes(b"new")
-    with open_descriptor(mount / parent / "work", flags) as directory:
-        (other_mount / parent / "work").rename(other_mount / "new/work")
-        assert get_errno(lambda: os.unlink("../file", dir_fd=directory)) == errno.ESTALE
-        run_program("mkdir", mount / parent / "work")
-        for function, *arguments in [
-                (os.unlink, "../file"), (os.mkdir, "../created"), (os.stat, ".."),
-                (os.chmod, "..", 0o700), (os.open, "..", os.O_RDONLY),
-                (os.open, "link", os.O_WRONLY | os.O_TRUNC),
-                (os.open, "../file", os.O_WRONLY | os.O_CREAT | os.O_TRUNC),
-                (os.open, "../created", os.O_CREAT | os.O_EXCL)]:
-            call = functools.partial(function, *arguments, dir_fd=directory)
-            assert get_errno(call) == errno.ESTALE, call
-        assert get_errno(io_uring.unlink_file, directory, b"../file") == errno.ESTALE
-        with contextlib.chdir(f"/proc/self/fd/{directory}"):
-            assert get_errno(os.unlink, "../file") == errno.ESTALE
-            assert get_errno(os.rename, "link", "../file") == errno.ESTALE
-            assert get_errno(os.chdir, "..") == errno.ESTALE
-    assert run_program("cat", "../file", cwd=mount / "new/work") == b"new"
-    assert (mount / parent / "file").read_bytes() == b"old"
-
-
 def test_parent_is_valid_after_a_local_move_and_a_remote_name_change(mount, other_mount):
     (mount / "work").mkdir()
     (mount / "new").mkdir()
@@ -84,15 +54,6 @@ def test_parent_is_valid_after_a_local_move_and_a_remote_name_change(mount, othe
         (other_mount / "new/work").rename(other_mount / "new/renamed")
         os.unlink("../file", dir_fd=directory)
     assert os.listdir(mount / "new") == ["renamed"]
-
-
-def test_dot_entries_have_the_inode_numbers_of_their_directories(mount):
-    (mount / "work").mkdir()
-    entries = ctypes.create_string_buffer(4096)
-    with open_descriptor(mount / "work", os.O_RDONLY) as directory:
-        ctypes.CDLL(None).getdents64(directory, entries, len(entries))
-    expected = (mount / "work").stat().st_ino, mount.stat().st_ino
-    assert struct.unpack_from("Q16xQ", entries) == expected
 
 
 def test_unlinked_file_stays_writable(mount):

@@ -1,5 +1,6 @@
 """Seeded random calls on two mounts, each repeated on a local directory as the model."""
 
+import contextlib
 import dataclasses
 import errno
 import fcntl
@@ -11,6 +12,7 @@ import termios
 import pytest
 
 import io_uring
+from mounts import open_descriptor
 
 # RACKFS_MOUNT_SEED_COUNT selects a longer run.
 SEED_COUNT = int(os.environ.get("RACKFS_MOUNT_SEED_COUNT", 3))
@@ -45,6 +47,20 @@ def describe_attributes(attributes):
 def send_range(descriptor, length, offset):
     with open(os.memfd_create("copy"), "rb") as copy:
         return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, length), 0)
+
+
+def get_relative_path(directory):
+    """Returns the components of getcwd() below the root of the mount or of the model."""
+    with open_descriptor(".", os.O_PATH) as origin, contextlib.ExitStack() as stack:
+        stack.callback(os.fchdir, origin)
+        os.fchdir(directory)
+        return [name for name in os.getcwd().split("/") if name in DIRECTORY_NAMES]
+
+
+def list_parent(directory):
+    if not get_relative_path(directory):
+        return None
+    return sorted(os.listdir(f"/proc/self/fd/{directory}/.."))
 
 
 def read_tree(root):
@@ -108,6 +124,8 @@ class DifferentialRun:
             "rmdir": lambda parent: os.rmdir(directory_name, dir_fd=parent),
             "unlink": lambda parent: os.unlink(file_name, dir_fd=parent),
             "listdir": lambda parent: sorted(os.listdir(parent)),
+            "getcwd": get_relative_path,
+            "list_parent": list_parent,
             "stat": lambda parent: describe_attributes(os.stat(file_name, dir_fd=parent)),
         }
         name = choose((*calls, "mkdir", "opendir", "rename", "rename", "open", "open", "open"))
@@ -125,9 +143,7 @@ class DifferentialRun:
             self._compare_call(
                 name, lambda old, new: os.rename(source, destination, src_dir_fd=old,
                                                  dst_dir_fd=new),
-                directory, target,
-                # The kernel looks for a cycle among the parents that it last saw.
-                may_refuse=names == DIRECTORY_NAMES and target is not directory)
+                directory, target)
         else:
             self._compare_call(name, calls[name], directory)
 

@@ -72,3 +72,22 @@ def test_mount_with_an_expired_lock_cannot_write(memory_cluster, tmp_path):
         os.pwrite(holder, b"stale", 0)
         assert get_errno(os.close, holder) == errno.EIO
         assert (mount / "file").read_bytes() == b"second"
+
+
+def test_reader_cannot_block_a_writer_beyond_its_timeout(add_team, tmp_path):
+    (owner_name, owner), (reader_name, reader) = add_team(), add_team()
+    owner.run_command("team", "grant", owner_name, reader_name, "read")
+    owner.write_file(f"/{owner_name}/file", b"content")
+    with (run_mount(owner, tmp_path / "owner", "--timeout=3s") as owner_mount,
+          run_mount(reader, tmp_path / "reader") as reader_mount,
+          open_descriptor(owner_mount / owner_name / "file", os.O_RDWR) as writer,
+          open_descriptor(reader_mount / owner_name / "file", os.O_RDONLY) as holder):
+        assert get_errno(fcntl.flock, holder, fcntl.LOCK_EX) == errno.ENOLCK
+        fcntl.flock(holder, fcntl.LOCK_SH)
+        assert get_errno(fcntl.flock, writer, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+        assert os.pread(holder, 100, 0) == b"content"
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        os.ftruncate(writer, 4)
+        assert get_errno(os.pread, holder, 100, 0) == errno.EIO
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        assert os.pread(holder, 100, 0) == b"cont"

@@ -63,6 +63,12 @@ class DelegationHolder::Delegation : public ReadDelegation {
     return state_;
   }
 
+  bool IsConfirmationCurrent() const override {
+    if (fork_detector.IsInherited()) return false;
+    const MutexLock lock(mutex_);
+    return holder_.get_time_() < confirmation_expiry_time_;
+  }
+
   ContentState GetLatestState() const override {
     const MutexLock lock(mutex_);
     return state_;
@@ -74,9 +80,11 @@ class DelegationHolder::Delegation : public ReadDelegation {
   }
 
   void ConfirmVersion(uint64_t version) override {
-    const MutexLock lock(mutex_);
-    const bool is_recalled = lease_.confirmed_version < lease_.recalled_version;
-    lease_.confirmed_version = std::max(lease_.confirmed_version, version);
+    bool is_recalled = false;
+    UpdateLease([&](Lease& lease) {
+      is_recalled = lease.confirmed_version < lease.recalled_version;
+      lease.confirmed_version = std::max(lease.confirmed_version, version);
+    });
     if (!is_recalled) return;
     holder_.context_.runtime.Post(
         [&holder = holder_, id = id_] { holder.RequestConfirmation(id); });
@@ -90,6 +98,10 @@ class DelegationHolder::Delegation : public ReadDelegation {
   void UpdateLease(absl::FunctionRef<void(Lease&)> update) {
     const MutexLock lock(mutex_);
     update(lease_);
+    // A renewal does not extend the time for which the leader waits for a confirmation.
+    if (lease_.confirmed_version >= lease_.recalled_version) {
+      confirmation_expiry_time_ = lease_.expiry_time;
+    }
   }
 
   const ForkDetector fork_detector;
@@ -105,6 +117,7 @@ class DelegationHolder::Delegation : public ReadDelegation {
   mutable Mutex mutex_;
   ContentState state_ ABSL_GUARDED_BY(mutex_);
   Lease lease_ ABSL_GUARDED_BY(mutex_);
+  TimePoint confirmation_expiry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
 };
 
 DelegationHolder::DelegationHolder(ClientContext& context, std::function<TimePoint()> get_time)
@@ -133,6 +146,11 @@ Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> DelegationHolder::AcquireD
         if (delegation->fork_detector.IsInherited()) return;
         context_.runtime.Post([this, id] { ReleaseDelegation(id); });
       });
+}
+
+SessionId DelegationHolder::GetExemptSessionId() const {
+  const SessionId session_id = context_.session.GetSessionId();
+  return session_id == doubtful_session_id_ ? 0 : session_id;
 }
 
 Task<> DelegationHolder::SendReleases(TimePoint deadline) {
@@ -275,8 +293,7 @@ Task<absl::StatusOr<proto::DelegationResponse>> DelegationHolder::SendRequest(
     proto::DelegationRequest request, TimePoint deadline) {
   if (holder_id_ == 0) holder_id_ = context_.runtime.GetRandom() | 1;
   request.set_holder_id(holder_id_);
-  const SessionId session_id = context_.session.GetSessionId();
-  request.set_session_id(session_id == doubtful_session_id_ ? 0 : session_id);
+  request.set_session_id(GetExemptSessionId());
   for (const uint64_t id : released_ids_) {
     if (request.released_ids_size() == kMaxDelegationItems) break;
     request.add_released_ids(id);

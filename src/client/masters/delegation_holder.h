@@ -25,6 +25,9 @@ class DelegationHolder : public MutationObserver {
   Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
       FileId file_id, std::function<void()> on_recall);
 
+  // Returns the session whose changes are not recalled, or zero.
+  SessionId GetExemptSessionId() const;
+
   // Tells the leader of the pending releases, so that no writer waits for their expiry.
   Task<> SendReleases(TimePoint deadline);
 

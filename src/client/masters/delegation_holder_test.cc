@@ -115,6 +115,32 @@ TEST_F(DelegationTest, NewLeaderOutwaitsOnlyGroupsWithDelegations) {
   EXPECT_GE(world_.GetTime() - election_time, kDelegationLifetime);
 }
 
+TEST_F(DelegationTest, DirectoryChangeWaitsOnlyForTheTreesThatContainIt) {
+  for (const char* path : {"/tree/a/b", "/other/a"}) {
+    ASSERT_OK(RunTask(core_.CreateDirectory(path, {.create_parents = true})));
+  }
+  const FileId tree_id = RunTask(core_.GetFileInfo("/tree")).value().file_id;
+  const auto tree = holder_.RunTask(holder_.core->AcquireDelegation(tree_id, [] {})).value();
+  const TimePoint start_time = world_.GetTime();
+  ASSERT_OK(RunTask(core_.Rename("/other/a", "/other/b")));
+  ASSERT_OK(RunTask(core_.Rename("/file", "/tree/file")));
+  ASSERT_OK(RunTask(core_.Remove("/tree/file")));
+  EXPECT_LT(world_.GetTime() - start_time, kDelegationPollDelay);
+  EXPECT_TRUE(tree->IsConfirmationCurrent());
+
+  ASSERT_OK(RunTask(core_.Rename("/tree/a/b", "/other/c")));
+  EXPECT_FALSE(tree->IsConfirmationCurrent());
+  tree->ConfirmVersion(tree->GetLatestState().version);
+  world_.RunFor(1s);
+  EXPECT_TRUE(tree->IsConfirmationCurrent());
+
+  cluster_.FindLeader()->host->KillProcesses();
+  ASSERT_OK(RunTask(core_.Remove("/tree/a")));
+  EXPECT_FALSE(tree->IsConfirmationCurrent());
+  world_.RunFor(5s);
+  EXPECT_FALSE(tree->IsConfirmationCurrent());
+}
+
 TEST_F(DelegationTest, IsNeverBehindAnotherClientsQueryUnderFaults) {
   // The short timeout gives writes an unknown outcome.
   for (const ClientNode& writer : {cluster_.StartClient("writer"), holder_,

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <set>
 #include <vector>
 
 #include "common/check.h"
 #include "common/error_proto.h"
+#include "metadata/directory_history.h"
 #include "protocol/delegation_limits.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
@@ -113,13 +115,21 @@ Task<absl::Status> DelegationService::LogGroups(RequestContext context,
 absl::StatusOr<proto::FileInfo> DelegationService::GetFileInfo(const Principal& principal,
                                                                FileId file_id) const {
   proto::QueryRequest request;
-  request.mutable_get_file_info()->mutable_file()->set_file_id(file_id);
-  ASSIGN_OR_RETURN(proto::QueryResponse response, log_.GetState().Query(principal, request));
-  if (response.file().is_directory()) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("a directory cannot be delegated: file_id=%d", file_id));
+  proto::FileReference& reference = *request.mutable_get_file_info()->mutable_file();
+  if (metadata::IsRootId(file_id)) {
+    reference.set_path("/");
+  } else {
+    reference.set_file_id(file_id);
   }
-  return std::move(*response.mutable_file());
+  ASSIGN_OR_RETURN(proto::QueryResponse response, log_.GetState().Query(principal, request));
+  if (!response.file().is_directory()) return std::move(*response.mutable_file());
+  proto::FileInfo tree;
+  tree.set_file_id(metadata::GetTreeId(response.file().file_id(), principal.team_id));
+  request.mutable_list_directory_changes()->set_directory_id(response.file().file_id());
+  request.mutable_list_directory_changes()->set_after_version(std::numeric_limits<uint64_t>::max());
+  ASSIGN_OR_RETURN(response, log_.GetState().Query(principal, request));
+  tree.set_version(response.directory_changes().tree_version());
+  return tree;
 }
 
 absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
@@ -132,9 +142,11 @@ absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
   }
   const bool is_first_grant =
       confirmation.version() == 0 && !table_.HasDelegation(key, confirmation.delegation_id());
-  RETURN_IF_ERROR(table_.ConfirmVersion(key, confirmation.delegation_id(), file.file_id(),
-                                        is_first_grant ? file.version() : confirmation.version(),
-                                        !pending_change_counts_.contains(file.file_id())));
+  RETURN_IF_ERROR(
+      table_.ConfirmVersion(key, confirmation.delegation_id(), file.file_id(),
+                            is_first_grant ? file.version() : confirmation.version(),
+                            !pending_change_counts_.contains(file.file_id()),
+                            log_.GetState().HasWriteAccess(principal, confirmation.file_id())));
   return file;
 }
 
@@ -214,10 +226,21 @@ Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::BeginC
 Task<> DelegationService::RecallDelegations(SessionId session_id,
                                             const proto::MutationResponse& response,
                                             FairQueue::Permit& permit) {
-  const Change change = {response.file().file_id(), response.file().version(), session_id};
-  if (response.is_content_change() && MayBeDelegated(change.file_id)) {
-    co_await RecallFiles({&change, 1}, permit);
+  if (!HasGroups()) co_return;
+  std::vector<Change> changes;
+  if (response.is_content_change() && MayBeDelegated(response.file().file_id())) {
+    changes.push_back({response.file().file_id(), response.file().version(), session_id});
   }
+  for (const FileId tree_id : response.changed_tree_ids()) {
+    if (!MayBeDelegated(tree_id)) continue;
+    changes.push_back({tree_id, response.tree_version(), session_id});
+    if (!metadata::IsRootId(tree_id)) continue;
+    for (const TeamId team_id : log_.GetState().ListGrantees(metadata::GetRootTreeTeam(tree_id))) {
+      changes.push_back(
+          {metadata::GetTreeId(tree_id, team_id), response.tree_version(), session_id});
+    }
+  }
+  if (!changes.empty()) co_await RecallFiles(changes, permit);
 }
 
 Task<> DelegationService::RecallDelegations(SessionId session_id,

@@ -64,6 +64,7 @@ class DelegationService {
       RequestContext context, Message<proto::DelegationRequest> message);
   // Returns OK once the replicated state has the groups of the readable files of `request`.
   Task<absl::Status> LogGroups(RequestContext context, const proto::DelegationRequest& request);
+  // Accepts a tree id too. For a directory, the result has only the id and version of its tree.
   absl::StatusOr<proto::FileInfo> GetFileInfo(const Principal& principal, FileId file_id) const;
   absl::StatusOr<proto::FileInfo> ApplyConfirmation(
       const Principal& principal, HolderKey key,

@@ -28,15 +28,16 @@ uint64_t DelegationTable::GetEpoch(HolderKey key) const {
 }
 
 absl::Status DelegationTable::ConfirmVersion(HolderKey key, uint64_t delegation_id, FileId file_id,
-                                             uint64_t version, bool grants_read_right) {
+                                             uint64_t version, bool grants_read_right,
+                                             bool has_write_access) {
   Holder& holder = holders_.at(key);
   if (!holder.delegations.contains(delegation_id)) {
     RETURN_IF_ERROR(CheckTeamLimit(key.team_id));
     auto& file_delegations = delegations_by_file_[file_id];
-    if (file_delegations.size() >= limits_.max_file_count) {
-      return absl::ResourceExhaustedError(
-          absl::StrFormat("the file has too many delegations: file_id=%d limit=%d", file_id,
-                          limits_.max_file_count));
+    const size_t file_limit = limits_.max_file_count / (has_write_access ? 1 : 2);
+    if (file_delegations.size() >= file_limit) {
+      return absl::ResourceExhaustedError(absl::StrFormat(
+          "the file has too many delegations: file_id=%d limit=%d", file_id, file_limit));
     }
     file_delegations.emplace(key, delegation_id);
     holder.delegations[delegation_id].file_id = file_id;

@@ -17,8 +17,8 @@ namespace rackfs {
 struct DelegationLimits {
   // Delegations and holders together.
   size_t max_team_count = 131'072;
-  // Bounds the work of one commit.
-  size_t max_file_count = 16'384;
+  // Bounds the work of one commit. Half is reserved for holders with write access.
+  size_t max_file_count = 32'768;
 };
 
 // The read delegations that one master has granted. It is I/O-free and not replicated.
@@ -59,7 +59,7 @@ class DelegationTable {
 
   // Creates the delegation if it is missing, and records that its holder has seen `version`.
   absl::Status ConfirmVersion(HolderKey key, uint64_t delegation_id, FileId file_id,
-                              uint64_t version, bool grants_read_right);
+                              uint64_t version, bool grants_read_right, bool has_write_access);
   // Ignores an unknown `delegation_id`.
   void ReleaseDelegation(HolderKey key, uint64_t delegation_id);
   // Discards the recalls up to `received_sequence`, and returns the first ones after it.

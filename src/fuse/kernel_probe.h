@@ -17,26 +17,32 @@ namespace rackfs {
 // so no file of the cluster has it.
 inline constexpr const char* kProbeDirectoryName = "\xff";
 
-// FUSE has no notification that sets the size of an inode. A probe looks up the node through the
-// mount, which offers the current size to the kernel, and then reads back the size that it kept.
+// FUSE has no notification that sets the size of an inode or moves a dentry. A probe looks up a
+// path through the mount, whose reply does that, and then reads back the size that the kernel kept.
 //
 // Thread ownership: thread-safe. Lifetime: call Stop() after the unmount, which ends every probe.
-class SizeProbe {
+class KernelProbe {
  public:
   // Must precede the first probe. `mount_path` is absolute.
   void SetMountPath(std::string mount_path) { mount_path_ = std::move(mount_path); }
 
+  // The paths of this class begin with "/", which is the root of the mount.
+  static std::string GetNodePath(uint64_t node_id);
+
   // With `locks_inode`, the size is read after the kernel has completed the writes and truncations
   // that were in progress. `callback` runs on a thread that has no file descriptors.
-  void StartProbe(uint64_t node_id, bool locks_inode,
+  void StartProbe(const std::string& path, bool locks_inode,
                   std::function<void(absl::StatusOr<uint64_t>)> callback);
+  void StartLookup(const std::string& path) {
+    StartProbe(path, /*locks_inode=*/false, [](const absl::StatusOr<uint64_t>& /*size*/) {});
+  }
 
   bool IsProbeThread(pid_t thread_id);
 
   void Stop() { tasks_.Stop(); }
 
  private:
-  absl::StatusOr<uint64_t> ReadSize(uint64_t node_id, bool locks_inode) const;
+  absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, bool locks_inode) const;
 
   std::string mount_path_;
   BackgroundTasks tasks_;

@@ -1,0 +1,253 @@
+#include "fuse/directory_tracker.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+// The leader waits longer than this for a confirmation.
+constexpr Duration kMoveTimeout = 1s;
+constexpr Duration kMoveRetryDelay = 1ms;
+constexpr Duration kQueryRetryDelay = 1s;
+// Covers the calls that resolved ".." before a late move.
+constexpr Duration kFenceDuration = 1s;
+// Keeps the applied version within the history of the masters.
+constexpr Duration kMaintenanceInterval = 10s;
+constexpr size_t kMaxPendingQueryCount = 64;
+
+bool IsAtPath(const NodeTable::Node& node, std::span<const FileInfo> path, uint64_t root_file_id) {
+  return !path.empty() && node.link.second == path.back().name &&
+         node.parent_file_id == (path.size() == 1 ? root_file_id : path[path.size() - 2].file_id);
+}
+
+}  // namespace
+
+absl::Status DirectoryTracker::Start() {
+  ASSIGN_OR_RETURN(const DirectoryChanges changes,
+                   client_.ListDirectoryChanges(root_file_id_, 0).Get());
+  applied_version_ = changes.version;
+  RETURN_IF_ERROR(AcquireDelegation());
+  tasks_.StartTask([this] { RunMaintenance(); });
+  return absl::OkStatus();
+}
+
+void DirectoryTracker::Stop() {
+  const MutexLock lock(mutex_);
+  delegation_.reset();
+}
+
+absl::Status DirectoryTracker::AcquireDelegation() {
+  const auto on_recall = [weak_tracker = weak_from_this()] {
+    if (const auto tracker = weak_tracker.lock()) tracker->RequestUpdate();
+  };
+  ASSIGN_OR_RETURN(auto delegation,
+                   tasks_.WaitForResult(client_.AcquireDelegation(root_file_id_, on_recall)));
+  const MutexLock lock(mutex_);
+  delegation_ = std::move(delegation);
+  return absl::OkStatus();
+}
+
+bool DirectoryTracker::HasLapsed() {
+  const MutexLock lock(mutex_);
+  return delegation_ && !delegation_->IsConfirmationCurrent();
+}
+
+void DirectoryTracker::RunMaintenance() {
+  for (RequestUpdate(); tasks_.Sleep(kMaintenanceInterval); RequestUpdate()) {
+    has_probe_directory_ = false;
+    // A delegation ends permanently if its holder loses access.
+    if (HasLapsed()) AcquireDelegation().IgnoreError();
+  }
+}
+
+std::shared_ptr<const DirectoryTracker::ChangeBatch> DirectoryTracker::WatchChanges() {
+  const MutexLock lock(mutex_);
+  return last_batch_;
+}
+
+bool DirectoryTracker::HasChanged(const ChangeBatch& watch, uint64_t directory_id) {
+  const MutexLock lock(mutex_);
+  // While this name is cached, a revocation does not need the lock of the root directory.
+  if (delegation_ && !has_probe_directory_.exchange(true)) {
+    probe_.StartLookup(std::string("/") + kProbeDirectoryName);
+  }
+  for (const ChangeBatch* batch = &watch; batch != nullptr; batch = batch->next.get()) {
+    if (batch->changes.is_incomplete ||
+        std::ranges::count(batch->changes.directory_ids, directory_id) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void DirectoryTracker::RequestFullCheck() {
+  needs_full_check_ = true;
+  RequestUpdate();
+}
+
+void DirectoryTracker::RequestUpdate() {
+  const MutexLock lock(mutex_);
+  if (!delegation_ || update_count_++ > 0) return;
+  tasks_.StartTask([this] {
+    for (uint64_t count = update_count_; count > 0; count = (update_count_ -= count)) {
+      while (!ApplyChanges().ok()) {
+        if (!tasks_.Sleep(kQueryRetryDelay)) return;
+      }
+    }
+  });
+}
+
+absl::Status DirectoryTracker::ApplyChanges() {
+  ASSIGN_OR_RETURN(DirectoryChanges changes, tasks_.WaitForResult(client_.ListDirectoryChanges(
+                                                 root_file_id_, applied_version_)));
+  const bool is_full_check = needs_full_check_.exchange(false);
+  changes.is_incomplete |= is_full_check;
+  std::set<uint64_t> file_ids;
+  if (changes.is_incomplete || !changes.directory_ids.empty()) {
+    const MutexLock lock(mutex_);
+    file_ids = GetChangedIds(changes);
+    *last_batch_ = {changes, std::make_shared<ChangeBatch>()};
+    last_batch_ = std::shared_ptr(last_batch_->next);
+  }
+  TimePoint deadline = kNoDeadline;
+  // A directory can move again, by this mount too, so each correction is followed by another query.
+  while (!file_ids.empty()) {
+    absl::StatusOr<std::vector<Mismatch>> mismatches = FindMismatches(std::exchange(file_ids, {}));
+    if (!mismatches.ok() && is_full_check) needs_full_check_ = true;
+    RETURN_IF_ERROR(mismatches.status());
+    deadline = std::min(deadline, TimePoint::clock::now() + kMoveTimeout);
+    bool has_failed = false;
+    for (Mismatch& mismatch : *mismatches) {
+      const std::set<uint64_t> former_ancestor_ids = ListFormerAncestors(mismatch);
+      FenceFormerAncestors(former_ancestor_ids);
+      has_failed |= !CorrectMismatch(mismatch, deadline);
+      FenceFormerAncestors(former_ancestor_ids);
+      file_ids.insert(mismatch.nodes.front().file_id);
+    }
+    if (has_failed) tasks_.Sleep(kMoveRetryDelay);
+  }
+  applied_version_ = changes.version;
+  const MutexLock lock(mutex_);
+  delegation_->ConfirmVersion(changes.version);
+  return absl::OkStatus();
+}
+
+bool DirectoryTracker::CorrectMismatch(Mismatch& mismatch, TimePoint deadline) {
+  using State = NodeTable::State;
+  // Every node gets the new parent, but only the last one keeps its name, and so getcwd().
+  const auto get_priority = [&](const NodeTable::Node& node) {
+    const bool is_entered = std::ranges::any_of(nodes_.ListSubtree(node.node_id), [&](uint64_t id) {
+      return nodes_.FindNode(id).value_or(NodeTable::Node()).may_be_current_directory;
+    });
+    return std::pair(is_entered, node.node_id);
+  };
+  std::iter_swap(std::ranges::max_element(mismatch.nodes, {}, get_priority),
+                 mismatch.nodes.rbegin());
+  for (const NodeTable::Node& node : mismatch.nodes) {
+    if (!mismatch.path.empty()) {
+      const bool is_last = &node == &mismatch.nodes.back();
+      if (!is_last && IsAtPath(node, mismatch.path, root_file_id_)) continue;
+      if (kernel_.MoveNode(node, mismatch.path, deadline)) continue;
+      if (TimePoint::clock::now() < deadline) return false;
+      spdlog::warn("revoking a directory that the kernel has not moved: file_id={}", node.file_id);
+    }
+    kernel_.RetireNode(node.node_id, mismatch.is_removed ? State::kRemoved : State::kRevoked,
+                       deadline);
+  }
+  return true;
+}
+
+std::set<uint64_t> DirectoryTracker::GetChangedIds(const DirectoryChanges& changes) const {
+  if (changes.is_incomplete) return nodes_.ListDirectoryFileIds();
+  return {changes.directory_ids.begin(), changes.directory_ids.end()};
+}
+
+absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMismatches(
+    const std::set<uint64_t>& file_ids) {
+  std::vector<Mismatch> mismatches;
+  std::deque<std::pair<Mismatch, Future<absl::StatusOr<ListPage>>>> queries;
+  for (auto file_id = file_ids.begin(); file_id != file_ids.end() || !queries.empty();) {
+    if (file_id != file_ids.end() && queries.size() < kMaxPendingQueryCount) {
+      // The nodes are read first, so that a move can detect a later rename by this mount.
+      if (auto nodes = nodes_.ListDirectoryNodes(*file_id); !nodes.empty()) {
+        queries.emplace_back(Mismatch{std::move(nodes)}, client_.ListPathEntries(*file_id));
+      }
+      ++file_id;
+      continue;
+    }
+    Mismatch mismatch = std::move(queries.front().first);
+    const absl::StatusOr<ListPage> path = tasks_.WaitForResult(std::move(queries.front().second));
+    queries.pop_front();
+    mismatch.is_removed = absl::IsNotFound(path.status());
+    if (path.ok()) {
+      const auto root = std::ranges::find(path->entries, root_file_id_, &FileInfo::file_id);
+      if (root != path->entries.end()) mismatch.path.assign(root + 1, path->entries.end());
+    } else if (!mismatch.is_removed && !absl::IsPermissionDenied(path.status())) {
+      return path.status();
+    }
+    const auto is_at_path = [&](const auto& node) {
+      return IsAtPath(node, mismatch.path, root_file_id_);
+    };
+    if (!std::ranges::all_of(mismatch.nodes, is_at_path)) mismatches.push_back(std::move(mismatch));
+  }
+  // A directory moves after its new ancestors, and before the removal of its old ones.
+  std::ranges::sort(mismatches, {}, [](const Mismatch& mismatch) {
+    return std::pair(mismatch.path.empty(), mismatch.path.size());
+  });
+  return mismatches;
+}
+
+absl::Status DirectoryTracker::CheckNode(uint64_t node_id) {
+  if (HasLapsed() && nodes_.HasSubdirectory(node_id)) {
+    ASSIGN_OR_RETURN(const DirectoryChanges changes,
+                     WaitForResult(client_.ListDirectoryChanges(root_file_id_, applied_version_)));
+    const BlockingLock lock(lapse_check_mutex_);
+    if (HasLapsed()) {
+      ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
+      for (const Mismatch& mismatch : mismatches)
+        FenceFormerAncestors(ListFormerAncestors(mismatch));
+    }
+  }
+  const MutexLock lock(mutex_);
+  if (nodes_.GetState(node_id) == NodeTable::State::kRevoked ||
+      (fenced_node_ids_.contains(node_id) && TimePoint::clock::now() < fence_end_time_)) {
+    return WithReason(absl::AbortedError("another client has moved a directory"),
+                      ErrorReason::kFileChanged);
+  }
+  return absl::OkStatus();
+}
+
+void DirectoryTracker::FenceFormerAncestors(const std::set<uint64_t>& node_ids) {
+  if (node_ids.empty() || !HasLapsed()) return;
+  const MutexLock lock(mutex_);
+  const TimePoint now = TimePoint::clock::now();
+  if (now >= fence_end_time_) fenced_node_ids_.clear();
+  fenced_node_ids_.insert(node_ids.begin(), node_ids.end());
+  fence_end_time_ = now + kFenceDuration;
+}
+
+std::set<uint64_t> DirectoryTracker::ListFormerAncestors(const Mismatch& mismatch) const {
+  std::set<uint64_t> node_ids;
+  // As on a local file system, a removed directory keeps its parent.
+  if (mismatch.is_removed) return node_ids;
+  const std::vector<FileInfo>& path = mismatch.path;
+  for (const NodeTable::Node& node : mismatch.nodes) {
+    const std::vector<NodeTable::Node> ancestry = nodes_.ListAncestry(node.node_id);
+    for (size_t distance = 1; distance < ancestry.size(); ++distance) {
+      const uint64_t expected_id =
+          distance < path.size() ? path[path.size() - 1 - distance].file_id : root_file_id_;
+      if (distance > path.size() || ancestry[distance].file_id != expected_id) {
+        node_ids.insert(ancestry[distance].node_id);
+      }
+    }
+  }
+  return node_ids;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "fuse/background_tasks.h"
+#include "fuse/kernel_directories.h"
+#include "fuse/request_loop.h"
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+// Holds the delegation of the mounted tree, and applies other clients' renames and removals of
+// directories to the kernel before they are acknowledged. It does nothing before Start().
+//
+// Thread ownership: thread-safe. Lifetime: owned by a shared_ptr. The constructor's arguments must
+// live until Stop() has returned.
+class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
+ public:
+  // An element of the list of the changes that have been received. The last one is empty.
+  struct ChangeBatch {
+    DirectoryChanges changes;
+    std::shared_ptr<ChangeBatch> next;
+  };
+
+  DirectoryTracker(Client& client, NodeTable& nodes, KernelDirectories& kernel, KernelProbe& probe,
+                   BackgroundTasks& tasks)
+      : client_(client), nodes_(nodes), kernel_(kernel), probe_(probe), tasks_(tasks) {}
+
+  // Must precede the first lookup.
+  absl::Status Start();
+  // Must follow BackgroundTasks::Stop().
+  void Stop();
+
+  // The result of a query can arrive after the change that outdates it. A lookup therefore gets the
+  // end of the list before its query, and repeats the query if HasChanged() after adding its node.
+  std::shared_ptr<const ChangeBatch> WatchChanges();
+  bool HasChanged(const ChangeBatch& watch, uint64_t directory_id);
+
+  // Checks the location of every directory, after a change with an unknown outcome.
+  void RequestFullCheck();
+
+  // Fails for a revoked directory, and for one that a caller may have reached through an outdated
+  // "..". Blocks only while the delegation has lapsed.
+  absl::Status CheckNode(uint64_t node_id);
+
+ private:
+  // A directory that the kernel holds at a wrong location.
+  struct Mismatch {
+    std::vector<NodeTable::Node> nodes;
+    bool is_removed = false;
+    // The entries below the root of the mount. Empty if the directory has left the mounted tree.
+    std::vector<FileInfo> path;
+  };
+
+  absl::Status AcquireDelegation();
+  bool HasLapsed();
+  void RunMaintenance();
+  void RequestUpdate();
+  absl::Status ApplyChanges();
+  // Returns false if a move must be repeated.
+  bool CorrectMismatch(Mismatch& mismatch, TimePoint deadline);
+
+  std::set<uint64_t> GetChangedIds(const DirectoryChanges& changes) const;
+  absl::StatusOr<std::vector<Mismatch>> FindMismatches(const std::set<uint64_t>& file_ids);
+  // After a lapse, makes CheckNode() fail for the ancestors that ".." should no longer reach.
+  void FenceFormerAncestors(const std::set<uint64_t>& node_ids);
+  std::set<uint64_t> ListFormerAncestors(const Mismatch& mismatch) const;
+
+  Client& client_;
+  NodeTable& nodes_;
+  KernelDirectories& kernel_;
+  KernelProbe& probe_;
+  BackgroundTasks& tasks_;
+  const uint64_t root_file_id_ = nodes_.GetFileId(NodeTable::kRootNodeId);
+
+  // The kernel has all changes up to this version.
+  std::atomic<uint64_t> applied_version_ = 0;
+  // The calls of RequestUpdate() that no task has answered yet.
+  std::atomic<uint64_t> update_count_ = 0;
+  std::atomic<bool> needs_full_check_ = false;
+  std::atomic<bool> has_probe_directory_ = false;
+  // Bounds the queries of CheckNode().
+  FifoMutex lapse_check_mutex_;
+
+  Mutex mutex_;
+  std::shared_ptr<ReadDelegation> delegation_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<ChangeBatch> last_batch_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<ChangeBatch>();
+  std::set<uint64_t> fenced_node_ids_ ABSL_GUARDED_BY(mutex_);
+  TimePoint fence_end_time_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs
