@@ -26,7 +26,8 @@ class ClientTrafficLimiter {
  public:
   static constexpr uint64_t kMaxProbeCount = 1024;
 
-  explicit ClientTrafficLimiter(Runtime& runtime) : runtime_(runtime), slice_mutex_(runtime, 1) {}
+  explicit ClientTrafficLimiter(Runtime& runtime)
+      : runtime_(runtime), slice_mutex_(runtime, 1, QueueWaitMetric("client_bandwidth")) {}
 
   // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
   void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);

@@ -77,8 +77,8 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
       expiry_manager_(expiry_manager),
       team_load_(team_load),
       delegations_(runtime, rpc_server, log),
-      mutation_queue_(runtime, kQueueLimits),
-      query_queue_(runtime, kQueueLimits),
+      mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),
+      query_queue_(runtime, kQueueLimits, QueueWaitMetric("query_fairness")),
       mutation_gate_(runtime, log.GetState(), memory_limits),
       query_scheduler_(runtime, kQueryTimePerTurn) {
   runtime.Spawn(mutation_gate_.PublishMetrics());

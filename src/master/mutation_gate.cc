@@ -14,9 +14,12 @@ void MutationGate::Releaser::operator()(Team* team) const {
 
 Task<absl::StatusOr<MutationGate::Reservation>> MutationGate::AdmitCommand(
     const proto::ClientCommand& command, size_t request_count, TimePoint deadline) {
+  static const QueueWaitMetric wait_metric("metadata_budget");
+  const TimePoint start_time = runtime_.GetTime();
   const TeamId team_id = metadata::GetCaller(command);
   Team& team = teams_.try_emplace(team_id, runtime_).first->second;
   const auto reserve_bytes = [&](int64_t byte_count) {
+    wait_metric.RecordWait(runtime_.GetTime() - start_time);
     team.reserved_bytes += byte_count;
     return Reservation(&team, {byte_count});
   };
@@ -30,6 +33,7 @@ Task<absl::StatusOr<MutationGate::Reservation>> MutationGate::AdmitCommand(
   }
   const auto is_idle = [&] { return team.reserved_bytes == 0; };
   if (!lock || !co_await team.idleness.WaitUntil(is_idle, deadline)) {
+    wait_metric.RecordWait(runtime_.GetTime() - start_time);
     co_return MakeOverloadedError("the request expired behind earlier mutations of its team",
                                   metadata::kRetryDelay);
   }

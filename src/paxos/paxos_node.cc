@@ -73,7 +73,11 @@ Task<absl::Status> PaxosNode::Start() {
 
 Task<absl::StatusOr<std::string>> PaxosNode::Propose(std::string command, TimePoint deadline) {
   CO_RETURN_IF_ERROR(CheckStarted());
-  co_return co_await components_->applier.Propose(std::move(command), deadline);
+  static const QueueWaitMetric wait_metric("paxos_commit");
+  const TimePoint start_time = runtime_.GetTime();
+  auto result = co_await components_->applier.Propose(std::move(command), deadline);
+  wait_metric.RecordWait(runtime_.GetTime() - start_time);
+  co_return result;
 }
 
 Task<absl::Status> PaxosNode::WaitForReadIndex(TimePoint deadline) {
@@ -84,7 +88,10 @@ Task<absl::Status> PaxosNode::WaitForReadIndex(TimePoint deadline) {
       core.GetAcceptor().GetRequiredSnapshotIndex() > 0) {
     co_return components_->driver.MakeNotLeaderError();
   }
-  CO_ASSIGN_OR_RETURN(const LogIndex index, co_await components_->reads.GetReadIndex(deadline));
+  static const QueueWaitMetric wait_metric("paxos_read_index");
+  CO_ASSIGN_OR_RETURN(
+      const LogIndex index,
+      co_await MeasureWait(runtime_, wait_metric, components_->reads.GetReadIndex(deadline)));
   const TimePoint apply_deadline =
       std::min(deadline, runtime_.GetTime() + options_.settings.election_timeout);
   if (co_await components_->applier.WaitUntilApplied(index, apply_deadline)) {

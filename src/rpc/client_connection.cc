@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/error_proto.h"
+#include "common/server_identity.h"
 
 namespace rackfs {
 namespace {
@@ -40,6 +41,7 @@ uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
 
 void ClientConnection::Start(Address address, const RpcClientOptions& options, TimePoint deadline) {
   address_ = std::move(address);
+  if (options.key.identity.starts_with(kServerIdentityPrefix)) wait_metric_.emplace("rpc_send");
   const TimePoint now = runtime_.GetTime();
   runtime_.Spawn(
       RunWriter(shared_from_this(), options,
@@ -54,6 +56,7 @@ void ClientConnection::SubmitCall(ClientCall& call) {
         kFullQueueRetryDelay);
     return;
   }
+  call.submit_time = runtime_.GetTime();
   call.call_id = ++last_call_id_;
   ++pending_call_count_;
   unsent_bytes_ += call.request_bytes;
@@ -175,6 +178,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
   const TimePoint now = runtime_.GetTime();
   while (!unsent_calls_.empty() && !batch.IsFull()) {
     ClientCall& call = *unsent_calls_.begin();
+    if (wait_metric_) wait_metric_->RecordWait(now - call.submit_time);
     if (call.options.deadline <= now) {
       ExpireCall(call);
       continue;

@@ -31,6 +31,7 @@ struct ClientCall
   CallOptions options;
   uint64_t request_bytes = 0;
   uint64_t call_id = 0;
+  TimePoint submit_time;
   bool is_sent = false;
 
   // The payload of the reply, or an error. Empty while the call is pending.
@@ -107,6 +108,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::shared_ptr<Stream> stream_;
   bool is_closed_ = false;
   ConditionVariable writer_wakeup_;
+  // Only in servers: a program with a client may fork while the histogram is locked.
+  std::optional<QueueWaitMetric> wait_metric_;
   CallSet unsent_calls_;
   CallSet sent_calls_;
   size_t pending_call_count_ = 0;

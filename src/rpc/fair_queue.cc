@@ -20,6 +20,7 @@ Task<absl::StatusOr<FairQueue::Permit>> FairQueue::Acquire(uint32_t flow_id, uin
   last_flow_ = &flow;
   if (flow.waiting_count == 0 &&
       (flow.running_cost < limits_.base_cost || (requests_.empty() && IsWindowOpen(now)))) {
+    wait_metric_.RecordWait(Duration::zero());
     co_return CreatePermit(flow, cost);
   }
 
@@ -30,6 +31,7 @@ Task<absl::StatusOr<FairQueue::Permit>> FairQueue::Acquire(uint32_t flow_id, uin
   requests_.insert(request);
   ++flow.waiting_count;
   co_await request.grant.Wait(deadline);
+  wait_metric_.RecordWait(runtime_.GetTime() - now);
   --flow.waiting_count;
   request.Unlink();
   // A request that arrived behind this one may have found the window open.

@@ -42,7 +42,8 @@ class FairQueue {
   // Counts its request as running until it is destroyed.
   using Permit = std::unique_ptr<FairQueue, Releaser>;
 
-  FairQueue(Runtime& runtime, Limits limits) : runtime_(runtime), limits_(limits) {}
+  FairQueue(Runtime& runtime, Limits limits, QueueWaitMetric wait_metric)
+      : runtime_(runtime), wait_metric_(wait_metric), limits_(limits) {}
 
   // Waits until a request of `cost` may start, or returns an error with kOverloaded at
   // `deadline`. The calls of one flow return in order.
@@ -90,6 +91,7 @@ class FairQueue {
   void StartRequest(Request& request);
 
   Runtime& runtime_;
+  QueueWaitMetric wait_metric_;
   Limits limits_;
   absl::node_hash_map<uint32_t, Flow> flows_;
   const Flow* last_flow_ = nullptr;

@@ -54,7 +54,8 @@ class FairQueueTest : public ::testing::Test {
   SimulatedWorld world_;
   SimulatedProcess& process_ = world_.StartProcess("server");
   Runtime& runtime_ = process_.GetRuntime();
-  FairQueue& queue_ = process_.CreateComponent<FairQueue>(runtime_, FairQueue::Limits{16, 50ms});
+  FairQueue& queue_ = process_.CreateComponent<FairQueue>(runtime_, FairQueue::Limits{16, 50ms},
+                                                          QueueWaitMetric("test"));
   TimePoint idle_time_;
   Duration pipeline_latency_{};
 };

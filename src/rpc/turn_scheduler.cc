@@ -3,12 +3,19 @@
 namespace rackfs {
 
 Task<> TurnScheduler::RunWork(uint32_t flow_id, absl::FunctionRef<void()> work) {
+  static const QueueWaitMetric wait_metric("loop_turn");
   if (!std::exchange(is_running_, true)) runtime_.Spawn(RunTurns());
   if (used_time_ < time_per_turn_) {
+    wait_metric.RecordWait(Duration::zero());
     MeasureWork(work);
     co_return;
   }
-  Request request{work, ConditionVariable(runtime_)};
+  const TimePoint start_time = runtime_.GetTime();
+  const auto record_wait_and_work = [&] {
+    wait_metric.RecordWait(runtime_.GetTime() - start_time);
+    work();
+  };
+  Request request{record_wait_and_work, ConditionVariable(runtime_)};
   // The offset advances the virtual time even if no flow stays backlogged, so none starves.
   if (!requests_.contains(flow_id)) flow_order_.emplace(virtual_time_ + 1us, flow_id);
   requests_[flow_id].push_back(&request);

@@ -52,6 +52,23 @@ def test_leader_exports_every_metric_of_the_alert_rules(cluster):
     assert rule_names - {series.split("{")[0] for series in get_metrics(address)} == set()
 
 
+@pytest.mark.parametrize("role, queue_names", [
+    ("master", ["mutation_fairness", "query_fairness", "metadata_budget", "paxos_commit",
+                "paxos_read_index", "loop_turn", "leader_work"]),
+    ("chunkserver", [])])
+def test_queues_of_a_write_and_a_read_export_their_waits(shared_cluster, directory, role,
+                                                         queue_names):
+    shared_cluster.write_file(f"{directory}/file", generate_bytes(MIB))
+    shared_cluster.run_command("cat", f"{directory}/file")
+
+    samples = [get_metrics(node.http_address) for node in shared_cluster.get_nodes(role=role)]
+
+    for name in ["tls_handshake", "rpc_admission", "rpc_send", "rpc_reply", "disk_thread",
+                 *queue_names]:
+        series = f'rackfs_queue_wait_seconds_count{{queue="{name}"}}'
+        assert sum(metrics.get(series, 0) for metrics in samples) > 0, name
+
+
 @pytest.mark.programs
 def test_metrics_of_every_node_pass_promtool_and_hold_no_key(shared_cluster, directory):
     shared_cluster.write_file(f"{directory}/file", b"content")

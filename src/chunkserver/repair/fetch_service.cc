@@ -69,7 +69,9 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server_.FindDisk(header.disk_id()));
   CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
   Semaphore& buffer_budget =
-      buffer_budgets_.try_emplace(disk, server_.runtime, server_.limits.background_read_bytes)
+      buffer_budgets_
+          .try_emplace(disk, server_.runtime, server_.limits.background_read_bytes,
+                       QueueWaitMetric("fetch_buffer"))
           .first->second;
   const Semaphore::Permit buffer_permit =
       co_await buffer_budget.Acquire(header.length(), context.deadline);

@@ -127,8 +127,10 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& re
 
 Task<> ReadAheadCache::LoadWindow(Read read, std::shared_ptr<Window> window) {
   const uint64_t length = window->end - window->offset;
-  Semaphore& budget =
-      buffer_budgets_.try_emplace(&read.disk, runtime_, options_.bytes_per_disk).first->second;
+  Semaphore& budget = buffer_budgets_
+                          .try_emplace(&read.disk, runtime_, options_.bytes_per_disk,
+                                       QueueWaitMetric("read_ahead_buffer"))
+                          .first->second;
   window->buffer_permit = co_await budget.Acquire(std::max(length, kBlockBytes), read.deadline);
   if (window->buffer_permit) {
     window->blocks =

@@ -231,7 +231,8 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
 }
 
 MasterClient::Route::Route(Runtime& runtime)
-    : probe_budget(runtime, kProbeLimits), call_window(runtime, kCallWindowLimits) {}
+    : probe_budget(runtime, kProbeLimits),
+      call_window(runtime, kCallWindowLimits, QueueWaitMetric("master_call")) {}
 
 bool MasterClient::Route::AdmitProbe(Runtime& runtime, bool has_pending_attempt) {
   if (runtime.GetTime() < next_probe_time || !probe_budget.TryConsumeToken()) return false;

@@ -5,8 +5,11 @@
 namespace rackfs {
 
 Task<> BackgroundQueue::WaitForTurn() {
+  static const QueueWaitMetric wait_metric("leader_background");
+  const TimePoint start_time = runtime_.GetTime();
   if (!std::exchange(is_dispatching_, true)) tasks_.Spawn(DispatchSteps());
   co_await Waiter(runtime_, kNoDeadline, &waiters_);
+  wait_metric.RecordWait(runtime_.GetTime() - start_time);
   if (!turn_end_time_) turn_end_time_ = runtime_.GetTime() + time_per_turn_;
   step_start_.NotifyOne();
 }

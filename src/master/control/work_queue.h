@@ -54,6 +54,7 @@ class WorkQueue {
   };
 
   Task<> DispatchRuns() {
+    const QueueWaitMetric wait_metric("leader_work");
     for (size_t run_count = 0; context_.IsActive();) {
       const bool can_start = !waiting_keys_.empty() && running_count_ < max_running_count_;
       const TimePoint due_time = can_start ? waiting_keys_.begin()->first : kNoDeadline;
@@ -61,6 +62,7 @@ class WorkQueue {
         co_await change_.Wait(std::min(due_time, context_.GetTime() + LeaderContext::kMaxWaitTime));
         continue;
       }
+      wait_metric.RecordWait(context_.GetTime() - due_time);
       const Key key = waiting_keys_.extract(waiting_keys_.begin()).value().second;
       entries_[key].is_running = true;
       entries_[key].due_time = kNoDeadline;

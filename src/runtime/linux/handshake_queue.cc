@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/queue_wait_metric.h"
 #include "common/server_identity.h"
 #include "common/status.h"
 
@@ -41,11 +42,16 @@ Task<absl::StatusOr<HandshakeQueue::Permit>> HandshakeQueue::AcquirePermit(
     CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(IoDirection::kRead, deadline));
     is_server = PeekIsServer(*socket);
   }
-  if (*is_server || running_count_ < max_running_count_) {
+  static const QueueWaitMetric wait_metric("tls_handshake");
+  const TimePoint start_time = runtime_.GetTime();
+  bool is_admitted = *is_server || running_count_ < max_running_count_;
+  if (is_admitted) {
     ++running_count_;
-  } else if (!co_await Waiter(runtime_, deadline, &waiters_)) {
-    co_return absl::DeadlineExceededError("the handshake timed out in the queue");
+  } else {
+    is_admitted = co_await Waiter(runtime_, deadline, &waiters_);
   }
+  wait_metric.RecordWait(runtime_.GetTime() - start_time);
+  if (!is_admitted) co_return absl::DeadlineExceededError("the handshake timed out in the queue");
   Permit permit(this);
   CO_RETURN_IF_ERROR(socket->CheckOpen());
   if (socket->HasInputEnded())

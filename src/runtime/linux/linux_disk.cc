@@ -264,7 +264,8 @@ class LinuxFile : public File {
 class LinuxDisk : public Disk {
  public:
   LinuxDisk(const EventLoop& loop, std::shared_ptr<RootDirectory> root)
-      : pool_(std::make_shared<ThreadPool>(loop, "rackfs-disk", kMaxThreadsPerDisk)),
+      : pool_(std::make_shared<ThreadPool>(loop, "rackfs-disk", kMaxThreadsPerDisk,
+                                           QueueWaitMetric("disk_thread"))),
         root_(std::move(root)) {}
 
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path,

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 
@@ -47,10 +48,12 @@ class ThreadPool::WorkQueue {
   bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
-ThreadPool::ThreadPool(EventLoop loop, const char* thread_name, size_t max_thread_count)
+ThreadPool::ThreadPool(EventLoop loop, const char* thread_name, size_t max_thread_count,
+                       std::optional<QueueWaitMetric> wait_metric)
     : loop_(std::move(loop)),
       thread_name_(thread_name),
       max_thread_count_(max_thread_count),
+      wait_metric_(wait_metric),
       queue_(std::make_shared<WorkQueue>()) {}
 
 ThreadPool::~ThreadPool() {
@@ -59,6 +62,13 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::Submit(absl::AnyInvocable<void()> work) {
+  if (wait_metric_) {
+    work = [metric = *wait_metric_, start_time = std::chrono::steady_clock::now(),
+            inner_work = std::move(work)]() mutable {
+      metric.RecordWait(std::chrono::steady_clock::now() - start_time);
+      inner_work();
+    };
+  }
   if (queue_->PushWork(std::move(work)) || threads_.size() >= max_thread_count_) return;
   threads_.emplace_back([queue = queue_, name = thread_name_] {
     pthread_setname_np(pthread_self(), name);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <thread>
 #include <type_traits>
 #include <vector>
@@ -18,7 +19,8 @@ namespace rackfs {
 class ThreadPool {
  public:
   // `thread_name` must be a literal of at most 15 characters.
-  ThreadPool(EventLoop loop, const char* thread_name, size_t max_thread_count);
+  ThreadPool(EventLoop loop, const char* thread_name, size_t max_thread_count,
+             std::optional<QueueWaitMetric> wait_metric = {});
   ~ThreadPool();
 
   // Returns the result of `work`, whose captures have been destroyed by then.
@@ -46,6 +48,7 @@ class ThreadPool {
   EventLoop loop_;
   const char* thread_name_;
   size_t max_thread_count_;
+  std::optional<QueueWaitMetric> wait_metric_;
   std::shared_ptr<WorkQueue> queue_;
   std::vector<std::thread> threads_;
 };
