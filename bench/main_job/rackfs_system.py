@@ -6,10 +6,26 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from hardware import EmulatedDisks
+from local_cluster import CommandLine
 from shaped_cluster import ShapedCluster
 from shaped_network import ShapedNetwork
 from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
 from topology import Host
+
+
+def compile_rackfs_load(checkout: Path) -> Path:
+    build_directory = checkout / "build/release"
+    library = next(build_directory.glob("**/librackfs.so"))
+    return compile_load_program(
+        build_directory / "rackfs_load", "rackfs_store.cc", f"-I{checkout}/include", str(library),
+        f"-Wl,-rpath,{library.parent}")
+
+
+def is_rack_repaired(administrator: CommandLine, lost_count: int) -> bool:
+    status = administrator.get_report("status")
+    assert status["chunkservers"]["dead"] <= lost_count, "a live server was declared dead"
+    return bool(status["chunkservers"]["dead"] == lost_count
+                and status["chunks"]["under_replicated"] == 0)
 
 
 class RackfsSystem(StorageSystem):
@@ -23,11 +39,8 @@ class RackfsSystem(StorageSystem):
         self.team_configs: list[str] = []
 
     def start_cluster(self, settings: dict[str, str], scrub_period_seconds: float) -> None:
-        library = next(self.build_directory.glob("**/librackfs.so"))
         with ThreadPoolExecutor() as executor:
-            compilation = executor.submit(
-                compile_load_program, self.build_directory / "rackfs_load", "rackfs_store.cc",
-                f"-I{self.checkout}/include", str(library), f"-Wl,-rpath,{library.parent}")
+            compilation = executor.submit(compile_rackfs_load, self.checkout)
             self.disks.run_script("create", self.hardware.file_system)
         self.load_program = compilation.result()
         self.cluster.create_nodes({
@@ -66,11 +79,8 @@ class RackfsSystem(StorageSystem):
         self.cluster.cut_rack_power(rack)
 
     def is_repaired(self, lost_rack: str) -> bool:
-        status = self.cluster.get_report("status")
-        lost_count = len(self.cluster.get_nodes(role="chunkserver", rack=lost_rack))
-        assert status["chunkservers"]["dead"] <= lost_count, "a live server was declared dead"
-        return bool(status["chunkservers"]["dead"] == lost_count
-                    and status["chunks"]["under_replicated"] == 0)
+        return is_rack_repaired(self.cluster,
+                                len(self.cluster.get_nodes(role="chunkserver", rack=lost_rack)))
 
     def is_scrub_overdue(self) -> bool:
         return b"scrub is overdue" in self.cluster.try_command("status").stdout

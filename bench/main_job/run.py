@@ -27,8 +27,8 @@ from operations import Report, list_violations, summarize_latencies, summarize_s
 from rackfs_system import RackfsSystem  # noqa: E402
 from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
 from shaped_network import ShapedNetwork  # noqa: E402
-from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, TEAM_COUNT,  # noqa: E402
-                            StorageSystem)
+from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, MAX_REPAIR_SECONDS,  # noqa: E402
+                            TEAM_COUNT, WARM_UP_SECONDS, StorageSystem)
 from topology import APPEND_FRACTION, MEGABIT, Topology  # noqa: E402
 from traffic_meter import TrafficMeter  # noqa: E402
 
@@ -36,8 +36,6 @@ FILE_COUNT = TEAM_COUNT * FILES_PER_TEAM
 # Relative to the link of a server.
 UPLINK_FACTORS = {"A": 10, "B": 1}
 CLIENT_LINK_FACTOR = 10
-WARM_UP_SECONDS = 5
-MAX_REPAIR_SECONDS = 1800
 # On nearly empty disks, a shorter period would saturate the few that hold data.
 MIN_SCRUB_PERIOD_SECONDS = 60
 SMALL_APPEND_BYTES = 64 * KIB

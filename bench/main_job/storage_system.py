@@ -12,6 +12,8 @@ from topology import Host
 TEAM_COUNT = 8
 FILES_PER_TEAM = 4
 DEAD_TIMEOUT_SECONDS = 20
+WARM_UP_SECONDS = 5
+MAX_REPAIR_SECONDS = 1800
 
 
 def compile_load_program(output_path: Path, store_source: str, *flags: str) -> Path:
