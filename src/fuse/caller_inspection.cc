@@ -1,5 +1,6 @@
 #include "fuse/caller_inspection.h"
 
+#include <linux/io_uring.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -86,13 +87,53 @@ bool SearchMappings(pid_t thread_id, dev_t device, ino_t inode) {
   return false;
 }
 
+bool IsTransferAtPosition(const io_uring_sqe& entry) {
+  constexpr std::array kOpcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
+                                   IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
+  return static_cast<int64_t>(entry.off) == -1 && std::ranges::count(kOpcodes, entry.opcode) > 0;
+}
+
+bool SearchSubmissionQueues(pid_t thread_id, ino_t inode) {
+  const std::string offset_column = absl::StrFormat(" %08x ", IORING_OFF_SQES);
+  std::ifstream mappings(GetThreadFilePath(thread_id, "maps"));
+  for (std::string line; std::getline(mappings, line);) {
+    if (!line.ends_with(":[io_uring]") || !absl::StrContains(line, offset_column)) continue;
+    std::streamoff address = 0;
+    std::streamoff end_address = 0;
+    (std::istringstream(line) >> std::hex >> address).ignore() >> end_address;
+    std::ifstream memory(GetThreadFilePath(thread_id, "mem"));
+    memory.seekg(address);
+    for (io_uring_sqe entry = {};
+         address < end_address && memory.read(reinterpret_cast<char*>(&entry), sizeof(entry));
+         address += sizeof(entry)) {
+      if (IsTransferAtPosition(entry) &&
+          ((entry.flags & IOSQE_FIXED_FILE) != 0 || GetFilePosition(thread_id, entry.fd, inode))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Returns nullopt if the lock of the address space delays `search`.
+template <typename... Arguments>
+std::optional<bool> RunWithLockTimeout(bool (*search)(Arguments...), Arguments... arguments) {
+  std::packaged_task task(search);
+  std::future<bool> result = task.get_future();
+  std::thread(std::move(task), arguments...).detach();
+  if (result.wait_for(kLockTimeout) == std::future_status::timeout) return std::nullopt;
+  return result.get();
+}
+
 }  // namespace
 
 bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode) {
-  std::packaged_task search(SearchMappings);
-  std::future<bool> result = search.get_future();
-  std::thread(std::move(search), thread_id, device, inode).detach();
-  return result.wait_for(kLockTimeout) == std::future_status::timeout || result.get();
+  return RunWithLockTimeout(SearchMappings, thread_id, device, inode).value_or(true);
+}
+
+bool HasIoUringTransferAtPosition(pid_t thread_id, ino_t inode) {
+  ReleaseReceiverRole();
+  return RunWithLockTimeout(SearchSubmissionQueues, thread_id, inode).value_or(false);
 }
 
 bool IsInSpliceCall(pid_t thread_id) { return IsSpliceCall(WaitForBlockedCall(thread_id)); }

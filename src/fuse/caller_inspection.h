@@ -25,6 +25,11 @@ bool IsInSpliceCall(pid_t thread_id);
 // Returns true for a worker or polling thread of io_uring.
 bool IsIoWorker(pid_t thread_id);
 
+// Returns true if an io_uring of the thread has a read or write of the file `inode`, or of a
+// registered file, with the offset -1. An entry stays in its ring until the slot is reused. Returns
+// false if this process may not attach to the thread with ptrace, or its mappings stay locked.
+bool HasIoUringTransferAtPosition(pid_t thread_id, ino_t inode);
+
 // Returns nullopt unless `descriptor` of the thread is the file `inode`.
 std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, ino_t inode);
 

@@ -163,16 +163,17 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   WriteQueue& writes = descriptor.file->writes;
   // For O_APPEND the kernel passes the size that it last saw, which another client may change.
   std::optional<uint64_t> file_offset;
-  WriteAtOptions options;
-  if ((file->flags & O_APPEND) == 0) {
-    RETURN_IF_ERROR(
-        descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
-    file_offset = offset;
+  if ((file->flags & O_APPEND) == 0) file_offset = offset;
+  {
+    const BlockingLock lock(descriptor.write_order_mutex);
+    RETURN_IF_ERROR(descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags,
+                                                            file_offset));
     // The request of RWF_APPEND equals that of a write at the end of the file.
-    options.expects_no_data = has_feature_level_2_ && sizes_.BeginWrite(inode, offset, size);
+    const WriteAtOptions options = {.expects_no_data = file_offset && has_feature_level_2_ &&
+                                                       sizes_.BeginWrite(inode, offset, size)};
+    RETURN_IF_ERROR(
+        writes.Write(descriptor.initial_failure_count, file_offset, options, {data, size}));
   }
-  RETURN_IF_ERROR(
-      writes.Write(descriptor.initial_failure_count, file_offset, options, {data, size}));
   if ((file->flags & O_DSYNC) != 0) RETURN_IF_ERROR(writes.Flush(descriptor.initial_failure_count));
   static prometheus::Counter& written_bytes = GetByteCounter("write");
   written_bytes.Increment(static_cast<double>(size));

@@ -129,6 +129,8 @@ class FileSystem {
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
     FifoMutex inspection_mutex{};
+    // Keeps the parts of an asynchronous write in order while `position_guard` blocks.
+    FifoMutex write_order_mutex{};
   };
 
   FileReference GetReference(fuse_ino_t inode) const;

@@ -15,8 +15,9 @@ namespace rackfs {
 
 // With direct I/O the kernel does not advance the file position after an io_uring request with the
 // offset -1, so the next transfer at the position would repeat or overwrite the same bytes. A FUSE
-// request has only the resulting offset. After an io_uring transfer at the position of one
-// descriptor, this class therefore refuses transfers there until the position has moved.
+// request has only the resulting offset, so this class looks for -1 in the caller's rings and
+// refuses the request. That search can miss it. After any other io_uring transfer at the position
+// of a descriptor, transfers there are therefore refused until the position has moved.
 //
 // Thread ownership: thread-safe; CheckTransfer() may block.
 class PositionGuard {
@@ -26,9 +27,11 @@ class PositionGuard {
   void RecordPoll(uint32_t events);
 
   // Call this for each read or write. `open_flags` are the current flags of the descriptor.
-  absl::Status CheckTransfer(pid_t thread_id, int open_flags, uint64_t offset);
+  // An append has no `offset`.
+  absl::Status CheckTransfer(pid_t thread_id, int open_flags, std::optional<uint64_t> offset);
 
  private:
+  absl::Status CheckRings(pid_t thread_id, int open_flags) const;
   // Returns false only if /proc shows descriptors of the file, and none is at `offset`.
   bool MayBePosition(pid_t thread_id, uint64_t offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

@@ -172,7 +172,25 @@ def test_io_uring_at_the_file_position_is_right_or_refused(mount, flags):
         with contextlib.suppress(OSError):
             for _ in range(2):
                 read += io_uring.read_range(descriptor, 1, io_uring.CURRENT_POSITION)
+        with contextlib.suppress(OSError):
+            read += os.read(descriptor, 1)
         assert read in (b"A", b"AB")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT, os.O_NONBLOCK, os.O_APPEND])
+def test_file_position_counts_every_successful_io_uring_transfer(mount, flags):
+    (mount / "file").write_bytes(b"content")
+    expected = 0
+    with open_descriptor(mount / "file", os.O_RDWR | flags) as descriptor:
+        for request_flags in (0, io_uring.WORKER_FLAG):
+            arguments = io_uring.CURRENT_POSITION, request_flags
+            with contextlib.suppress(OSError):
+                expected += len(io_uring.read_range(descriptor, 1, *arguments))
+            with contextlib.suppress(OSError):
+                offset = os.fstat(descriptor).st_size if flags == os.O_APPEND else expected
+                expected = offset + io_uring.write_range(descriptor, b"A", *arguments)
+            assert os.lseek(descriptor, 0, os.SEEK_CUR) == expected
 
 
 def test_kernel_size_is_current_beside_stat_calls(mount, other_mount):
