@@ -91,6 +91,7 @@ current product.
 - [Mount: `sendfile`, `splice` and the page cache](mount-page-cache.md)
 - [Mount: asynchronous I/O](mount-asynchronous-io.md)
 - [Mount: read delegations](mount-delegations.md)
+- [Mount: answers that Linux gives alone](mount-kernel-limits.md)
 - [Mount: `..` after a remote move](mount-parent-traversal.md)
 
 ## Runtime

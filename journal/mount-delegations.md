@@ -54,3 +54,9 @@ With a paused holder, three successive writes took 1.80 s, 5 ms and 2 ms.
 | Calls in a replaced directory | Paths that begin with a directory id | A field beside each path would change every operation and signature |
 
 The differential test found that `CREATE` still used the old path after all targeted tests had passed.
+
+## Readers that block writers
+
+A team with read access could take an exclusive lock, keep a shared one indefinitely, or use up a file's locks and delegations.
+Refusing its shared locks would stop SQLite and HDF5 readers, and a lease on them could be renewed forever. The writer therefore
+measures its own wait, and then revokes them. A mount verifies its locks after a read whenever the file has changed.

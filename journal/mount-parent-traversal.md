@@ -1,30 +1,47 @@
-# Mount: `..` after a remote move
+# Mount: `getcwd` and `..` after a remote move
 
 ## Problem
 
-`follow_dotdot` returns the cached `d_parent` without a request. After another client moved a directory, `unlink("../file")` in it
-succeeded in the old parent. The regression test shows this on 0.1.0.
+`follow_dotdot` returns the cached `d_parent` without a request, and `getcwd` reads only dentries. After another client moved a
+directory, `unlink("../file")` in it succeeded in the old parent.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| `default_permissions`, which sends a `GETATTR` for each traversed directory | Not built. It enforces modes, and cannot distinguish `../file` from `file` |
-| Fail the old parent's node | Not built. The root node cannot be replaced, and other users of the parent would fail |
-| Delegations on directories, with a lookup that moves the dentry | Not built. It is the only option that also corrects `getcwd`, but the mount does not know which cached directories are in use, so each would need a delegation |
-| **Inspect the caller at the next request in the old parent** | Chosen. Only paths with `..` cost queries, two for each level |
+| `default_permissions`, which sends a `GETATTR` for each traversed directory | Not built. It enforces modes, and leaves `getcwd` |
+| Inspect the caller at the next request in the old parent | Built first, and replaced in c164ae4. It missed `getcwd`, `d_ino`, paths that leave the mount and callers without `/proc` access. It raised the median `stat` from 208 to 333 µs |
+| A delegation for each cached directory | Not built. `O_PATH` sends no request, so every cached directory would need one, and one `find` would exhaust the team's limit. Eviction with `d_invalidate` detaches what is mounted on the directory |
+| **One delegation of the mounted tree, and a list of its changes** | Chosen. Lookups cost nothing, and a mount has constant state on the leader. Each directory change asks every mount of the tree |
 
-The inode number does not identify the origin, because a renamed directory has an old and a new node. `name_to_handle_at` returns the
-node id without a request. Without ptrace permission the path is unknown, so every directory that the caller holds counts as an origin.
-That gives false errors instead of wrong results.
+| Kernel operation | Verdict |
+|---|---|
+| `FUSE_NOTIFY_INVAL_ENTRY` or `DELETE` | Not built. `..` keeps the old parent, and `getcwd` checks only the last dentry for being unlinked |
+| **A lookup of the new name that returns the old node** | Chosen. `d_splice_alias` moves the dentry with everything below it |
+| The same for the lookups of programs | Not built. A `rename` would find one node under both names and succeed without a request |
 
-## Cost
+## Two mounts that wait for each other
 
-Median of 500 `stat` calls in microseconds, alternating, at `-O1` and a load average above 100 on 32 cores: 331, 334, 334 in a directory
-with a subdirectory, which is inspected, and 208, 209, 207 in one without.
+`__d_unalias` needs the locks of both parents and `s_vfs_rename_mutex`, which a mount's own `rename` holds while it waits for the other
+mount. A failed revalidation needs no lock and makes the kernel forget an unused directory: five such pairs of renames took 15 to 18 ms.
+With both directories in use they took 1.01 s. The mount then changes the inode's type, `fuse_make_bad` runs, and `..` gives `EIO`.
 
-## Cases that remain
+## Measurements
 
-The causes in docs/mount.md were read in `fs/fuse/dir.c`, `fs/fuse/file.c`, `fs/d_path.c` and `io_uring/rw.c`. The position after
-`O_APPEND` could be exact only if each append were synchronous and failed when another client's came first. That would end concurrent
-appends, so it was not built.
+On c164ae4 plus the io_uring check, at `-O1`, on tmpfs, without polling, at a load average of 30 on 32 cores. Medians of 100 renames of a
+directory through a mount, in ms:
+
+| Other mounts of the tree | None has cached it | All have |
+|---|---|---|
+| 0 | 3.5, 3.0, 3.1 | 2.9, 2.9, 2.8 |
+| 1 | 5.2, 5.4, 5.1 | 8.2, 8.2, 7.9 |
+| 8 | 5.5, 5.3, 5.3 | 8.7, 10.1, 9.5 |
+| 32 | 9.9, 9.5, 9.2 | 16.3, 16.8, 15.5 |
+
+In 2,506 remote moves of an ancestor of the current directory, beside local `stat`, `rename` or `rmdir` loops in 1,922 of them, every
+`getcwd` and `..` was right.
+
+## What remains
+
+`readlink` of `/proc/PID/fd/N` shows the old name of a file that another client has renamed. procfs answers it from the dentry, and
+`d_splice_alias` moves only directories.
