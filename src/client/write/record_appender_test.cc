@@ -53,5 +53,35 @@ TEST_F(RecordAppenderTest, RefusesEmptyRecordAndMissingFile) {
   EXPECT_TRUE(absl::IsNotFound(RunTask(core_.AppendRecord("/records", GenerateData(1))).status()));
 }
 
+class LargeRackTest : public ClientCoreTest {
+ protected:
+  LargeRackTest() : ClientCoreTest({.rack_count = 4, .chunkservers_per_rack = 6}) {}
+};
+
+TEST_F(LargeRackTest, RecordWaitsOnlyOnceForASilentRack) {
+  WriteRandomFile("/records", 0);
+  const Buffer record = GenerateData(100 * kKiB);
+  std::vector<ClientNode> clients;
+  for (int index = 0; index < 40; ++index) {
+    const ClientNode& client =
+        clients.emplace_back(cluster_.StartClient(absl::StrFormat("other%d", index)));
+    ASSERT_OK(client.RunTask(client.core->AppendRecord("/records", record)));
+  }
+  FailChunkservers(LocateExtents("/records").at(0).replicas.at(0).rack, &SimulatedHost::CutPower);
+
+  std::vector<Promise<absl::StatusOr<uint64_t>>> offsets;
+  offsets.reserve(clients.size());
+  for (const ClientNode& client : clients) {
+    offsets.push_back(
+        StartTask(client.process->GetRuntime(), client.core->AppendRecord("/records", record)));
+  }
+  world_.RunFor(1300ms);
+
+  for (size_t index = 0; index < clients.size(); ++index) {
+    ASSERT_TRUE(offsets[index].IsSet());
+    EXPECT_OK(clients[index].RunTask(offsets[index].TakeValue()).value());
+  }
+}
+
 }  // namespace
 }  // namespace rackfs

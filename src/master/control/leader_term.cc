@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "master/control/liveness/peer_reports.h"
+#include "master/control/liveness/unreachable_disks.h"
 #include "master/control/status_report.h"
 
 namespace rackfs {
@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMetricsInterval = 1s;
 constexpr size_t kMaxAvoidedDiskCount = 64;
+// Enough for a rack of servers with many disks.
+constexpr size_t kMaxLateDiskCount = 512;
+constexpr Duration kLateDisksLifetime = 100ms;
 
 // Without pacing, the budgets only bound the number of tasks.
 constexpr uint64_t kUnpacedBandwidthFactor = 16;
@@ -66,6 +69,11 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
   }
   avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
+  if (context_.GetTime() >= late_disks_expiry_) {
+    late_disks_ = FindDisksWithLateHeartbeats(context_, kMaxLateDiskCount);
+    late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
+  }
+  avoided_disks.insert(avoided_disks.end(), late_disks_.begin(), late_disks_.end());
   ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
                    placement_.ChoosePlacement(avoided_disks));
   std::array<DiskId, kReplicaCount> disk_ids = {};

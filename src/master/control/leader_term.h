@@ -64,6 +64,8 @@ class LeaderTerm final : public ClusterObserver {
   Rebalancer rebalancer_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.
   DiskList unreachable_disks_;
+  DiskList late_disks_;
+  TimePoint late_disks_expiry_ = TimePoint::min();
   bool is_ready_ = false;
 };
 

@@ -1,9 +1,17 @@
-#include "master/control/liveness/peer_reports.h"
+#include "master/control/liveness/unreachable_disks.h"
+
+#include <algorithm>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 namespace rackfs {
+namespace {
+
+// Shorter than a client's detection of a silent server, so that its next chunk avoids that rack.
+constexpr Duration kLateHeartbeatAge = 550ms;
+
+}  // namespace
 
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count) {
   const ServerTable& servers = context.GetServers();
@@ -27,6 +35,17 @@ DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_co
       disks.push_back(*disk);
     }
   }
+  return disks;
+}
+
+DiskList FindDisksWithLateHeartbeats(const LeaderContext& context, size_t max_count) {
+  const std::vector<DiskIndex>& writable_disks = context.GetCatalog().GetWritableDisks();
+  DiskList disks;
+  for (const DiskIndex disk : writable_disks) {
+    const ServerIndex server = context.GetServers().GetDisk(disk).server_index;
+    if (context.liveness.GetLocalSilence(server) >= kLateHeartbeatAge) disks.push_back(disk);
+  }
+  if (disks.size() > std::min(max_count, writable_disks.size() / 3)) disks.clear();
   return disks;
 }
 
