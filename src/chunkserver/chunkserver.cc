@@ -28,6 +28,7 @@ uint64_t ComputeTransferBandwidth(Device& device) {
 
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
+  heartbeat.set_boot_id(server.boot_id);
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
     disk->monitor.ExportMetrics();
     if (disk->monitor.HasFailed()) {
@@ -85,8 +86,7 @@ struct Chunkserver::Components {
         rpc_server(runtime, server.keys, GetRpcServerOptions(server)),
         fetch_service(server, rpc_server),
         heartbeat_runtime(second_runtime),
-        heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.boot_id,
-                         server.exchange) {}
+        heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.exchange) {}
 
   ServerContext server;
   RpcServer rpc_server;

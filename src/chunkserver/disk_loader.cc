@@ -95,7 +95,9 @@ Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
 
 Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<ServedDisk> disk, std::move(load_result));
-  if (server.FindDisk(disk->id).ok()) {
+  const absl::StatusOr<ServedDisk*> known_disk = server.FindDisk(disk->id);
+  const bool is_remounted = known_disk.ok() && (*known_disk)->path == disk->path;
+  if (known_disk.ok() && !is_remounted) {
     CO_RETURN_IF_ERROR(co_await disk->RenewId(server.options.cluster_id));
   }
   CO_RETURN_IF_ERROR(server.fence.MergeStoredState(disk->fence_file.GetStoredState()));
@@ -105,6 +107,9 @@ Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
     server.replaced_disks.push_back(std::move(*old_disk));
     server.disks.erase(old_disk);
   }
+  // The disk may have lost writes or be an older copy. As after a restart, a new boot id makes the
+  // leader compare its inventory with the log.
+  if (is_remounted) server.boot_id = server.runtime.GetRandom() | 1;
   server.disks.push_back(std::move(disk));
   co_return absl::OkStatus();
 }

@@ -49,7 +49,8 @@ struct ServerContext {
   const ClusterKeys keys;
   const ChunkserverOptions options;
   const ResourceLimits limits;
-  const uint64_t boot_id;
+  // Also changes when a disk is loaded again under its id.
+  uint64_t boot_id;
   HeartbeatExchange exchange;
   StampFence fence;
   FindingQueue findings;

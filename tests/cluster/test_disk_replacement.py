@@ -1,6 +1,7 @@
 """Replacement of a disk while its chunkserver runs."""
 
 import itertools
+import shutil
 from pathlib import Path
 
 import pytest
@@ -27,6 +28,28 @@ def test_running_chunkserver_refills_a_new_disk(cluster, tmp_path):
     assert cluster.find_underreplicated_chunks(["/file"]) == []
     wait_until(lambda: cluster.get_report("status")["faulty_disks"] == 0)
     assert cluster.read_file("/file") == content
+
+
+def test_remounted_disk_keeps_its_id_and_gets_only_the_replicas_that_it_lacks(cluster, tmp_path):
+    cluster.start_nodes("--racks", 3, "--chunkservers-per-rack", 1)
+    disk_directory = Path(cluster.get_nodes(role="chunkserver")[0].data_directory)
+
+    def list_replica_inodes(directory=disk_directory):
+        return {path.stat().st_ino for path in directory.glob("replicas/*.sealed")}
+
+    for name in "/first", "/second":
+        cluster.write_file(name, generate_bytes(MIB))
+    wait_until(lambda: len(list_replica_inodes()) == 2)
+    old_image = shutil.copytree(disk_directory, tmp_path / "old_image")
+    next(old_image.glob("replicas/*.sealed")).unlink()
+    identity, kept_inodes = (old_image / "identity").read_bytes(), list_replica_inodes(old_image)
+
+    disk_directory.rename(tmp_path / "old_mount")
+    old_image.rename(disk_directory)
+
+    wait_until(lambda: list_replica_inodes() > kept_inodes)
+    assert (disk_directory / "identity").read_bytes() == identity
+    wait_until(lambda: cluster.find_underreplicated_chunks(["/first", "/second"]) == [])
 
 
 @pytest.mark.root

@@ -50,9 +50,11 @@ class Device {
   // ENOENT becomes Unavailable, because callers take NotFound as proof that a replica is absent.
   template <typename Result>
   Task<Result> Run(Task<Result> operation) {
+    CO_RETURN_IF_ERROR(CheckNotReplaced());
     const auto entry = start_times_.insert(start_times_.end(), runtime_.GetTime());
     const absl::Cleanup remove_entry = [&] { start_times_.erase(entry); };
     Result result = co_await operation;
+    CO_RETURN_IF_ERROR(CheckNotReplaced());
     if (result.ok()) co_return result;
     if constexpr (std::is_same_v<Result, absl::Status>) {
       co_return HandleError(result);
@@ -94,9 +96,13 @@ class Device {
   // Returns Unavailable unless the identity file can be read from the device.
   Task<absl::Status> CheckReadable();
 
-  // Ends the background tasks of a disk that has been replaced.
+  // Ends the background tasks of a disk that has been replaced, and fails its pending and later
+  // operations, whose results would be attributed to a successor with the same id.
   void MarkReplaced() { is_replaced_ = true; }
   bool IsReplaced() const { return is_replaced_; }
+  absl::Status CheckNotReplaced() const {
+    return is_replaced_ ? absl::UnavailableError("the disk has been replaced") : absl::OkStatus();
+  }
 
   // The size of a transfer that amortizes a seek: a power of two that never changes.
   uint64_t GetTransferBytes() const { return queue_.GetScheduler().GetTransferBytes(); }

@@ -106,6 +106,14 @@ TEST_F(DeviceTest, DoesNotBlameTheFileWhileTheWholeDiskFails) {
   EXPECT_TRUE(absl::IsUnavailable(ReadThreeSectors(UINT64_MAX).status()));
 }
 
+TEST_F(DeviceTest, ReplacementFailsAPendingOperation) {
+  simulated_disk_.GetConditions().sync_latency = 1s;
+  auto sync = StartTask(process_.GetRuntime(), device_.SyncReplicaDirectory());
+  world_.RunFor(100ms);
+  device_.MarkReplaced();
+  EXPECT_TRUE(absl::IsUnavailable(*world_.RunTask(process_, sync.TakeValue())));
+}
+
 class ReplicaCacheTest : public DeviceTest {
  protected:
   OpenReplica InsertReplica(ChunkId chunk_id) {

@@ -21,13 +21,8 @@ constexpr uint64_t kWarningPeriod = 240;
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
-                                 const ChunkserverOptions& options, uint64_t boot_id,
-                                 HeartbeatExchange& exchange)
-    : runtime_(runtime),
-      keys_(std::move(keys)),
-      options_(options),
-      boot_id_(boot_id),
-      exchange_(exchange) {}
+                                 const ChunkserverOptions& options, HeartbeatExchange& exchange)
+    : runtime_(runtime), keys_(std::move(keys)), options_(options), exchange_(exchange) {}
 
 Task<> HeartbeatSender::SendHeartbeats() {
   const std::unique_ptr<DatagramSocket> socket = co_await OpenSocket();
@@ -42,7 +37,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
     heartbeat.set_max_feature_level(kMaxFeatureLevel);
     heartbeat.set_host_bandwidth(options_.bandwidth.host_bandwidth);
     heartbeat.set_rack_bandwidth(options_.bandwidth.rack_bandwidth);
-    heartbeat.set_boot_id(boot_id_);
+    boot_id_ = heartbeat.boot_id();
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_is_stalled(runtime_.GetTime() - publication_time >
                              settings.heartbeat_interval + settings.stall_timeout);

@@ -22,7 +22,7 @@ namespace rackfs {
 class HeartbeatSender {
  public:
   HeartbeatSender(Runtime& runtime, ClusterKeys keys, const ChunkserverOptions& options,
-                  uint64_t boot_id, HeartbeatExchange& exchange);
+                  HeartbeatExchange& exchange);
 
   // Never returns.
   Task<> SendHeartbeats();
@@ -47,8 +47,9 @@ class HeartbeatSender {
   Runtime& runtime_;
   const ClusterKeys keys_;
   const ChunkserverOptions& options_;
-  const uint64_t boot_id_;
   HeartbeatExchange& exchange_;
+  // Both are those of the last heartbeat.
+  uint64_t boot_id_ = 0;
   uint64_t sequence_ = 0;
   // By master name. An old reply is removed only when another arrives.
   std::map<std::string, MasterReply> replies_;

@@ -166,6 +166,7 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
   }
   // No repair of an older ballot may add a replica after this listing.
   co_await disk->store.WaitForPendingChanges();
+  CO_RETURN_IF_ERROR(disk->device.CheckNotReplaced());
   const size_t limit = header.limit() == 0
                            ? kMaxListedReplicaCount
                            : std::min<size_t>(header.limit(), kMaxListedReplicaCount);
