@@ -53,6 +53,16 @@ The verdict was first kept in memory, so any rolling restart returned a corrupti
 The server retries the file's creation every second. The simulated operator removes the file, and no longer restarts a server
 whose disk has none.
 
+## Remounts and large transfers
+
+A disk that reappeared at its path counted as a clone of itself, and got a new id. Keeping the id alone would be wrong, because the
+disk can have lost writes and the leader would see no change. The server therefore takes a new boot id, which leaders of both releases
+treat as a restart. A disk that reappears at another path of the same running server still counts as a clone.
+
+After a slow failure, bisecting a transfer of 8 MiB would wait for seven more failures, and reading it by sector takes up to 2,048 reads.
+It is now read by 64 KiB block, and only the failing block by sector. That block's failure replaces the sector's first attempt, so the
+verdict still takes three slow reads.
+
 ## Limits
 
 A score below the limit is in memory, so a restart resets it. A replaced disk stays open until the next restart, hence the lazy
