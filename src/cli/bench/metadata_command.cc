@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kMaxClientCount = 128;
 constexpr uint64_t kMaxQueueDepth = 1024;
+constexpr double kMixMutationFraction = 0.1;
 
 // Creates empty files in its own directory, and reads the information of random ones.
 class FileCreatingClient : public MetadataLoadClient {
@@ -78,13 +79,23 @@ class FileCreatingClient : public MetadataLoadClient {
   std::vector<CreatedFile> files_;
 };
 
-absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load, bool is_mix_only,
-                       Json& report) {
+struct PhaseOptions {
+  Duration warm_up_duration{};
+  bool is_mix_only = false;
+};
+
+absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load,
+                       const PhaseOptions& options, Json& report) {
   const std::stop_token stop_token = InterceptTerminationSignals();
   RETURN_IF_ERROR(generator.PrepareClients());
+  MetadataLoad warm_up = load;
+  warm_up.duration = options.warm_up_duration;
+  warm_up.mutation_fraction = kMixMutationFraction;
+  Json warm_up_report;
+  RETURN_IF_ERROR(generator.RunLoad(warm_up, stop_token, warm_up_report));
   for (const auto& [name, mutation_fraction] :
-       {std::pair{"create", 1.0}, {"stat", 0.0}, {"mix", 0.1}}) {
-    if (is_mix_only && std::string_view(name) != "mix") continue;
+       {std::pair{"create", 1.0}, {"stat", 0.0}, {"mix", kMixMutationFraction}}) {
+    if (options.is_mix_only && std::string_view(name) != "mix") continue;
     load.mutation_fraction = mutation_fraction;
     RETURN_IF_ERROR(generator.RunLoad(load, stop_token, report[name]));
   }
@@ -92,7 +103,7 @@ absl::Status RunPhases(MetadataLoadGenerator& generator, MetadataLoad load, bool
 }
 
 absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
-                          const MetadataLoad& load, bool is_mix_only, bool is_json) {
+                          const MetadataLoad& load, const PhaseOptions& options, bool is_json) {
   const std::string directory = absl::StrFormat("/bench-metadata-%08x", std::random_device()());
   ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
   RETURN_IF_ERROR(client->CreateDirectory(directory).Get().status());
@@ -103,7 +114,7 @@ absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
             runtime, config, absl::StrFormat("%s/%d", directory, client_index));
       });
   Json report = {{"clients", client_count}};
-  absl::Status status = RunPhases(generator, load, is_mix_only, report);
+  absl::Status status = RunPhases(generator, load, options, report);
   report["is_verified"] = status.ok();
   PrintReport(report, is_json);
   status.Update(client->Remove(directory, {.recursive = true, .purge = true}).Get());
@@ -117,6 +128,8 @@ void AddMetadataCommand(Command& bench) {
       "metadata", "Measure durable creates, linearizable stats, and a mix with 10% creates");
   const auto& duration =
       command.AddDurationOption("--duration", "Length of each of the three phases (default 3s)");
+  const auto& warm_up_duration = command.AddDurationOption(
+      "--warm-up", "Length of an unmeasured mix before the phases (default 0s)");
   const auto& client_count = command.AddCountOption(
       "--clients", "Clients, each with its own connections and session (default 32)");
   const auto& queue_depth =
@@ -136,7 +149,8 @@ void AddMetadataCommand(Command& bench) {
           absl::StrFormat("every value must be positive, with --clients <= %d and --depth <= %d",
                           kMaxClientCount, kMaxQueueDepth));
     }
-    return RunBenchmark(config, client_count.value_or(32), load, is_mix_only, is_json);
+    return RunBenchmark(config, client_count.value_or(32), load,
+                        {warm_up_duration.value_or(0s), is_mix_only}, is_json);
   });
 }
 
