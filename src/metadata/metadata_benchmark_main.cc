@@ -1,6 +1,4 @@
 // Measures the state machine alone, on one core. Usage: metadata_benchmark [FILE_COUNT]
-#include <malloc.h>
-
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -9,6 +7,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "common/heap_usage.h"
 #include "common/percentile.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/state_driver.h"
@@ -25,11 +24,6 @@ constexpr int kSampleCount = 200'000;
 constexpr int kLargeDirectoryEntries = 1'000'000;
 constexpr uint64_t kExtentBytes = 4096;
 
-double GetAllocatedBytes() {
-  const struct mallinfo2 info = mallinfo2();
-  return static_cast<double>(info.uordblks + info.hblkhd);
-}
-
 // Times only the calls into MetadataState, not the construction of requests.
 class Benchmark : public StateDriver {
  public:
@@ -39,7 +33,7 @@ class Benchmark : public StateDriver {
 
   void MeasureManyFiles(int file_count) {
     for (int team = 0; team < kTeamCount; ++team) AddTeam(StrFormat("team%04d", team));
-    const double start_bytes = GetAllocatedBytes();
+    const int64_t start_bytes = GetAllocatedBytes();
     std::vector<FileId> file_ids;
     ChunkId chunk_id = 0;
     for (int index = 0; index < file_count; ++index) {
@@ -57,7 +51,7 @@ class Benchmark : public StateDriver {
       file_ids.push_back(Mutate(std::move(request)).value().file().file_id());
     }
     PrintSamples("create a file with 15 extents");
-    absl::PrintF("memory per file: %.0f bytes\n", (GetAllocatedBytes() - start_bytes) / file_count);
+    absl::PrintF("memory per file: %d bytes\n", (GetAllocatedBytes() - start_bytes) / file_count);
 
     const auto draw_uniform = [&] { return random_() % file_count; };
     // Log-uniform ranks approximate a Zipf distribution with exponent 1.

@@ -1,17 +1,21 @@
 // One team sends random, valid requests that multiply metadata, to masters with little memory.
+#include "common/heap_usage.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
 namespace {
 
-constexpr int64_t kBudgetBytes = 16 * kMiB;
+constexpr int kMasterCount = 3;
+constexpr int64_t kMasterMemoryBytes = 32 * kMiB;
+// The default budget for that memory.
+constexpr int64_t kBudgetBytes = kMasterMemoryBytes / 2;
 // A team with any headroom gets one more request, of which a concatenation is the largest.
 constexpr int64_t kMaxOvershootBytes = 4 * kMiB;
 
 class HostileTeamTest : public ControlTest, public ::testing::WithParamInterface<uint64_t> {
  protected:
   HostileTeamTest() {
-    options_.master_count = 3;
+    options_.master_count = kMasterCount;
     options_.master.metadata_budget_bytes = kBudgetBytes;
     cluster_.emplace(GetParam(), options_);
     log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
@@ -84,6 +88,7 @@ class HostileTeamTest : public ControlTest, public ::testing::WithParamInterface
       peak_bytes_ =
           std::max(peak_bytes_, node->master->GetState()->GetMemoryBudget({}).GetClusterBytes());
     }
+    peak_heap_bytes_ = std::max(peak_heap_bytes_, GetAllocatedBytes() - initial_heap_bytes_);
     GetWorld().GetEvents().ScheduleAfter(1ms, [this] { SampleMemory(); });
   }
 
@@ -100,6 +105,7 @@ class HostileTeamTest : public ControlTest, public ::testing::WithParamInterface
       ASSERT_EQ(content.GetView(), path);
       ASSERT_LE(GetWorld().GetTime() - start_time, max_latency);
       ASSERT_LE(peak_bytes_, kBudgetBytes / 2 + kMaxOvershootBytes);
+      ASSERT_LE(peak_heap_bytes_, kMasterCount * kMasterMemoryBytes);
       GetWorld().RunFor(200ms);
     }
   }
@@ -107,6 +113,9 @@ class HostileTeamTest : public ControlTest, public ::testing::WithParamInterface
   uint64_t request_count_ = 0;
   uint64_t refusal_count_ = 0;
   int64_t peak_bytes_ = 0;
+  // The heap of the whole simulation, which also holds the chunkservers, clients and disks.
+  const int64_t initial_heap_bytes_ = GetAllocatedBytes();
+  int64_t peak_heap_bytes_ = 0;
 };
 
 TEST_P(HostileTeamTest, StaysWithinItsBudgetAndLeavesAnotherTeamServed) {
@@ -125,6 +134,7 @@ TEST_P(HostileTeamTest, StaysWithinItsBudgetAndLeavesAnotherTeamServed) {
   ASSERT_NO_FATAL_FAILURE(ExpectService(other, 5s, 15s));
   EXPECT_GT(refusal_count_, 0U);
   EXPECT_GT(peak_bytes_, kBudgetBytes / 4);
+  EXPECT_GT(peak_heap_bytes_, peak_bytes_);
 
   // Unlike the charges, the size of the serialized state does not come from the code under test.
   const auto reader = cluster_->FindLeader()->master->GetState()->CreateSnapshotReader();
