@@ -20,8 +20,11 @@ from scale_cluster import RACKFS, Report, ScaleCluster, Shape
 
 STEADY_SECONDS = 3
 PEAK_CLIENT_COUNT = 16
-# Just below the eighth at which the masters write a new snapshot.
+# Just below the sizes, relative to the snapshot, at which the masters write a new one.
 LONGEST_LOG_FRACTION = 0.12
+LONGEST_PADDED_LOG_FRACTION = 0.97
+# These clients fill about an eighth of each log record.
+PADDED_LOG_CLIENT_COUNT = 4
 
 
 def measure_seconds(action: Callable[[], object]) -> float:
@@ -32,7 +35,7 @@ def measure_seconds(action: Callable[[], object]) -> float:
 
 @dataclasses.dataclass
 class Scenarios:
-    """Each run_* method is a scenario. All but the first two need the masters to be running."""
+    """Each run_* method is a scenario. All but the first three need the masters to be running."""
 
     cluster: ScaleCluster
     operations_per_second: int
@@ -73,7 +76,7 @@ class Scenarios:
         cluster.kill_processes([cluster.masters[name]])
         return report
 
-    def run_power_cut(self) -> Report:
+    def run_restart(self) -> Report:
         """Kills every process, evicts the page cache and starts everything at once."""
         cluster = self.cluster
         cluster.kill_processes(cluster.processes)
@@ -83,7 +86,13 @@ class Scenarios:
             cluster.start_master(name)
         cluster.start_fleet()
         cluster.run_client_command("mkdir", f"/started-{start_time}", "--timeout=15min")
-        serving_seconds = time.monotonic() - start_time
+        return {"serving_seconds": time.monotonic() - start_time}
+
+    def run_power_cut(self) -> Report:
+        """A restart that also waits until every disk is reconciled."""
+        cluster = self.cluster
+        serving_seconds = self.run_restart()["serving_seconds"]
+        start_time = time.monotonic() - serving_seconds
         cluster.wait_for_reconciliation()
         cluster.wait_until(lambda: all(server["disks"][0]["state"] == "online"
                                        for server in cluster.get_status("--servers")["servers"]))
@@ -94,28 +103,38 @@ class Scenarios:
     def run_steady(self) -> Report:
         return self.measure_under_load(self.wait_for_duration)
 
-    def measure_peak(self, mutation_percent: int, action: Callable[[], object]) -> Report:
+    def measure_peak(self, mutation_percent: int) -> Report:
         return self.measure_under_load(
-            action, f"--clients={PEAK_CLIENT_COUNT}",
+            self.wait_for_duration, f"--clients={PEAK_CLIENT_COUNT}",
             f"--depth={self.peak_queue_depth}", f"--mutation-percent={mutation_percent}")
 
     def run_peak_mix(self) -> Report:
-        return self.measure_peak(10, self.wait_for_duration)
+        return self.measure_peak(10)
 
     def run_peak_commits(self) -> Report:
-        return self.measure_peak(100, self.wait_for_duration)
+        return self.measure_peak(100)
 
-    def run_longest_log(self) -> Report:
-        """Commits until a snapshot is almost due, so that a power_cut has the most to replay."""
+    def grow_log(self, fraction: float, client_count: int, queue_depth: int) -> Report:
+        """Commits until the leader's log has `fraction` of the size of its snapshot."""
         directory = self.cluster.directory / self.cluster.get_status()["leader"] / "paxos"
 
         def sum_sizes(pattern: str) -> int:
             return sum(path.stat().st_size for path in directory.glob(pattern))
 
         snapshot_bytes = sum_sizes("*.snapshot")
-        report = self.measure_peak(100, lambda: self.cluster.wait_until(
-            lambda: sum_sizes("*.log") >= LONGEST_LOG_FRACTION * snapshot_bytes))
+        target_bytes = fraction * snapshot_bytes
+        report = self.measure_under_load(
+            lambda: self.cluster.wait_until(lambda: sum_sizes("*.log") >= target_bytes),
+            f"--clients={client_count}", f"--depth={queue_depth}", "--mutation-percent=100")
         return {**report, "log_bytes": sum_sizes("*.log"), "snapshot_bytes": snapshot_bytes}
+
+    def run_longest_log(self) -> Report:
+        """Commits until a snapshot is almost due, so that a restart has the most to replay."""
+        return self.grow_log(LONGEST_LOG_FRACTION, PEAK_CLIENT_COUNT, self.peak_queue_depth)
+
+    def run_longest_padded_log(self) -> Report:
+        """The same with small records, so that a restart also has the most to read."""
+        return self.grow_log(LONGEST_PADDED_LOG_FRACTION, PADDED_LOG_CLIENT_COUNT, 1)
 
     def run_closed_loop(self) -> Report:
         report = json.loads(self.cluster.run_client_command(

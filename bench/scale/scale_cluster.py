@@ -46,6 +46,8 @@ class Shape:
     # Multiplies every bandwidth, which divides the modelled transfer times.
     bandwidth_factor: int = 1
     dead_timeout_seconds: int = 10
+    # A shorter interval only saves time in the scenario longest_padded_log.
+    group_commit_microseconds: int = 1000
 
     def get_server_count(self) -> int:
         return self.racks * self.servers_per_rack
@@ -127,6 +129,7 @@ class ScaleCluster:
                 f'network.host_bandwidth = "{HOST_BANDWIDTH * factor}B/s"\n'
                 f'network.rack_bandwidth = "{RACK_BANDWIDTH * factor}B/s"\n'
                 f'disk.bandwidth = "{DISK_BANDWIDTH * factor}B/s"\n'
+                f'paxos.group_commit_interval = "{self.shape.group_commit_microseconds}us"\n'
                 f'paxos.snapshot_transfer_rate = "{SNAPSHOT_TRANSFER_RATE * factor}B/s"\n'
                 + "".join(f"[[masters]]\n{other}" for other in members))
 
