@@ -53,35 +53,50 @@ TEST_F(RecordAppenderTest, RefusesEmptyRecordAndMissingFile) {
   EXPECT_TRUE(absl::IsNotFound(RunTask(core_.AppendRecord("/records", GenerateData(1))).status()));
 }
 
-class LargeRackTest : public ClientCoreTest {
+// The parameter is the number of chunkservers in a rack.
+class SilentRackTest : public ClientCoreTest, public ::testing::WithParamInterface<size_t> {
  protected:
-  LargeRackTest() : ClientCoreTest({.rack_count = 4, .chunkservers_per_rack = 6}) {}
+  SilentRackTest() : ClientCoreTest({.chunkservers_per_rack = GetParam()}) {}
 };
 
-TEST_F(LargeRackTest, RecordWaitsOnlyOnceForASilentRack) {
+// Appends a record at random times until `end_time`, and returns the longest latency.
+Task<Duration> MeasureLongestAppend(ClientCore& client, Buffer record, Duration mean_interval,
+                                    TimePoint end_time) {
+  Runtime& runtime = client.GetRuntime();
+  Duration longest_latency{};
+  while (runtime.GetTime() < end_time) {
+    const TimePoint start_time = runtime.GetTime();
+    const absl::StatusOr<uint64_t> offset = co_await client.AppendRecord("/records", record);
+    EXPECT_OK(offset);
+    longest_latency = std::max(longest_latency, runtime.GetTime() - start_time);
+    co_await runtime.Sleep(runtime.AddJitter(mean_interval));
+  }
+  co_return longest_latency;
+}
+
+TEST_P(SilentRackTest, RecordWaitsForOnlyOneDetection) {
   WriteRandomFile("/records", 0);
   const Buffer record = GenerateData(100 * kKiB);
-  std::vector<ClientNode> clients;
-  for (int index = 0; index < 40; ++index) {
-    const ClientNode& client =
-        clients.emplace_back(cluster_.StartClient(absl::StrFormat("other%d", index)));
-    ASSERT_OK(client.RunTask(client.core->AppendRecord("/records", record)));
+  std::vector<std::pair<ClientNode, Promise<Duration>>> runs;
+  for (int index = 1; index <= 40; ++index) {
+    const ClientNode client = cluster_.StartClient(absl::StrFormat("other%d", index));
+    runs.emplace_back(client, StartTask(client.process->GetRuntime(),
+                                        MeasureLongestAppend(*client.core, record, index * 100ms,
+                                                             world_.GetTime() + 12s)));
   }
-  FailChunkservers(LocateExtents("/records").at(0).replicas.at(0).rack, &SimulatedHost::CutPower);
+  world_.RunFor(1s);
+  const auto follower = std::ranges::find_if(cluster_.GetNodes(), [&](const ServerNode& node) {
+    return node.is_master && &node != cluster_.FindLeader();
+  });
+  for (ServerNode* node : cluster_.GetNodesInRack(follower->host->GetRack()))
+    node->host->CutPower();
 
-  std::vector<Promise<absl::StatusOr<uint64_t>>> offsets;
-  offsets.reserve(clients.size());
-  for (const ClientNode& client : clients) {
-    offsets.push_back(
-        StartTask(client.process->GetRuntime(), client.core->AppendRecord("/records", record)));
-  }
-  world_.RunFor(1300ms);
-
-  for (size_t index = 0; index < clients.size(); ++index) {
-    ASSERT_TRUE(offsets[index].IsSet());
-    EXPECT_OK(clients[index].RunTask(offsets[index].TakeValue()).value());
+  for (const auto& [client, latency] : runs) {
+    EXPECT_LT(ToSeconds(client.RunTask(latency.TakeValue()).value()), 1.3);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(RackSizes, SilentRackTest, ::testing::Values(1, 2, 6));
 
 }  // namespace
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #include "master/control/leader_term.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "master/control/liveness/unreachable_disks.h"
@@ -68,14 +69,20 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
        avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
     if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
   }
+  const size_t requested_count = avoided_disks.size();
   avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
   if (context_.GetTime() >= late_disks_expiry_) {
     late_disks_ = FindDisksWithLateHeartbeats(context_, kMaxLateDiskCount);
     late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
   }
   avoided_disks.insert(avoided_disks.end(), late_disks_.begin(), late_disks_.end());
-  ASSIGN_OR_RETURN(const PlacementPolicy::Placement disks,
-                   placement_.ChoosePlacement(avoided_disks));
+  ASSIGN_OR_RETURN(PlacementPolicy::Placement disks, placement_.ChoosePlacement(avoided_disks));
+  // A client also avoids the healthy disks of a failed chain. If too few racks remain, they are
+  // better than unreachable ones.
+  const auto unreachable_disks = std::span(avoided_disks).subspan(requested_count);
+  if (std::ranges::find_first_of(disks, unreachable_disks) != disks.end()) {
+    ASSIGN_OR_RETURN(disks, placement_.ChoosePlacement(unreachable_disks));
+  }
   std::array<DiskId, kReplicaCount> disk_ids = {};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     context_.GetCatalog().AddLoad(disks[index]);
