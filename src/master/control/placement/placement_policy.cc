@@ -58,19 +58,17 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     std::span<const DiskIndex> avoided_disks) {
   RETURN_IF_ERROR(CheckWritableRacks());
-  const auto get_longest_wait = [&](const DiskList& copyset) {
-    Duration wait = copyset.empty() ? Duration::max() : Duration::zero();
-    for (const DiskIndex disk : copyset) {
-      wait = std::max(wait, catalog_.GetDisk(disk).mean_wait);
-    }
-    return wait;
+  const auto is_idle = [&](DiskIndex disk) {
+    const DiskView& view = catalog_.GetDisk(disk);
+    return view.mean_wait <= options_.acceptable_wait && view.open_chunk_count == 0;
   };
   DiskList disks;
   for (size_t round = 0;
-       round < options_.max_round_count && get_longest_wait(disks) > options_.acceptable_wait;
+       round < options_.max_round_count && (disks.empty() || !std::ranges::all_of(disks, is_idle));
        ++round) {
     DiskList copyset = ChooseCopyset(avoided_disks);
-    if (get_longest_wait(copyset) < get_longest_wait(disks)) disks = std::move(copyset);
+    if (disks.empty() || (!copyset.empty() && GetLoad(copyset) < GetLoad(disks)))
+      disks = std::move(copyset);
   }
   AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
   AddDisksFromOtherRacks(random_(), {}, kReplicaCount, disks);
@@ -194,6 +192,22 @@ double PlacementPolicy::GetCost(const DiskList& disks) const {
             kOpenChunkCost * catalog_.GetDisk(disk).open_chunk_count;
   }
   return cost;
+}
+
+// The wait lags behind a burst of allocations, and many open chunks may be idle, so neither
+// suffices.
+double PlacementPolicy::GetLoad(const DiskList& disks) const {
+  double sum = 0;
+  for (const DiskIndex disk : disks) {
+    const DiskView& view = catalog_.GetDisk(disk);
+    // Disks of unequal capacity must fill at equal rates.
+    const double chunk_count = view.open_chunk_count *
+                               static_cast<double>(catalog_.GetReferenceCapacity() + 1) /
+                               static_cast<double>(view.capacity_bytes + 1);
+    const double load = (1 + chunk_count) * ToSeconds(options_.base_wait + view.mean_wait);
+    sum += load * load;
+  }
+  return sum;
 }
 
 absl::Status PlacementPolicy::CheckWritableRacks() const {

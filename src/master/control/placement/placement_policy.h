@@ -29,11 +29,13 @@ class PlacementPolicy {
     uint64_t scatter_width = 0;
     // The copysets that are compared for each chunk.
     size_t choice_count = 2;
-    // While the chosen copyset has a disk whose mean wait exceeds `acceptable_wait`, the choice is
-    // repeated, up to this many times in all, and the shortest wait wins. See
-    // journal/load-aware-choice.md.
-    size_t max_round_count = 4;
+    // While the chosen copyset has a disk with an open chunk or a mean wait above
+    // `acceptable_wait`, the choice is repeated, up to this many times in all, and the least load
+    // wins. See journal/load-aware-choice.md and journal/write-credits.md.
+    size_t max_round_count = 16;
     Duration acceptable_wait = 10ms;
+    // The duration of a write to an idle disk.
+    Duration base_wait = 100ms;
     // The destinations among which the replacements of one copyset's replica are spread.
     size_t substitute_count = 3;
     // The disks from which a repair chooses those destinations when the first ones are busy.
@@ -81,6 +83,7 @@ class PlacementPolicy {
   bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
   bool SharesRack(const DiskList& disks, RackIndex rack) const;
   double GetCost(const DiskList& disks) const;
+  double GetLoad(const DiskList& disks) const;
   absl::Status CheckWritableRacks() const;
 
   const DiskCatalog& catalog_;

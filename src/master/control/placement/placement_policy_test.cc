@@ -147,6 +147,16 @@ TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
   EXPECT_LT(chunk_count, 350);
 }
 
+TEST(PlacementPolicyTest, SpreadsABurstOfChunksEvenly) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(10, 4)});
+  for (int count = 0; count < 160; ++count) {
+    ASSERT_OK_AND_ASSIGN(const auto placement, model.GetPlacement().ChoosePlacement({}));
+    for (const DiskIndex disk : placement) model.GetCatalog().AddLoad(disk);
+  }
+  // The mean is 12.
+  for (const DiskView& disk : model.GetCatalog().GetDisks()) EXPECT_LE(disk.open_chunk_count, 14);
+}
+
 TEST(PlacementPolicyTest, BoundsCopysetsAcrossLeadersAndAfterGrowth) {
   ClusterModel::Options options = {.rack_sizes = std::vector<size_t>(20, 10),
                                    .placement = {.scatter_width = 24}};
