@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "runtime/synchronization.h"
 #include "simulation/simulated_cluster.h"
+#include "simulation/simulated_transfer.h"
 #include "simulation/simulation_log.h"
 
 namespace rackfs {
@@ -25,6 +26,14 @@ Task<absl::Status> WriteZeros(ClientCore& client, std::string path, uint64_t fil
     CO_RETURN_IF_ERROR(co_await writer->Write(frame));
   }
   co_return (co_await writer->Close({})).status();
+}
+
+// Like `rackfs put`. `file` must outlive the task.
+Task<absl::Status> UploadFile(ClientCore& client, std::string path,
+                              const SimulatedSourceFile& file) {
+  SimulatedExecutor executor(client);
+  SimulatedUploadSource source(file);
+  co_return (co_await UploadToNewFile({executor}, source, {.path = std::move(path)}, "")).status();
 }
 
 Task<absl::Status> ReadWholeFile(ClientCore& client, std::string path, uint64_t file_bytes) {
@@ -106,6 +115,7 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64
     options.bandwidth.host_bandwidth /= 5;
     options.bandwidth.disk_bandwidth /= 5;
   }
+  const SimulatedSourceFile file{Buffer::AllocateZeroed(file_bytes)};
   SimulatedCluster cluster(seed, options);
   SetDiskSpeeds(cluster, is_slow ? Duration::zero() : kSeekTime);
   SimulatedWorld& world = cluster.GetWorld();
@@ -116,8 +126,10 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64
   for (size_t index = 0; index < stream_count; ++index) {
     const std::string name = absl::StrFormat("upload%d", index);
     const ClientNode client = cluster.StartClient(name, 60s);
-    streams.emplace_back(client, StartTask(client.process->GetRuntime(),
-                                           WriteZeros(*client.core, "/" + name, file_bytes)));
+    streams.emplace_back(client,
+                         StartTask(client.process->GetRuntime(),
+                                   is_slow ? UploadFile(*client.core, "/" + name, file)
+                                           : WriteZeros(*client.core, "/" + name, file_bytes)));
   }
   const size_t failure_count = WaitForStreams(streams);
   uint64_t written_bytes = 0;
