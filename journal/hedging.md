@@ -67,3 +67,16 @@ the read p99. The same load on the uplinks without any fault (84%) gives 1.0 to 
 queueing and not the 0.45 s of failure detection: an append crosses two outgoing uplinks that were fixed when its chunk was
 allocated, and single uplinks are full for a second at a time. Probing and the shared reports were tried. Choosing the order of a
 chain by probes, at its first write, is the untried remedy; it needs a write token that does not fix the order.
+
+## Hedges on a slow client link
+
+After four hedge delays a read went to the next replica without a token, so a slow client link fetched everything three times. A client
+cannot see whose link is slow without trying. A read whose connection is busy receiving is therefore hedged only as a trial, one at a
+time, and a trial that is not much faster suspends further ones. One run each, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Bytes on a 3 Mbit/s link for 10 MiB | 30.7 MB | 12.1 MB: one repeated piece, and headers |
+| Longest gap of 32 readers on full links with 400 ms queues, one rack stopped | 7.2 s | 3.9 s; 4.0 s without the fault |
+
+I had blamed that gap on the detection of silence, but the new probes alone did not shorten it (6.9 s before them).

@@ -72,3 +72,23 @@ A connection that has lost segments, and was acknowledged afterwards, now gets e
 Most of the rest were requests that had not been sent, probably because a handshake took over 1.2 s. Each one also makes the client
 release its other chunks on those disks, 64 to 77 in that run, so uploads on such links still abandon chunks without a fault. The cost
 of the change is that a lossy connection needs 5 s to name a server that really is silent. The stall timeout can end the wait earlier.
+
+## Probes on separate connections
+
+The allowance for loss failed both ways: false alarms remained, and a silent rack cost appends up to 6.2 s in the main job. Any signal
+on the data connection shares its retransmission timer.
+
+| Option | Verdict |
+|---|---|
+| UDP echoes | Not built. 0.1.0 servers and filtered networks would need the old mechanism beside it, and echoes pass where only TCP is blocked |
+| A standing control connection | Not built: one lost segment makes it back off too |
+| A new TCP connection every 50 ms while a ping is overdue or a handshake is pending (chosen) | Losses are independent, every release answers, and it tests the port and protocol of the data |
+
+A probe connects, closes its sending side, and waits until the server closes. The kernel of a stopped process completes the handshake
+but does not close. Ten probes without an answer, plus two round trips, name a server after 0.8 s. While it answers, its connection may
+stall for 10 s. The ping stays, because it is cheaper and finds a connection that a rebooted server has forgotten. The probes replace the
+factor of eight, the readers' doubled timeouts and the fixed connect timeout.
+
+Detection was only half of the wait. A client knows few disks of the silent rack, and the leader suspects them only after 3 s, so the
+next chunk often had that rack again. The leader now avoids servers that have missed two heartbeats. With one server in each rack that
+was not enough: the client also avoids the rest of the failed chain, too few racks remained, and placement then ignored all avoidance.
