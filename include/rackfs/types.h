@@ -133,6 +133,8 @@ struct LockResult {
 struct FileInfoOptions {
   // Costs the master time in proportion to the number of extents.
   bool include_verification_time = false;
+  // Fails with PermissionDenied unless the key may change the file. A 0.1.0 master ignores it.
+  bool requires_write_access = false;
 };
 
 // How a new file gets its name. The file appears atomically, with all of its content.

@@ -71,6 +71,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::GetFileInfo(FileReference file,
   proto::QueryRequest request;
   *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
   request.mutable_get_file_info()->set_include_verification_time(options.include_verification_time);
+  request.mutable_get_file_info()->set_requires_write_access(options.requires_write_access);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_->masters.SendQuery(std::move(request)));
   FileInfo info = DecodeFileInfo(response.file());

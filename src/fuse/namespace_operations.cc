@@ -173,6 +173,10 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   }
   const NodeTable::Link source(parent, name);
   const NodeTable::Link destination(new_parent, new_name);
+  // After ENOENT the kernel would unlink the dentry of the source, and getcwd() would fail there.
+  if (nodes_.GetState(new_parent) == NodeTable::State::kRemoved && nodes_.IsDirectoryLink(source)) {
+    return WithReason(absl::AbortedError("the new parent was removed"), ErrorReason::kFileChanged);
+  }
   ASSIGN_OR_RETURN(const std::string source_path, GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
   RETURN_IF_ERROR(
@@ -184,6 +188,16 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
 
 absl::Status FileSystem::CheckAccess(fuse_req_t request, fuse_ino_t inode, int mask) {
   RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  // The kernel executes only files that have an execute bit.
+  if ((mask & (W_OK | X_OK)) != 0) {
+    ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(
+                                              FileReference::FromId(nodes_.GetFileId(inode)),
+                                              {.requires_write_access = (mask & W_OK) != 0})));
+    if ((mask & X_OK) != 0 && !file.is_directory &&
+        (ConvertToStat(file).st_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) {
+      return absl::PermissionDeniedError("the file has no execute bit");
+    }
+  }
   // This is the only request of chdir() and fchdir() for the directory itself.
   if (mask == X_OK && !nodes_.EnterDirectory(inode)) {
     return absl::NotFoundError("directory was removed");

@@ -81,6 +81,12 @@ std::vector<uint64_t> NodeTable::ListSubtree(uint64_t node_id) const {
   return node_ids;
 }
 
+bool NodeTable::IsDirectoryLink(const Link& link) const {
+  const MutexLock lock(mutex_);
+  const auto entry = attached_ids_.find(link);
+  return entry != attached_ids_.end() && nodes_.at(entry->second).is_directory;
+}
+
 bool NodeTable::HasSubdirectory(uint64_t node_id) const {
   const MutexLock lock(mutex_);
   return !GetEntries(directories_by_parent_, node_id).empty();

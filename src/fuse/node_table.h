@@ -62,6 +62,7 @@ class NodeTable {
   std::vector<Node> ListAncestry(uint64_t node_id) const;
   // Returns the directory and those below it, each before its parent.
   std::vector<uint64_t> ListSubtree(uint64_t node_id) const;
+  bool IsDirectoryLink(const Link& link) const;
   bool HasSubdirectory(uint64_t node_id) const;
   // Returns the tracked nodes of a directory, oldest first.
   std::vector<Node> ListDirectoryNodes(uint64_t file_id) const;

@@ -142,7 +142,13 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
                                         proto::QueryResponse& response) const {
   RETURN_IF_ERROR(Authenticate(principal));
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
-  return metadata::AnswerQuery(*tables_, caller, request, response);
+  RETURN_IF_ERROR(metadata::AnswerQuery(*tables_, caller, request, response));
+  if (request.get_file_info().requires_write_access() &&
+      !HasWriteAccess(principal, response.file().file_id())) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "permission denied: the key has no write access: file_id=%d", response.file().file_id()));
+  }
+  return absl::OkStatus();
 }
 
 bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const {

@@ -56,6 +56,18 @@ def test_parent_is_valid_after_a_local_move_and_a_remote_name_change(mount, othe
     assert os.listdir(mount / "new") == ["renamed"]
 
 
+def test_access_reports_grants_and_execute_bits(add_team, tmp_path):
+    (owner_name, owner), (reader_name, reader) = add_team(), add_team()
+    owner.run_command("team", "grant", owner_name, reader_name, "read")
+    owner.write_file(f"/{owner_name}/file", b"content")
+    with run_mount_process(reader, tmp_path / "mount", "--path", f"/{owner_name}"):
+        path, masks = tmp_path / "mount/file", (os.R_OK, os.W_OK, os.X_OK)
+        assert [os.access(path, mask) for mask in masks] == [True, False, False]
+        owner.run_command("team", "grant", owner_name, reader_name, "write")
+        path.chmod(0o700)
+        assert all(os.access(path, mask) for mask in masks)
+
+
 def test_unlinked_file_stays_writable(mount):
     with open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor:
         os.unlink(mount / "file")

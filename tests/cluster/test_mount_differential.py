@@ -88,10 +88,10 @@ class DifferentialRun:
         for handle in self._roots + self._directories + self._files:
             self._compare_call("close", os.close, handle)
 
-    def _compare_call(self, name, function, *handles, may_refuse=False):
+    def _compare_call(self, name, function, *handles, allowed_errors=()):
         actual = capture_result(function, *(handle.actual for handle in handles))
         print(name, handles, str(actual)[:60])
-        if may_refuse and actual[1] == "EINVAL":
+        if actual[1] in allowed_errors:
             return
         assert actual == capture_result(function, *(handle.model for handle in handles)), name
         if actual[1] is None:
@@ -140,10 +140,12 @@ class DifferentialRun:
             print(f"{source=} {destination=}", end=" ")
             target = choose([handle for handle in self._roots + self._directories
                              if handle.mount_index == directory.mount_index])
+            # The kernel does not know that another mount has removed the target.
+            may_differ = names == DIRECTORY_NAMES and os.fstat(target.model).st_nlink == 0
             self._compare_call(
                 name, lambda old, new: os.rename(source, destination, src_dir_fd=old,
                                                  dst_dir_fd=new),
-                directory, target)
+                directory, target, allowed_errors=("EINVAL", "ESTALE") if may_differ else ())
         else:
             self._compare_call(name, calls[name], directory)
 
@@ -181,9 +183,9 @@ class DifferentialRun:
             and (size if name == "append" else offset) in (
                 os.lseek(other.model, 0, os.SEEK_CUR) for other in self._files
                 if os.path.sameopenfile(other.model, file.model)))
-        self._compare_call(
-            name, lambda descriptor: function(descriptor, *arguments), file,
-            may_refuse=name == "sendfile" or (file.has_used_io_uring and is_at_position))
+        may_refuse = name == "sendfile" or (file.has_used_io_uring and is_at_position)
+        self._compare_call(name, lambda descriptor: function(descriptor, *arguments), file,
+                           allowed_errors=("EINVAL",) if may_refuse else ())
         file.has_used_io_uring |= uses_io_uring
 
 

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import os
 import struct
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -87,6 +88,15 @@ def test_remotely_removed_directory_has_no_path(shared_cluster, directory, mount
         assert get_errno(os.getcwd) == errno.ENOENT
 
 
+def test_failed_move_into_a_removed_directory_keeps_the_path(mount, other_mount):
+    for name in ("work", "removed"):
+        (mount / name).mkdir()
+    with contextlib.chdir(mount / "work"), open_descriptor("../removed", os.O_PATH) as removed:
+        (other_mount / "removed").rmdir()
+        assert get_errno(lambda: os.rename("../work", "work", dst_dir_fd=removed)) == errno.ESTALE
+        assert Path.cwd() == mount / "work"
+
+
 def test_directory_that_leaves_the_mounted_tree_fails(shared_cluster, directory, mount, tmp_path):
     (mount / "tree/work").mkdir(parents=True)
     (tmp_path / "outside").touch()
@@ -119,7 +129,10 @@ def test_resumed_mount_does_not_use_the_old_parent(shared_cluster, directory, mo
 
 def test_mounts_that_move_each_others_directories_stay_current(mount, other_mount):
     """Each rename holds the kernel locks that the other mount's recall needs."""
+    barrier = threading.Barrier(2, timeout=60)
+
     def move_directory(mount_point, name, remote_descriptor):
+        barrier.wait()
         (mount_point / name).rename(mount_point / "new" / name)
         return get_parent_inode_number(remote_descriptor)
 

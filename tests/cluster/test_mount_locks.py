@@ -57,6 +57,12 @@ def test_any_close_releases_the_record_locks_of_a_process(mount, other_mount):
         assert find_conflict(observer)[0] == fcntl.F_UNLCK
 
 
+def test_directory_has_no_exclusive_record_lock(mount):
+    assert get_errno(os.open, mount, os.O_RDWR) == errno.EISDIR
+    with open_descriptor(mount, os.O_RDONLY) as descriptor:
+        assert get_errno(fcntl.lockf, descriptor, fcntl.LOCK_EX) == errno.EBADF
+
+
 def test_mount_with_an_expired_lock_cannot_write(memory_cluster, tmp_path):
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1",
                                settings={"session.timeout": "3s"})
