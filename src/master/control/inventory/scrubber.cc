@@ -20,6 +20,10 @@ constexpr double kPassFraction = 0.8;
 // delays the next one too, so a replica can wait for twice this fraction.
 constexpr double kMaxLagFraction = 1.0 / 3;
 
+// A pass yields until this many polls have found no task. Otherwise it would start to catch up
+// between two tasks, and continue beside the second.
+constexpr int kYieldPollCount = 4;
+
 // The least rate of a batch, as a fraction of the disk bandwidth.
 constexpr double kMinReadFraction = 0.1;
 
@@ -93,6 +97,7 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   co_await VerifyUrgentReplicas(disk);
   CO_RETURN_IF_ERROR(context_.CheckCallable(disk));
   LoadProgress(disk);
+  ExtendYield(disk);
   const size_t due_count = GetDueCount(disk);
   if (due_count == 0) co_return absl::OkStatus();
 
@@ -210,10 +215,15 @@ bool Scrubber::IsVerifiable(DiskIndex disk, ChunkId chunk_id) const {
          context_.GetChunks().FindChunk(chunk_id)->length > 0;
 }
 
-double Scrubber::GetAllowedLagSeconds(DiskIndex disk) const {
-  if (disk >= context_.GetCatalog().GetDiskCount()) return 0;
+void Scrubber::ExtendYield(DiskIndex disk) {
+  if (disk >= context_.GetCatalog().GetDiskCount()) return;
   const ResourceList resources = budget_.ListResources({disk}, std::nullopt);
-  if (budget_.GetAvailableRate(resources, 1) == resources.front().capacity) return 0;
+  if (budget_.GetAvailableRate(resources, 1) == resources.front().capacity) return;
+  disks_[disk].yield_end_time = context_.GetTime() + kYieldPollCount * GetPollInterval();
+}
+
+double Scrubber::GetAllowedLagSeconds(DiskIndex disk) const {
+  if (context_.GetTime() >= disks_[disk].yield_end_time) return 0;
   // The start of the pass and the batch can each be one poll interval late.
   const double slack_seconds = (1 - kPassFraction) * ToSeconds(context_.settings.scrub_period) -
                                2 * ToSeconds(GetPollInterval());

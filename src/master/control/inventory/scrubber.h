@@ -41,6 +41,8 @@ class Scrubber {
     size_t visited_count = 0;
     size_t counted_size = 0;
     TimePoint log_time;
+    // Until this time, the pass yields to copies.
+    TimePoint yield_end_time = TimePoint::min();
     // The replicas that are still to be visited ahead of schedule.
     size_t expedited_count = 0;
     absl::btree_set<ChunkId> urgent_chunk_ids;
@@ -57,12 +59,13 @@ class Scrubber {
   Task<> VerifyUrgentReplicas(DiskIndex disk);
   Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids);
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
+  void ExtendYield(DiskIndex disk);
   void LoadProgress(DiskIndex disk);
   size_t GetDueCount(DiskIndex disk) const;
   Batch SelectBatch(DiskIndex disk, size_t due_count) const;
   void AddUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   bool IsVerifiable(DiskIndex disk, ChunkId chunk_id) const;
-  // The time by which a pass may fall behind. Zero unless `disk` has a background task.
+  // The time by which a pass may fall behind.
   double GetAllowedLagSeconds(DiskIndex disk) const;
   double GetElapsedSeconds(DiskIndex disk) const;
   double GetPassSeconds(DiskIndex disk) const;
