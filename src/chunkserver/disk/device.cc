@@ -170,7 +170,7 @@ Duration Device::GetLongestDelay() const {
 
 Duration Device::GetExpectedWait() const {
   // The cost model does not cover a disk that is stalled or slower than configured.
-  return std::max(queue_.GetScheduler().GetExpectedWait(), GetLongestDelay());
+  return std::max(queue_.GetScheduler().GetExpectedWait(runtime_.GetTime()), GetLongestDelay());
 }
 
 uint32_t Device::GetQueueLength() const {

@@ -46,7 +46,7 @@ void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
       flow.start_tag = std::max(virtual_time_, lane.finish_tags[request.team_id]);
     }
     flow.entries.push_back(entry);
-    pending_cost_ += entry.estimated_cost;
+    waiting_cost_ += entry.estimated_cost;
   } else if (request.operation == IoOperation::kSync) {
     const TimePoint deadline =
         entry.is_small ? now : now + options_.sync_delay_factor * model_.GetSyncSeekTime();
@@ -61,7 +61,7 @@ void DiskScheduler::RemoveEntry(Entry& entry) {
   entry.unlink();
   --waiting_count_;
   if (!IsClientTransfer(entry.request)) return;
-  pending_cost_ -= entry.estimated_cost;
+  waiting_cost_ -= entry.estimated_cost;
   std::map<TeamId, Flow>& flows = GetLane(entry).flows;
   if (flows.at(entry.request.team_id).entries.empty()) flows.erase(entry.request.team_id);
 }
@@ -69,18 +69,19 @@ void DiskScheduler::RemoveEntry(Entry& entry) {
 DiskScheduler::Decision DiskScheduler::StartNextEntry(TimePoint now) {
   const TimePoint repair_time = GetRepairStartTime();
   const TimePoint sync_time = GetSyncStartTime();
-  const TimePoint scrub_time = GetScrubStartTime();
+  const TimePoint scrub_time = std::max(GetScrubStartTime(), hold_end_);
   Entry* entry = nullptr;
-  if (sync_time <= now) {
-    entry = &syncs_.front();
-  } else if (repair_time <= now) {
-    entry = &repairs_.front();
-  } else if (scrub_time <= now) {
-    entry = &scrubs_.front();
-  } else {
-    entry = ChooseClientEntry();
+  // The pieces of one read share a seek only if nothing starts between them.
+  if (IsSpinning() && run_end_ - run_start_ < kMaxFrameBytes) entry = FindRunContinuation();
+  if (entry == nullptr && repair_time <= now) entry = &repairs_.front();
+  if (entry == nullptr && scrub_time <= now) entry = &scrubs_.front();
+  // Transfers precede syncs, so that they get a turn between any two holds.
+  if (entry == nullptr) entry = ChooseClientEntry(/*may_start_bulk=*/hold_end_ <= now);
+  if (entry == nullptr && sync_time <= now) entry = &syncs_.front();
+  if (entry == nullptr) {
+    return {.wakeup_time = std::min(
+                {repair_time, sync_time, scrub_time, hold_end_ > now ? hold_end_ : kNoDeadline})};
   }
-  if (entry == nullptr) return {.wakeup_time = std::min({repair_time, sync_time, scrub_time})};
   return {.entry = entry, .grant = StartEntry(now, *entry)};
 }
 
@@ -89,28 +90,35 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
   Load& load = GetLoad(request);
   --load.count;
   load.cost -= grant.cost;
-  pending_cost_ -= grant.cost;
+  running_cost_ -= grant.cost;
   const Duration service_time =
       now - std::max(grant.start_time, std::exchange(last_completion_time_, now));
   // A repair slot does not say whether it was used for a read or a write.
   if (request.priority == IoPriority::kRepair) return;
-  // A sync waits for the drive to store the bytes that it has cached.
+  if (request.operation != IoOperation::kWrite && grant.cumulative_cost >= served_cost_) {
+    served_cost_ = grant.cumulative_cost;
+    backlog_end_ = now + EstimateDuration(started_cost_ - served_cost_);
+  }
+  // An operation can wait for the drive to store the bytes that it has cached.
   slow_operations_ <<= 1;
   slow_operations_[0] =
-      service_time > std::max(options_.min_slow_time,
-                              options_.slowdown_factor * (model_.GetSyncSeekTime() +
-                                                          model_.GetTransferTime(request.length)));
+      service_time - grant.cache_delay >
+      std::max(options_.min_slow_time,
+               options_.slowdown_factor *
+                   (model_.GetSyncSeekTime() + model_.GetTransferTime(request.length)));
   if (request.operation == IoOperation::kWrite) {
     --running_write_count_;
   } else if (request.operation == IoOperation::kSync) {
     model_.RecordSync(now - grant.start_time);
+    if (load.count == 0) hold_end_ = TimePoint::min();
   } else if (grant.needs_seek) {
     model_.RecordRead(request.length, service_time);
   }
 }
 
-Duration DiskScheduler::GetExpectedWait() const {
-  return std::chrono::duration_cast<Duration>(pending_cost_ * model_.GetDurationRatio());
+Duration DiskScheduler::GetExpectedWait(TimePoint now) const {
+  if (!IsSpinning()) return EstimateDuration(waiting_cost_ + running_cost_);
+  return EstimateDuration(waiting_cost_) + std::max(Duration::zero(), backlog_end_ - now);
 }
 
 // Of operations that complete together, the first has the service time of all.
@@ -139,7 +147,7 @@ TimePoint DiskScheduler::GetScrubStartTime() const {
          options_.scrub_delay_factor * entry.estimated_cost;
 }
 
-DiskScheduler::Entry* DiskScheduler::ChooseClientEntry() {
+DiskScheduler::Entry* DiskScheduler::ChooseClientEntry(bool may_start_bulk) {
   Flow* const small = FindNextFlow(small_lane_);
   Flow* const bulk = FindNextFlow(bulk_lane_);
   if (small == nullptr && bulk == nullptr) return nullptr;
@@ -153,13 +161,18 @@ DiskScheduler::Entry* DiskScheduler::ChooseClientEntry() {
             small_lane_.load.count + bulk_lane_.load.count < options_.max_client_transfer_count);
   };
   if (may_start(small_lane_, small)) return &small->entries.front();
-  if (!may_start(bulk_lane_, bulk)) return nullptr;
+  if (!may_start_bulk || !may_start(bulk_lane_, bulk)) return nullptr;
+  Entry* const continuation = FindRunContinuation();
+  return continuation != nullptr ? continuation : &bulk->entries.front();
+}
+
+DiskScheduler::Entry* DiskScheduler::FindRunContinuation() {
   for (auto& [team_id, flow] : bulk_lane_.flows) {
     for (Entry& entry : flow.entries) {
       if (ContinuesRun(entry.request)) return &entry;
     }
   }
-  return &bulk->entries.front();
+  return nullptr;
 }
 
 DiskScheduler::Flow* DiskScheduler::FindNextFlow(Lane& lane) {
@@ -199,12 +212,32 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
     next_repair_time_ = std::max(next_repair_time_, now - credit) +
                         std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
   }
+  ExtendBacklog(grant);
   RemoveEntry(entry);
   Load& load = GetLoad(request);
   ++load.count;
   load.cost += grant.cost;
-  pending_cost_ += grant.cost;
+  running_cost_ += grant.cost;
   return grant;
+}
+
+void DiskScheduler::ExtendBacklog(Grant& grant) {
+  grant.cumulative_cost = started_cost_ += grant.cost;
+  if (!IsSpinning()) return;
+  const TimePoint now = grant.start_time;
+  const Duration duration = EstimateDuration(grant.cost);
+  const Duration backlog =
+      std::clamp(backlog_end_ - now, Duration::zero(),
+                 running_cost_ + model_.GetTransferTime(options_.write_cache_bytes));
+  grant.cache_delay = std::max(Duration::zero(), backlog - running_cost_);
+  backlog_end_ = now + backlog + duration;
+  if (grant.request.operation == IoOperation::kSync && hold_end_ <= now) {
+    hold_end_ = now + backlog + options_.sync_hold_factor * model_.GetSyncSeekTime();
+  } else if (grant.request.priority == IoPriority::kRepair && options_.repair_share > 0 &&
+             hold_end_ > now) {
+    // Repair is never held, so that it keeps its share.
+    hold_end_ += duration;
+  }
 }
 
 void DiskScheduler::ChargeTeam(const Entry& entry, Duration cost) {
@@ -226,13 +259,17 @@ bool DiskScheduler::HasCapacity(const Load& load) const {
 
 // Scrub reads do not count.
 bool DiskScheduler::IsIdle() const {
-  return small_lane_.flows.empty() && bulk_lane_.flows.empty() &&
+  return small_lane_.flows.empty() && bulk_lane_.flows.empty() && syncs_.empty() &&
          small_lane_.load.count + bulk_lane_.load.count + sync_load_.count + repair_load_.count ==
              0;
 }
 
 Duration DiskScheduler::EstimateCost(uint64_t length) const {
   return model_.GetSeekTime() + model_.GetTransferTime(length);
+}
+
+Duration DiskScheduler::EstimateDuration(Duration cost) const {
+  return std::chrono::duration_cast<Duration>(cost * model_.GetDurationRatio());
 }
 
 DiskScheduler::Load& DiskScheduler::GetLoad(const IoRequest& request) {

@@ -44,7 +44,13 @@ struct DiskSchedulerOptions {
   // A scrub read waits for an idle disk for at most this multiple of its cost.
   int scrub_delay_factor = 4;
   // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
-  int sync_delay_factor = 16;
+  int sync_delay_factor = 32;
+  // From this seek time on, a disk is spinning.
+  Duration min_spinning_seek_time = 2ms;
+  // Syncs have a spinning disk to themselves for at most this many seek times after its backlog.
+  int sync_hold_factor = 8;
+  // What a drive is assumed to acknowledge before it has stored it.
+  uint64_t write_cache_bytes = 64 * kMiB;
 
   // An operation is slow if its service time exceeds both this multiple of its cost and this time.
   int slowdown_factor = 8;
@@ -62,6 +68,10 @@ struct DiskSchedulerOptions {
 // Repair gets a fixed share, scrub the idle time, and teams equal shares of the rest. Only about
 // two bulk transfers run at once, so that the queue forms here, where writes merge, syncs are
 // shared and small transfers overtake. See journal/disk-scheduler.md.
+//
+// A spinning disk works in rounds: transfers run until none waits or a sync is overdue, and then
+// all waiting syncs share one journal commit. Bulk transfers are held during it, because each of
+// its dependent writes and flushes would wait behind them. See journal/group-commit.md.
 //
 // Thread ownership: not thread-safe.
 class DiskScheduler {
@@ -84,6 +94,10 @@ class DiskScheduler {
     TimePoint start_time;
     Duration cost{};
     bool needs_seek = true;
+    // The estimated time for which the request waits behind writes that the drive has cached.
+    Duration cache_delay{};
+    // The total cost of this request and of all that started before it.
+    Duration cumulative_cost{};
   };
 
   struct Decision {
@@ -104,7 +118,8 @@ class DiskScheduler {
 
   uint32_t GetWaitingCount() const { return waiting_count_; }
   // The duration of the running operations and of the waiting client transfers.
-  Duration GetExpectedWait() const;
+  Duration GetExpectedWait(TimePoint now) const;
+  bool IsSpinning() const { return model_.GetSeekTime() >= options_.min_spinning_seek_time; }
   // True while the disk serves far below its rate. The length of its queue has no effect.
   bool IsSlow() const;
   TimePoint GetLastCompletionTime() const { return last_completion_time_; }
@@ -141,9 +156,11 @@ class DiskScheduler {
   TimePoint GetScrubStartTime() const;
 
   // Returns null if no client transfer may start.
-  Entry* ChooseClientEntry();
+  Entry* ChooseClientEntry(bool may_start_bulk);
+  Entry* FindRunContinuation();
   static Flow* FindNextFlow(Lane& lane);
   Grant StartEntry(TimePoint now, Entry& entry);
+  void ExtendBacklog(Grant& grant);
   void ChargeTeam(const Entry& entry, Duration cost);
 
   bool IsSmall(const IoRequest& request) const {
@@ -153,6 +170,7 @@ class DiskScheduler {
   bool HasCapacity(const Load& load) const;
   bool IsIdle() const;
   Duration EstimateCost(uint64_t length) const;
+  Duration EstimateDuration(Duration cost) const;
   Lane& GetLane(const Entry& entry) { return entry.is_small ? small_lane_ : bulk_lane_; }
   Load& GetLoad(const IoRequest& request);
 
@@ -160,7 +178,14 @@ class DiskScheduler {
   DiskCostModel model_;
   const uint64_t transfer_bytes_;
   uint32_t waiting_count_ = 0;
-  Duration pending_cost_{};
+  Duration waiting_cost_{};
+  Duration running_cost_{};
+  // A spinning drive acknowledges writes from its cache, and is busy with them until about this
+  // time.
+  TimePoint backlog_end_;
+  // Grant::cumulative_cost of the last started request, and of the last one known to be served.
+  Duration started_cost_{};
+  Duration served_cost_{};
   TimePoint last_completion_time_;
   // One bit for each of the last operations.
   std::bitset<8> slow_operations_;
@@ -177,6 +202,8 @@ class DiskScheduler {
   EntryList syncs_;
   Load sync_load_;
   TimePoint sync_deadline_ = kNoDeadline;
+  // Until this time, the running syncs hold back bulk transfers and scrubbing.
+  TimePoint hold_end_ = TimePoint::min();
   uint32_t running_write_count_ = 0;
   TimePoint last_write_time_;
 

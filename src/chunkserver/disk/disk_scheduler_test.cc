@@ -40,6 +40,16 @@ class DiskSchedulerTest : public ::testing::Test {
     }
   }
 
+  // Starts what may start now, and leaves the completions to the caller.
+  std::vector<DiskScheduler::Grant> StartRequests() {
+    const auto first_index = std::ssize(grants_);
+    for (auto decision = scheduler_.StartNextEntry(now_); decision.entry != nullptr;
+         decision = scheduler_.StartNextEntry(now_)) {
+      grants_.push_back(decision.grant);
+    }
+    return {grants_.begin() + first_index, grants_.end()};
+  }
+
   Duration GetServiceTime(const IoRequest& request) const {
     if (request.operation == IoOperation::kSync) return seek_time_;
     return seek_time_ + FromSeconds(static_cast<double>(request.length) / bandwidth_);
@@ -166,20 +176,74 @@ TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
   AddRequests({.length = kBulkBytes}, 100);
   for (int index = 0; index < 3; ++index) {
     AddRequests(sync);
-    RunFor(50ms);
+    RunFor(100ms);
   }
   AddRequests({.operation = IoOperation::kSync, .length = kBlockBytes});
   RunFor(1ms);
-  EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1128ms, 1128ms, 1128ms, 1150ms));
+  EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1256ms, 1256ms, 1256ms, 1300ms));
+}
+
+TEST_F(DiskSchedulerTest, SyncHoldsBulkTransfersAndScrubButNotRepairOrSmallTransfers) {
+  AddRequests({.operation = IoOperation::kSync});
+  const std::vector<DiskScheduler::Grant> syncs = StartRequests();
+  AddRequests({.offset = 1, .length = kBulkBytes});
+  AddRequests({.priority = IoPriority::kScrub, .offset = 2, .length = kBlockBytes});
+  AddRequests({.priority = IoPriority::kRepair, .offset = 3, .length = kBulkBytes});
+  AddRequests({.offset = 4, .length = kBlockBytes});
+  now_ += 50ms;
+  StartRequests();
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 3, 4));
+  scheduler_.CompleteRequest(now_, syncs.at(0));
+  StartRequests();
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 3, 4, 2, 1));
+}
+
+TEST_F(DiskSchedulerTest, OverlappingSyncsDoNotStarveABulkTransfer) {
+  AddRequests({.operation = IoOperation::kSync});
+  StartRequests();
+  AddRequests({.offset = 1, .length = kBulkBytes});
+  now_ = scheduler_.StartNextEntry(now_).wakeup_time;
+  EXPECT_EQ(now_.time_since_epoch(), DiskSchedulerOptions().sync_hold_factor * kSeekTime);
+  AddRequests({.operation = IoOperation::kSync});
+  StartRequests();
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 1, 0));
+}
+
+TEST_F(DiskSchedulerTest, SyncHoldsNothingOnFlash) {
+  seek_time_ = 50us;
+  AddRequests({.operation = IoOperation::kSync});
+  RunFor(1ms);
+  AddRequests({.operation = IoOperation::kSync});
+  StartRequests();
+  AddRequests({.length = kBulkBytes});
+  EXPECT_EQ(StartRequests().size(), 1);
+}
+
+TEST_F(DiskSchedulerTest, PiecesOfOneReadStartTogether) {
+  AddRequests({.offset = 1, .length = 8 * kMiB});
+  for (uint64_t index = 0; index < 5; ++index) {
+    AddRequests({.file = this, .offset = index * kMiB, .length = kMiB});
+  }
+  StartRequests();
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(1, 0, kMiB, 2 * kMiB, 3 * kMiB));
+}
+
+TEST_F(DiskSchedulerTest, ExpectedWaitIncludesCachedWritesUntilASyncCompletes) {
+  AddRequests({.operation = IoOperation::kWrite, .length = kBulkBytes}, 2);
+  for (const DiskScheduler::Grant& grant : StartRequests()) scheduler_.CompleteRequest(now_, grant);
+  EXPECT_NEAR(ToSeconds(scheduler_.GetExpectedWait(now_ + 10ms)), 0.062, 0.001);
+  AddRequests({.operation = IoOperation::kSync});
+  scheduler_.CompleteRequest(now_ + 10ms, StartRequests().at(0));
+  EXPECT_EQ(scheduler_.GetExpectedWait(now_ + 10ms), 0s);
 }
 
 TEST_F(DiskSchedulerTest, ExpectedWaitIsTheQueuedDiskTime) {
   AddRequests({.length = kBulkBytes}, 11);
   scheduler_.RemoveEntry(entries_.back());
-  EXPECT_NEAR(ToSeconds(scheduler_.GetExpectedWait()), 0.36, 0.001);
+  EXPECT_NEAR(ToSeconds(scheduler_.GetExpectedWait(now_)), 0.36, 0.001);
   RunFor(1s);
   EXPECT_EQ(grants_.size(), 10);
-  EXPECT_EQ(scheduler_.GetExpectedWait(), 0s);
+  EXPECT_EQ(scheduler_.GetExpectedWait(now_), 0s);
   EXPECT_EQ(scheduler_.GetWaitingCount(), 0);
 }
 

@@ -274,7 +274,9 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
     if (IsStopped()) co_return absl::OkStatus();
   }
   // The kernel reports an error to only one of two concurrent syncs, so they must not overlap.
-  const bool should_sync = !is_syncing_ && queue_.empty() &&
+  // On a spinning disk, the sync is part of a round.
+  const bool should_sync = !is_syncing_ && !device_.GetQueue().GetScheduler().IsSpinning() &&
+                           queue_.empty() &&
                            last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
   File& file = *replica_->file;
   Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
