@@ -23,20 +23,22 @@ constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
 
 ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   // The rest is for idle pooled buffers, connections and the inventory.
-  const uint64_t sixteenth = options.settings.memory_limit_bytes / 16;
+  const uint64_t unit_bytes = options.settings.memory_limit_bytes / 32;
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
   const uint64_t replica_count =
       std::min(kMaxOpenReplicaCount, options.descriptor_limit / kDescriptorLimitDivisor);
   // A share of many disks would not hold transfers that amortize a seek. The leader's bandwidth
   // budget leaves most of these buffers unused, since the disks share one link.
   const uint64_t transfer_budget_bytes =
-      std::max(3 * sixteenth / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
-  return {.request_bytes = 6 * sixteenth,
+      std::max(3 * unit_bytes / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
+  return {.request_bytes = 6 * unit_bytes,
+          .write_stream_bytes = 10 * unit_bytes,
+          .read_stream_bytes = std::max(5 * unit_bytes / disk_count, 3 * kMaxFrameBytes),
           .read_ahead_bytes = transfer_budget_bytes,
-          .background_read_bytes = std::max(sixteenth / disk_count, kMaxFrameBytes),
+          .background_read_bytes = std::max(unit_bytes / disk_count, kMaxFrameBytes),
           .repair_buffer_bytes = transfer_budget_bytes,
           .replica_cache = {.max_replica_count = std::max<uint64_t>(replica_count / disk_count, 1),
-                            .max_index_bytes = 3 * sixteenth / 2 / disk_count}};
+                            .max_index_bytes = 3 * unit_bytes / 2 / disk_count}};
 }
 
 uint64_t ComputeStreamBufferBytes(uint64_t budget_bytes, uint64_t stream_count) {

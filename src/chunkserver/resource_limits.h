@@ -11,8 +11,11 @@ namespace rackfs {
 // The division of a server's memory and descriptors.
 struct ResourceLimits {
   uint64_t request_bytes = 0;
+  // For the frames that have a credit.
+  uint64_t write_stream_bytes = 0;
 
   // These apply to each disk, so that a slow disk cannot take the share of the others.
+  uint64_t read_stream_bytes = 0;
   uint64_t read_ahead_bytes = 0;
   uint64_t background_read_bytes = 0;
   uint64_t repair_buffer_bytes = 0;

@@ -14,7 +14,8 @@ WriteCreditOptions MakeCreditOptions(const ChunkserverOptions& options,
     disk_bandwidth += options.GetDiskBandwidth(directory);
   }
   return {.bandwidth = std::min(options.bandwidth.host_bandwidth, disk_bandwidth),
-          .memory_bytes = limits.request_bytes * 2 / 3,
+          // Admission control lets one team use 7/8, and frames can arrive after their credit.
+          .memory_bytes = limits.write_stream_bytes * 4 / 5,
           .has_several_disks = options.disk_directories.size() > 1};
 }
 

@@ -27,6 +27,8 @@ struct VerifiedRange {
   uint32_t crc32c = 0;
   // True if the prefix ends at a checksum mismatch or the reply is malformed.
   bool is_corrupt = false;
+  // As in the reply.
+  bool prefers_large_reads = false;
 };
 
 // Checks the identity and block checksums of a reply to a read of [offset, offset + length).

@@ -21,6 +21,7 @@ constexpr double kDominantShare = 0.25;
 
 constexpr uint64_t kMinWaitingCapacity = 1024;
 constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
 
@@ -59,7 +60,8 @@ absl::Status AdmissionController::Reserve(TeamId team_id, uint64_t request_bytes
   if (is_forwarded) forwarded_priority_end_ = now + kForwardedPriorityDuration;
   ticket.is_forwarded_ = is_forwarded;
   ticket.yields_to_forwarded_ = !is_forwarded && now < forwarded_priority_end_;
-  if (!HasCapacity(kBytes, ticket, request_bytes) || !HasCapacity(kWaiting, ticket, 1)) {
+  if ((request_bytes > 0 && !HasCapacity(kBytes, ticket, request_bytes)) ||
+      !HasCapacity(kWaiting, ticket, 1)) {
     return RefuseRequest(team);
   }
   ticket.controller_ = this;
@@ -132,7 +134,7 @@ absl::Status AdmissionController::RefuseRequest(const Team& team) {
       absl::StrFormat("server is overloaded: team_id=%d team_requests=%d/%d team_bytes=%d/%d",
                       team.team_id, team.usage[kRunning], capacity_[kRunning], team.usage[kBytes],
                       capacity_[kBytes]),
-      std::max(max_queue_delay_, kMinRetryDelay));
+      std::clamp(max_queue_delay_, kMinRetryDelay, kMaxRetryDelay));
 }
 
 void AdmissionController::SetUsage(Ticket& ticket, Usage usage) {
@@ -201,6 +203,12 @@ double AdmissionController::GetDominantShare(const Team& team) const {
     return static_cast<double>(team.usage[resource]) / static_cast<double>(capacity_[resource]);
   };
   return std::max(get_share(kBytes), get_share(kRunning));
+}
+
+// A queued callback owns its connection, whose replies hold tickets of other controllers.
+AdmissionPools::~AdmissionPools() {
+  shared_controller_.DiscardQueuedRequests();
+  for (auto& [key, controller] : controllers_) controller.DiscardQueuedRequests();
 }
 
 }  // namespace rackfs

@@ -3,7 +3,9 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
+#include <utility>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
@@ -77,6 +79,9 @@ class AdmissionController {
   // `ticket` must stay alive until then.
   void Schedule(Ticket& ticket, uint64_t reply_bytes, Callback callback);
 
+  // Destroys the callbacks of the queued requests without running them.
+  void DiscardQueuedRequests() { queues_.clear(); }
+
   // Applies to later requests.
   void SetMaxBytes(uint64_t max_bytes) { capacity_[kBytes] = max_bytes; }
 
@@ -120,6 +125,33 @@ class AdmissionController {
   ConditionVariable dispatcher_wakeup_;
   // Declared last: its callbacks own tickets, whose destructors use the other members.
   absl::btree_map<TeamId, Queue> queues_;
+};
+
+// Memory and handlers that are set aside for one kind of request.
+struct AdmissionPool {
+  // Distinguishes the pools of one method.
+  uint64_t key = 0;
+  AdmissionController::Limits limits;
+};
+
+// The controllers of one server.
+//
+// Thread ownership and lifetime: as for AdmissionController.
+class AdmissionPools {
+ public:
+  AdmissionPools(Runtime& runtime, AdmissionController::Limits shared_limits)
+      : runtime_(runtime), shared_controller_(runtime, shared_limits) {}
+  ~AdmissionPools();
+
+  AdmissionController& GetSharedController() { return shared_controller_; }
+  AdmissionController& GetController(uint16_t method_id, const AdmissionPool& pool) {
+    return controllers_.try_emplace({method_id, pool.key}, runtime_, pool.limits).first->second;
+  }
+
+ private:
+  Runtime& runtime_;
+  AdmissionController shared_controller_;
+  std::map<std::pair<uint16_t, uint64_t>, AdmissionController> controllers_;
 };
 
 }  // namespace rackfs

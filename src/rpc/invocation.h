@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include <absl/container/flat_hash_map.h>
 #include <google/protobuf/message_lite.h>
 
 #include "common/clock.h"
 #include "common/status.h"
+#include "rpc/admission_controller.h"
 #include "rpc/credentials.h"
 #include "rpc/method.h"
 #include "runtime/task.h"
@@ -24,6 +26,8 @@ struct RequestContext {
   TimePoint deadline;
   // Unique among the connections of one RpcServer.
   uint64_t connection_id = 0;
+  // A pool that the method has selected holds the memory of the request.
+  bool has_own_pool = false;
 };
 
 // The request and response headers of one call, and the handler that maps one to the other.
@@ -34,6 +38,8 @@ class Invocation {
   virtual google::protobuf::MessageLite& GetRequest() = 0;
   virtual const google::protobuf::MessageLite& GetResponse() const = 0;
   virtual uint64_t EstimateReplyBytes() const = 0;
+  // Requires MethodHandler::HasPoolSelector().
+  virtual std::optional<AdmissionPool> SelectPool() const = 0;
 
   // Consumes the request, sets the response and returns the payload of the reply.
   virtual Task<absl::StatusOr<Buffer>> RunHandler(RequestContext context, Buffer payload) = 0;
@@ -45,6 +51,7 @@ class MethodHandler {
 
   virtual const char* GetName() const = 0;
   virtual MethodAccess GetAccess() const = 0;
+  virtual bool HasPoolSelector() const = 0;
 
   // The handler must outlive the result.
   virtual std::unique_ptr<Invocation> CreateInvocation() const = 0;
@@ -58,12 +65,18 @@ class TypedMethodHandler : public MethodHandler {
   using Handler =
       std::function<Task<absl::StatusOr<Message<Response>>>(RequestContext, Message<Request>)>;
   using Estimator = std::function<uint64_t(const Request&)>;
+  using Selector = std::function<std::optional<AdmissionPool>(const Request&)>;
 
-  TypedMethodHandler(Method<Request, Response> method, Handler handler, Estimator estimator)
-      : method_(method), handler_(std::move(handler)), estimator_(std::move(estimator)) {}
+  TypedMethodHandler(Method<Request, Response> method, Handler handler, Estimator estimator,
+                     Selector selector)
+      : method_(method),
+        handler_(std::move(handler)),
+        estimator_(std::move(estimator)),
+        selector_(std::move(selector)) {}
 
   const char* GetName() const override { return method_.name; }
   MethodAccess GetAccess() const override { return method_.access; }
+  bool HasPoolSelector() const override { return selector_ != nullptr; }
   std::unique_ptr<Invocation> CreateInvocation() const override {
     return std::make_unique<TypedInvocation>(*this);
   }
@@ -78,6 +91,7 @@ class TypedMethodHandler : public MethodHandler {
     uint64_t EstimateReplyBytes() const override {
       return owner_.estimator_ ? owner_.estimator_(request_) : 0;
     }
+    std::optional<AdmissionPool> SelectPool() const override { return owner_.selector_(request_); }
 
     Task<absl::StatusOr<Buffer>> RunHandler(RequestContext context, Buffer payload) override {
       CO_ASSIGN_OR_RETURN(
@@ -96,6 +110,7 @@ class TypedMethodHandler : public MethodHandler {
   Method<Request, Response> method_;
   Handler handler_;
   Estimator estimator_;
+  Selector selector_;
 };
 
 }  // namespace rackfs

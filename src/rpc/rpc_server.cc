@@ -21,7 +21,7 @@ constexpr size_t kEvictionSampleCount = 64;
 class RpcServer::ConnectionSet {
  public:
   ConnectionSet(Runtime& runtime, ClusterKeys keys, RpcServerOptions options,
-                const MethodTable& methods, AdmissionController& admission)
+                const MethodTable& methods, AdmissionPools& admission)
       : runtime_(runtime),
         keys_(std::move(keys)),
         options_(std::move(options)),
@@ -98,7 +98,7 @@ class RpcServer::ConnectionSet {
   ClusterKeys keys_;
   RpcServerOptions options_;
   const MethodTable& methods_;
-  AdmissionController& admission_;
+  AdmissionPools& admission_;
   std::unique_ptr<Listener> listener_;
   ConnectionList connections_;
   uint64_t next_connection_id_ = 1;

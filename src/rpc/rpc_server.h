@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include <absl/status/statusor.h>
 
@@ -45,16 +46,23 @@ class RpcServer {
   template <typename Request>
   using ReplySizeEstimator = std::function<uint64_t(const Request&)>;
 
+  // Returns the pool that admits a request, or nullopt for the one that RpcServerOptions describes.
+  // Requests of different pools can overtake each other.
+  template <typename Request>
+  using PoolSelector = std::function<std::optional<AdmissionPool>(const Request&)>;
+
   RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions options);
   ~RpcServer();
 
   // Each request runs `handler` in its own coroutine. The server keeps `handler` alive.
   template <typename Request, typename Response>
-  void RegisterHandler(
-      Method<Request, Response> method, std::type_identity_t<Handler<Request, Response>> handler,
-      std::type_identity_t<ReplySizeEstimator<Request>> estimate_reply_bytes = {}) {
+  void RegisterHandler(Method<Request, Response> method,
+                       std::type_identity_t<Handler<Request, Response>> handler,
+                       std::type_identity_t<ReplySizeEstimator<Request>> estimate_reply_bytes = {},
+                       std::type_identity_t<PoolSelector<Request>> select_pool = {}) {
     AddMethod(method.id, std::make_unique<TypedMethodHandler<Request, Response>>(
-                             method, std::move(handler), std::move(estimate_reply_bytes)));
+                             method, std::move(handler), std::move(estimate_reply_bytes),
+                             std::move(select_pool)));
   }
 
   // Starts listening. Returns an error if the address cannot be bound.
@@ -66,7 +74,7 @@ class RpcServer {
   void AddMethod(uint16_t method_id, std::unique_ptr<MethodHandler> handler);
 
   MethodTable methods_;
-  AdmissionController admission_;
+  AdmissionPools admission_;
   std::unique_ptr<ConnectionSet> connections_;
 };
 

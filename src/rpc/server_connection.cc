@@ -19,7 +19,7 @@ constexpr Duration kClosingTimeout = 1s;
 // Bounds the replies that admission control does not count: refusals and kServer replies.
 constexpr size_t kMaxQueuedReplyCount = 4096;
 
-// Bounds a request of a kClientExempt method.
+// Bounds a request of a kClientExempt method, and a header that is parsed to select its pool.
 constexpr size_t kMaxExemptBytes = 4096;
 
 // Restarts the `deadline` of a transfer whose `byte_count` has advanced since `checked_byte_count`.
@@ -37,6 +37,7 @@ struct ServerConnection::Call {
   RequestContext context;
   const MethodHandler* method = nullptr;
   std::unique_ptr<Invocation> invocation;
+  AdmissionController* controller = nullptr;
   AdmissionController::Ticket ticket;
   // The payload of the request, and later that of the reply.
   Buffer payload;
@@ -46,7 +47,7 @@ struct ServerConnection::Call {
 };
 
 ServerConnection::ServerConnection(Runtime& runtime, const MethodTable& methods,
-                                   AdmissionController& admission, std::shared_ptr<Stream> stream,
+                                   AdmissionPools& admission, std::shared_ptr<Stream> stream,
                                    Principal principal, uint64_t connection_id)
     : runtime_(runtime),
       methods_(methods),
@@ -134,6 +135,12 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
                                     absl::StrFormat("malformed request: method=%s", method_name)));
     co_return co_await reader_.SkipBytes(prefix.payload_bytes);
   }
+  if (call->method->HasPoolSelector() && call->controller == nullptr) {
+    if (const absl::Status refusal = ReserveMemory(prefix, *call); !refusal.ok()) {
+      QueueReply(std::move(call), refusal);
+      co_return co_await reader_.SkipBytes(prefix.payload_bytes);
+    }
+  }
   if (prefix.payload_bytes > 0) {
     CO_ASSIGN_OR_RETURN(call->payload, co_await reader_.ReadPayload(prefix.payload_bytes));
   }
@@ -154,9 +161,9 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
         "request is too large: method=%s max_bytes=%d", call.method->GetName(), kMaxExemptBytes));
   }
   if (call.method->GetAccess() == MethodAccess::kClient) {
-    return admission_.Reserve(call.context.team_id,
-                              kFramePrefixBytes + prefix.header_bytes + prefix.payload_bytes,
-                              /*is_forwarded=*/principal_.is_server, call.ticket);
+    const bool is_deferred =
+        call.method->HasPoolSelector() && prefix.header_bytes <= kMaxExemptBytes;
+    return is_deferred ? absl::OkStatus() : ReserveMemory(prefix, call);
   }
   if (principal_.is_server) {
     stream_->MarkAsAssured();
@@ -167,15 +174,28 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
                       call.method->GetName(), principal_.team_id));
 }
 
+absl::Status ServerConnection::ReserveMemory(const FramePrefix& prefix, Call& call) {
+  const std::optional<AdmissionPool> pool =
+      call.invocation ? call.invocation->SelectPool() : std::nullopt;
+  call.controller =
+      pool ? &admission_.GetController(prefix.method_id, *pool) : &admission_.GetSharedController();
+  call.context.has_own_pool = pool.has_value();
+  // A pool bounds only the number of small headers, so that they can queue while it is full.
+  const uint64_t header_bytes = pool ? 0 : kFramePrefixBytes + prefix.header_bytes;
+  return call.controller->Reserve(call.context.team_id, header_bytes + prefix.payload_bytes,
+                                  /*is_forwarded=*/principal_.is_server && !pool, call.ticket);
+}
+
 void ServerConnection::ScheduleCall(std::unique_ptr<Call> call) {
   if (call->method->GetAccess() != MethodAccess::kClient) {
     runtime_.Spawn(RunHandler(shared_from_this(), std::move(call)));
     return;
   }
+  AdmissionController& controller = *call->controller;
   AdmissionController::Ticket& ticket = call->ticket;
   const uint64_t reply_bytes = call->invocation->EstimateReplyBytes();
   call->enqueue_time = runtime_.GetTime();
-  admission_.Schedule(
+  controller.Schedule(
       ticket, reply_bytes,
       [self = shared_from_this(), call = std::move(call)](const absl::Status& status) mutable {
         static const QueueWaitMetric wait_metric("rpc_admission");

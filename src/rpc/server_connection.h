@@ -17,7 +17,7 @@ namespace rackfs {
 // `methods` and `admission` must outlive it.
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(Runtime& runtime, const MethodTable& methods, AdmissionController& admission,
+  ServerConnection(Runtime& runtime, const MethodTable& methods, AdmissionPools& admission,
                    std::shared_ptr<Stream> stream, Principal principal, uint64_t connection_id);
   ~ServerConnection();
 
@@ -38,6 +38,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   Task<absl::Status> ReceiveRequest();
   absl::Status AdmitCall(const FramePrefix& prefix, Call& call);
+  absl::Status ReserveMemory(const FramePrefix& prefix, Call& call);
   void ScheduleCall(std::unique_ptr<Call> call);
   void QueueReply(std::unique_ptr<Call> call, absl::StatusOr<Buffer> result);
   void Close(const absl::Status& cause);
@@ -49,7 +50,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   Runtime& runtime_;
   const MethodTable& methods_;
-  AdmissionController& admission_;
+  AdmissionPools& admission_;
   std::shared_ptr<Stream> stream_;
   Principal principal_;
   uint64_t connection_id_;

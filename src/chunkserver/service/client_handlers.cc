@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
@@ -12,12 +13,16 @@ namespace {
 
 constexpr uint64_t kCheckBufferBytes = kMaxFrameBytes;
 
+// In this time, the reference disk serves one read of each of 400 streams.
+constexpr Duration kMaxStreamQueueDelay = 15s;
+
 struct AdmittedRead {
   ServedDisk* disk;
   ChunkId chunk_id;
   BufferTicket buffer_ticket;
 };
 
+// `buffer_bytes` is zero if a pool of the disk has admitted the request.
 // `context` and `request` must outlive the task.
 template <typename Request>
 Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const RequestContext& context,
@@ -28,6 +33,10 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
                       CheckToken(server, request.read_token(), proto::ChunkGrant::OPERATION_READ,
                                  request.offset(), request.length()));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
+  if (buffer_bytes == 0) {
+    CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
+    co_return AdmittedRead{disk, grant.chunk_id()};
+  }
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,
                       co_await disk->AdmitClientRequest(server, context, buffer_bytes));
   co_return AdmittedRead{disk, grant.chunk_id(), std::move(ticket)};
@@ -37,6 +46,16 @@ uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
   return std::clamp(request.length(), kBlockBytes, kMaxFrameBytes);
 }
 
+std::optional<AdmissionPool> SelectReadPool(const ServerContext& server,
+                                            const proto::ReadChunkRequest& request) {
+  if (!request.is_continuation() || !server.FindDisk(request.disk_id()).ok()) return std::nullopt;
+  const uint64_t max_bytes = server.limits.read_stream_bytes;
+  return AdmissionPool{request.disk_id(),
+                       {.max_bytes = max_bytes,
+                        .max_running_count = max_bytes / kBlockBytes,
+                        .max_queue_delay = kMaxStreamQueueDelay}};
+}
+
 uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
   return request.verify_data() ? kCheckBufferBytes : kBlockBytes;
 }
@@ -44,9 +63,9 @@ uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
     ServerContext& server, RequestContext context, Message<proto::ReadChunkRequest> request) {
   const proto::ReadChunkRequest& header = request.header;
-  CO_ASSIGN_OR_RETURN(
-      const AdmittedRead read,
-      co_await AdmitRead(server, context, header, kMaxFrameBytes, EstimateReadBytes(header)));
+  CO_ASSIGN_OR_RETURN(const AdmittedRead read,
+                      co_await AdmitRead(server, context, header, kMaxFrameBytes,
+                                         context.has_own_pool ? 0 : EstimateReadBytes(header)));
   CO_ASSIGN_OR_RETURN(BlockRange range, co_await read.disk->store.ReadRange(
                                             read.chunk_id, header.offset(), header.length(),
                                             IoContext(context.team_id, context.deadline)));
@@ -103,7 +122,7 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
 
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kReadChunkMethod, std::bind_front(ReadChunk, std::ref(server)),
-                             EstimateReadBytes);
+                             EstimateReadBytes, std::bind_front(SelectReadPool, std::cref(server)));
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),
                              EstimateCheckBytes);
   rpc_server.RegisterHandler(kProbeLinkMethod, std::bind_front(ProbeLink, std::ref(server)));
@@ -116,6 +135,10 @@ Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId 
   reply.header.set_offset(offset);
   reply.header.mutable_block_lengths()->Add(range.block_lengths.begin(), range.block_lengths.end());
   reply.header.mutable_block_crc32cs()->Add(range.block_crc32cs.begin(), range.block_crc32cs.end());
+  const DiskCostModel& model = disk.device.GetCostModel();
+  reply.header.set_prefers_large_reads(model.GetAmortizingBytes(model.GetSeekTime()) > kMiB &&
+                                       disk.device.GetExpectedWait() >
+                                           model.GetTransferTime(2 * kMaxFrameBytes));
   reply.header.set_disk_queue_length(disk.device.GetQueueLength());
   return reply;
 }

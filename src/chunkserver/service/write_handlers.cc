@@ -191,6 +191,14 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   co_return reply;
 }
 
+std::optional<AdmissionPool> SelectWritePool(const ServerContext& server,
+                                             const proto::WriteChunkRequest& request) {
+  if (!request.has_credit()) return std::nullopt;
+  const uint64_t max_bytes = server.limits.write_stream_bytes;
+  return AdmissionPool{
+      .limits = {.max_bytes = max_bytes, .max_running_count = max_bytes / kSectorBytes}};
+}
+
 // Waits for `credit` and for those of the later replicas. The arguments must outlive the task.
 Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition& position,
                                       const std::shared_ptr<WriteCredits::Credit>& credit,
@@ -203,13 +211,11 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
   CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   if (!position.IsLast()) {
     credits.MarkProvisional(*credit);
-    CreditResult downstream = co_await ForwardRequest(
-        server, kAcquireCreditMethod, position.grant.replicas(position.index + 1), request,
-        {.deadline = position.deadline, .lane = kCreditLane, .team_id = position.team_id});
-    // A 0.1.0 server has no credits.
-    if (!absl::IsUnimplemented(downstream.status())) {
-      CO_ASSIGN_OR_RETURN(reply, std::move(downstream));
-    }
+    CO_ASSIGN_OR_RETURN(
+        reply,
+        co_await ForwardRequest(
+            server, kAcquireCreditMethod, position.grant.replicas(position.index + 1), request,
+            {.deadline = position.deadline, .lane = kCreditLane, .team_id = position.team_id}));
     credits.RenewCredit(credit, reply.header.length());
     CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   }
@@ -242,7 +248,9 @@ Task<CreditResult> AcquireCredit(ServerContext& server, RequestContext context,
 }  // namespace
 
 void RegisterWriteHandlers(ServerContext& server, RpcServer& rpc_server) {
-  rpc_server.RegisterHandler(kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server)));
+  rpc_server.RegisterHandler(kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server)),
+                             /*estimate_reply_bytes=*/{},
+                             std::bind_front(SelectWritePool, std::cref(server)));
   rpc_server.RegisterHandler(kAcquireCreditMethod,
                              std::bind_front(AcquireCredit, std::ref(server)));
 }

@@ -95,8 +95,11 @@ class FileStreamReader : public StreamReader {
     const bool is_slow =
         static_cast<double>(read_offset_ - start_offset_) <
         kMaxLargePieceBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
+    const bool is_seek_bound =
+        read_offset_ > start_offset_ && context_.read_health.PrefersLargeReads();
     const uint64_t max_length =
-        is_slow && GetWindowBytes() >= kMinLargePieceWindowBytes ? kMaxFrameBytes : kFrameBytes;
+        is_slow && (is_seek_bound || GetWindowBytes() >= kMinLargePieceWindowBytes) ? kMaxFrameBytes
+                                                                                    : kFrameBytes;
     const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
     if (remaining_bytes <= max_length) return remaining_bytes;
     const uint64_t chunk_offset =

@@ -41,6 +41,12 @@ class ReadHealth {
   void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
+  // As in the latest ReadChunkResponse.
+  void SetPrefersLargeReads(bool prefers_large_reads) {
+    prefers_large_reads_ = prefers_large_reads;
+  }
+  bool PrefersLargeReads() const { return prefers_large_reads_; }
+
   uint32_t GetPendingCount(DiskId disk_id) { return disks_[disk_id].pending_count; }
 
   // The time after which a read of `length` bytes is unusually slow.
@@ -76,6 +82,7 @@ class ReadHealth {
   LatencyEstimator small_read_latency_{100ms};
   LatencyEstimator large_read_latency_{200ms};
   TimePoint next_link_hedge_time_ = TimePoint::min();
+  bool prefers_large_reads_ = false;
   // Of large reads.
   LatencyEstimator local_latency_{0ms};
   LatencyEstimator remote_latency_{0ms};

@@ -39,6 +39,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_disk_id(replica.disk_id());
   request.set_offset(chunk_offset);
   request.set_length(length);
+  request.set_is_continuation(read.is_continuation && read.GetLane() == kLargeReadLane);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
   const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
@@ -58,6 +59,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
     co_return reply.status();
   }
   health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time);
+  health.SetPrefersLargeReads(reply->prefers_large_reads);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();
 

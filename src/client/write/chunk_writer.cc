@@ -67,9 +67,11 @@ void ChunkWriter::Abandon(const absl::Status& cause) {
 
 Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   while (!frames_.empty()) {
-    // A frame on the chain could overtake one that is being fanned out.
-    const bool is_draining =
-        (!refusal_.ok() || is_last_frame_fanned_out_) && pending_call_count_ > 0;
+    // A frame on the chain could overtake one that is being fanned out, and a frame with a credit
+    // one without.
+    const bool is_draining = (!refusal_.ok() || is_last_frame_fanned_out_ ||
+                              (needs_credit_ && !is_congested_.has_value())) &&
+                             pending_call_count_ > 0;
     if (durable_length_ >= send_limit_) {
       Abandon(absl::UnavailableError("a disk of the chain is far below its rate"));
     } else if (!is_draining && !refusal_.ok()) {
@@ -108,6 +110,7 @@ Task<> ChunkWriter::SendBurst() {
     is_last_frame_fanned_out_ = ShouldFanOut(*frame);
     proto::WriteChunkRequest request;
     request.set_is_fan_out(is_last_frame_fanned_out_);
+    request.set_has_credit(has_credit_);
     request.set_has_more_frames(sent_length_ < burst_end);
     if (!request.has_more_frames()) ++unsynced_burst_count_;
     request.set_defers_sync(sent_length_ < GetSendEnd() &&
@@ -136,6 +139,7 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
                         MakeCallOptions(2 * context_.config.timeout, {})));
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
   const auto reply = *co_await call.TakeValue();
+  has_credit_ = reply.ok();
   is_congested_ = reply.ok() && reply->header.is_congested();
   if (observer_ != nullptr) observer_->NotifyAll();
   if (reply.ok()) co_return std::clamp<uint64_t>(reply->header.length(), 1, byte_count);
@@ -223,7 +227,8 @@ void ChunkWriter::HandleAcknowledgement(uint64_t end_offset, bool is_durable) {
   backoff_ = {};
   if (frames_.empty()) {
     refusal_ = absl::OkStatus();
-    needs_credit_ = false;
+    needs_credit_ = has_credit_ = false;
+    is_congested_.reset();
   }
   if (observer_ != nullptr) observer_->NotifyAll();
 }
@@ -280,7 +285,7 @@ Task<> ChunkWriter::PrepareResend() {
                 sent_length_ - acknowledged_length_, refusal.ToString());
   sent_length_ = acknowledged_length_;
   window_bytes_ = std::max(kFrameBytes, window_bytes_ / 4);
-  needs_credit_ = GetPendingBytes() > kMaxUnpacedBytes;
+  needs_credit_ |= GetPendingBytes() > kMaxUnpacedBytes;
   co_await context_.runtime.Sleep(backoff_.GetNextDelay(context_.runtime, refusal));
 }
 

@@ -110,6 +110,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   uint64_t send_window_bytes_ = 0;
   // Set from a backlog of one burst, or from a refusal, until all frames are durable.
   bool needs_credit_ = false;
+  bool has_credit_ = false;
+  // Empty until the first credit request of that period has returned.
   std::optional<bool> is_congested_;
 
   bool is_sender_running_ = false;
