@@ -85,6 +85,7 @@ class AdmissionController {
   // Applies to later requests.
   void SetMaxBytes(uint64_t max_bytes) { capacity_[kBytes] = max_bytes; }
 
+  uint64_t GetWaitingCount() const { return total_usage_[kWaiting]; }
   uint64_t GetBytesInFlight() const { return total_usage_[kBytes]; }
 
  private:

@@ -65,6 +65,11 @@ class RpcServer {
                              std::move(select_pool)));
   }
 
+  // The requests that wait for memory of `pool`.
+  uint64_t GetWaitingCount(uint16_t method_id, const AdmissionPool& pool) {
+    return admission_.GetController(method_id, pool).GetWaitingCount();
+  }
+
   // Starts listening. Returns an error if the address cannot be bound.
   absl::Status Start();
 

@@ -423,7 +423,7 @@ TEST_F(PacingTest, ConcurrentJobsReadAndWriteWholeTransfers) {
 }
 
 TEST_F(PacingTest, JobsThatShareLittleMemoryKeepTheirRatesAndReadNothingTwice) {
-  const auto limit_memory = [](auto& options) { options.settings.memory_limit_bytes = 64 * kMiB; };
+  const auto limit_memory = [](auto& options) { options.settings.memory_limit_bytes = 128 * kMiB; };
   const TestNode& source = AddPacedNode(limit_memory);
   const TestNode& destination = AddPacedNode(limit_memory);
   for (int index = 0; index < 8; ++index) AddRequest(destination, source, 1e6, 1, 12 * kMiB);

@@ -46,14 +46,18 @@ uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
   return std::clamp(request.length(), kBlockBytes, kMaxFrameBytes);
 }
 
+AdmissionPool GetReadStreamPool(const ServerContext& server, DiskId disk_id) {
+  const uint64_t max_bytes = server.limits.read_stream_bytes;
+  return {disk_id,
+          {.max_bytes = max_bytes,
+           .max_running_count = max_bytes / kBlockBytes,
+           .max_queue_delay = kMaxStreamQueueDelay}};
+}
+
 std::optional<AdmissionPool> SelectReadPool(const ServerContext& server,
                                             const proto::ReadChunkRequest& request) {
   if (!request.is_continuation() || !server.FindDisk(request.disk_id()).ok()) return std::nullopt;
-  const uint64_t max_bytes = server.limits.read_stream_bytes;
-  return AdmissionPool{request.disk_id(),
-                       {.max_bytes = max_bytes,
-                        .max_running_count = max_bytes / kBlockBytes,
-                        .max_queue_delay = kMaxStreamQueueDelay}};
+  return GetReadStreamPool(server, request.disk_id());
 }
 
 uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
@@ -109,11 +113,17 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 }
 
 Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
-    ServerContext& server, RequestContext /*context*/, Message<proto::ProbeLinkRequest> request) {
+    ServerContext& server, RpcServer& rpc_server, RequestContext /*context*/,
+    Message<proto::ProbeLinkRequest> request) {
   CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
   Message<proto::ProbeLinkResponse> reply;
   if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
-    reply.header.set_expected_wait_us((*disk)->device.GetExpectedWait() / 1us);
+    const Device& device = (*disk)->device;
+    const uint64_t queued_bytes =
+        kMaxFrameBytes *
+        rpc_server.GetWaitingCount(kReadChunkMethod.id, GetReadStreamPool(server, (*disk)->id));
+    reply.header.set_expected_wait_us(
+        (device.GetExpectedWait() + device.GetCostModel().GetTransferTime(queued_bytes)) / 1us);
   }
   co_return reply;
 }
@@ -125,7 +135,8 @@ void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
                              EstimateReadBytes, std::bind_front(SelectReadPool, std::cref(server)));
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),
                              EstimateCheckBytes);
-  rpc_server.RegisterHandler(kProbeLinkMethod, std::bind_front(ProbeLink, std::ref(server)));
+  rpc_server.RegisterHandler(kProbeLinkMethod,
+                             std::bind_front(ProbeLink, std::ref(server), std::ref(rpc_server)));
 }
 
 Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,

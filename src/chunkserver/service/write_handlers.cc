@@ -26,8 +26,10 @@ constexpr uint32_t kCreditLane = kForwardingLaneCount;
 // disk reaches the client before the client's deadline.
 constexpr int kReplyTimeDivisor = 8;
 
-// An operation of a healthy disk can wait in the device for this many bulk transfers.
-constexpr int kMaxQueuedTransferCount = 4;
+// A stall exceeds its timeout by this multiple of the expected duration of a bulk transfer. Without
+// one, a sync can still wait for the transfers that the drive has cached.
+constexpr int kStallFactor = 32;
+constexpr int kMaxCachedTransferCount = 4;
 
 // This server's position in the chain of a request.
 struct ChainPosition {
@@ -78,15 +80,18 @@ absl::StatusOr<ChainPosition> FindChainPosition(ServerContext& server,
 template <typename WaitUntil>
 Task<absl::Status> WaitUnlessStalled(const ChainPosition& position, WaitUntil wait_until) {
   Device& device = position.disk->device;
-  const Duration max_delay =
-      position.stall_timeout +
-      kMaxQueuedTransferCount * device.GetCostModel().GetTransferTime(kWriteBurstBytes);
+  const DiskScheduler& scheduler = device.GetQueue().GetScheduler();
+  const Duration transfer_time = device.GetCostModel().GetTransferTime(kWriteBurstBytes);
   while (true) {
     TimePoint check_time = position.deadline;
     if (position.stall_timeout > Duration::zero()) {
-      const Duration delay = std::min(
-          device.GetLongestDelay(),
-          device.GetRuntime().GetTime() - device.GetQueue().GetScheduler().GetLastCompletionTime());
+      const Duration max_delay =
+          position.stall_timeout +
+          std::max(kMaxCachedTransferCount * transfer_time,
+                   kStallFactor * std::min(transfer_time, scheduler.GetExpectedWait()));
+      const Duration delay =
+          std::min(device.GetLongestDelay(),
+                   device.GetRuntime().GetTime() - scheduler.GetLastCompletionTime());
       if (delay >= max_delay) {
         co_return absl::DeadlineExceededError(absl::StrFormat(
             "disk is stalled: path=%s delay_ms=%d", position.disk->path, ToMilliseconds(delay)));

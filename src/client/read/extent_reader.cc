@@ -125,6 +125,12 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
   if (chunk_id == 0) {
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
   }
+  // Where every read needs a seek anyway, a stream can move to the shortest queue.
+  if (const auto preference = FindPreference(chunk_id);
+      preference != preferences_.end() && context_.read_health.PrefersLargeReads() &&
+      chunk_offset >= preference->run_start + kMinRunBytes) {
+    preferences_.erase(preference);
+  }
   if (FindPreference(chunk_id) == preferences_.end() && !IsFast()) {
     std::vector<size_t> indexes =
         context_.read_health.ListProbeCandidates(extent->replicas(), length);

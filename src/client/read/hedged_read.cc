@@ -115,7 +115,8 @@ class HedgedRead {
   AttemptSet<AttemptResult> attempts_;
   const TimePoint start_time_;
   TimePoint delay_start_time_;
-  bool is_first_delay_ = true;
+  // An early hedge of a stream would only lengthen the queues of busy disks.
+  bool is_first_delay_ = !read_.is_continuation || !context_.read_health.PrefersLargeReads();
 };
 
 }  // namespace
