@@ -88,7 +88,8 @@ Task<absl::Status> WaitUnlessStalled(const ChainPosition& position, WaitUntil wa
       const Duration max_delay =
           position.stall_timeout +
           std::max(kMaxCachedTransferCount * transfer_time,
-                   kStallFactor * std::min(transfer_time, scheduler.GetExpectedWait()));
+                   kStallFactor * std::min(transfer_time, scheduler.GetExpectedWait(
+                                                              device.GetRuntime().GetTime())));
       const Duration delay =
           std::min(device.GetLongestDelay(),
                    device.GetRuntime().GetTime() - scheduler.GetLastCompletionTime());
