@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/masters/backlog_limiter.h"
+#include "client/backlog_limiter.h"
 #include "client/masters/client_session.h"
 #include "client/masters/master_client.h"
 #include "client/memory_budget.h"
@@ -58,10 +58,9 @@ struct ClientContext {
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
   // Streams are exempt: their windows bound their backlog.
-  BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
-  BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::kDataLimits};
-  // Small records and files share frames, so each costs about as much as a mutation.
-  BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::kMetadataLimits};
+  BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
+  BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
+  BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::GetSmallWriteOptions()};
   MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};

@@ -27,7 +27,7 @@ RequestBudget::RequestBudget(Runtime& runtime, Limits limits)
 bool RequestBudget::TryConsumeToken() {
   const TimePoint now = runtime_.GetTime();
   AddTokens(ToSeconds(now - std::exchange(refill_time_, now)) * limits_.tokens_per_second);
-  if (token_count_ < limits_.capacity - kShortageTokenCount) ++shortage_count_;
+  if (token_count_ < limits_.capacity - kShortageTokenCount) shortage_time_ = now;
   if (token_count_ < 1) return false;
   --token_count_;
   return true;

@@ -22,8 +22,8 @@ class RequestBudget {
   void RecordSuccess() { AddTokens(limits_.tokens_per_success); }
   bool TryConsumeToken();
 
-  // Counts the requests for a token that found the budget draining.
-  uint64_t GetShortageCount() const { return shortage_count_; }
+  // The latest request for a token that found the budget draining.
+  TimePoint GetShortageTime() const { return shortage_time_; }
 
  private:
   void AddTokens(double count);
@@ -32,7 +32,7 @@ class RequestBudget {
   Limits limits_;
   double token_count_;
   TimePoint refill_time_;
-  uint64_t shortage_count_ = 0;
+  TimePoint shortage_time_ = TimePoint::min();
 };
 
 // Jittered exponential delays between the attempts of one operation.

@@ -20,8 +20,8 @@ constexpr uint32_t kMaxAllocationCount = 256;
 // Leaves room for the command's envelope below the limit of the log.
 constexpr size_t kMaxMutationBytes = 3 * kMiB;
 
-// The cost is the number of operations. The window is shorter than the backlog limit of one client,
-// which can therefore claim the share of its team.
+// The cost is the number of operations. The window is shorter than that of the credits, so a team
+// that uses its credits has requests waiting here, and gets its share.
 constexpr FairQueue::Limits kQueueLimits = {.base_cost = 256, .target_delay = 50ms};
 
 // A mutation with many extents, sources or ids costs one more operation for this many bytes.
@@ -77,6 +77,8 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
       expiry_manager_(expiry_manager),
       team_load_(team_load),
       delegations_(runtime, rpc_server, log),
+      mutation_credits_(runtime, {}),
+      query_credits_(runtime, {}),
       mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),
       query_queue_(runtime, kQueueLimits, QueueWaitMetric("query_fairness")),
       mutation_gate_(runtime, log.GetState(), memory_limits),
@@ -99,10 +101,11 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   const Principal& principal = context.principal;
   proto::ClientCommand command = CreateClientCommand(principal);
   proto::MutationRequest& mutation = *command.mutable_request() = std::move(request.header);
-  CO_ASSIGN_OR_RETURN(
-      FairQueue::Permit permit,
-      co_await mutation_queue_.Acquire(
-          context.team_id, 1 + mutation.ByteSizeLong() / kMutationBytesPerCost, context.deadline));
+  const size_t cost = 1 + mutation.ByteSizeLong() / kMutationBytesPerCost;
+  CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
+                                          cost);
+  CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
+                      co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
@@ -138,11 +141,14 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());
+  response->set_credit_count(credit_request.GrantCredits());
   co_return Message<proto::MutationResponse>{*std::move(response)};
 }
 
 Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
     RequestContext context, Message<proto::QueryRequest> request) {
+  CreditAllocator::Request credit_request(query_credits_, context.team_id, context.connection_id,
+                                          1);
   CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
                       co_await query_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
@@ -155,6 +161,7 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   co_await query_scheduler_.RunWork(context.team_id, answer_query);
   CO_RETURN_IF_ERROR(status);
   team_load_.RecordRequests(context.principal.team_id, 1, 0, read_bytes);
+  reply.header.set_credit_count(credit_request.GrantCredits());
   co_return reply;
 }
 
@@ -169,6 +176,8 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   }
   const size_t mutation_count = mutations.size();
   const size_t cost = std::max(mutation_count, command.batch().size() / kMutationBytesPerCost);
+  CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
+                                          cost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
@@ -183,12 +192,15 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
   co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
+  response.set_credit_count(credit_request.GrantCredits());
   co_return Message<proto::BatchResponse>{std::move(response)};
 }
 
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_ASSIGN_OR_RETURN(const auto queries, SplitBatch(request.header.requests()));
+  CreditAllocator::Request credit_request(query_credits_, context.team_id, context.connection_id,
+                                          queries.size());
   CO_ASSIGN_OR_RETURN(
       const FairQueue::Permit permit,
       co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
@@ -196,6 +208,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
   Message<proto::BatchResponse> reply;
   const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
   co_await query_scheduler_.RunWork(context.team_id, answer_queries);
+  reply.header.set_credit_count(credit_request.GrantCredits());
   co_return reply;
 }
 

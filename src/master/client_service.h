@@ -6,6 +6,7 @@
 #include "master/chunk_locator.h"
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
+#include "master/credit_allocator.h"
 #include "master/delegation/delegation_service.h"
 #include "master/expiry_manager.h"
 #include "master/mutation_gate.h"
@@ -67,6 +68,8 @@ class ClientService {
   TeamLoadTracker& team_load_;
   DelegationService delegations_;
   // Separate, so that a slow log does not delay queries.
+  CreditAllocator mutation_credits_;
+  CreditAllocator query_credits_;
   FairQueue mutation_queue_;
   FairQueue query_queue_;
   MutationGate mutation_gate_;

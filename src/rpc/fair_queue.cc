@@ -44,8 +44,7 @@ Task<absl::StatusOr<FairQueue::Permit>> FairQueue::Acquire(uint32_t flow_id, uin
 }
 
 bool FairQueue::IsWindowOpen(TimePoint now) const {
-  return running_cost_ < limits_.base_cost ||
-         (!limits_.limits_single_flow && now >= contention_end_) ||
+  return running_cost_ < limits_.base_cost || now >= contention_end_ ||
          static_cast<double>(running_cost_ - limits_.base_cost) <
              completion_rate_.GetValue(now) * ToSeconds(limits_.target_delay);
 }

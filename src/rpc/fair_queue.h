@@ -31,12 +31,11 @@ class FairQueue {
 
  public:
   // The window is `base_cost` plus the cost that completes within `target_delay`. Each flow may
-  // run `base_cost` even beyond it, so that many light flows cannot starve a busy one.
+  // run `base_cost` even beyond it, so that many light flows cannot starve a busy one. The window
+  // applies only while several flows use the resource.
   struct Limits {
     uint64_t base_cost;
     Duration target_delay;
-    // If false, the window applies only while several flows use the resource.
-    bool limits_single_flow = false;
   };
 
   // Counts its request as running until it is destroyed.
@@ -48,10 +47,6 @@ class FairQueue {
   // Waits until a request of `cost` may start, or returns an error with kOverloaded at
   // `deadline`. The calls of one flow return in order.
   Task<absl::StatusOr<Permit>> Acquire(uint32_t flow_id, uint64_t cost, TimePoint deadline);
-
-  // These apply from the next request or completion on.
-  void SetLimits(Limits limits) { limits_ = limits; }
-  void SetBaseCost(uint64_t base_cost) { limits_.base_cost = base_cost; }
 
  private:
   using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -92,7 +87,7 @@ class FairQueue {
 
   Runtime& runtime_;
   QueueWaitMetric wait_metric_;
-  Limits limits_;
+  const Limits limits_;
   absl::node_hash_map<uint32_t, Flow> flows_;
   const Flow* last_flow_ = nullptr;
   // The window applies until then.

@@ -39,14 +39,6 @@ constexpr size_t kPendingCallsPerCost = 2;
 // The leader executes every mutation and takes part in every quorum check.
 constexpr size_t kLeaderCost = 16;
 
-// The cost of a call or a batch is 1.
-constexpr FairQueue::Limits kCallWindowLimits = {
-    .base_cost = 64, .target_delay = 250ms, .limits_single_flow = true};
-// Applies to the leader while the client refuses mutations. A longer queue at the leader raises its
-// CPU time for each mutation. journal/team-fair-queue.md has the measurements.
-constexpr FairQueue::Limits kOverloadedCallWindowLimits = {
-    .base_cost = 16, .target_delay = 150ms, .limits_single_flow = true};
-
 // A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
 constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
 
@@ -95,15 +87,22 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
       rpc_(rpc),
       retry_budget_(retry_budget),
       timeout_(config.timeout),
-      query_batcher_(runtime, /*combines_backlog=*/true,
-                     [this](proto::BatchRequest batch, MasterCallOptions options) {
+      query_batcher_(runtime, query_route_.credits, /*combines_backlog=*/true,
+                     [this](proto::BatchRequest batch, MasterCallOptions options,
+                            CreditWindow::Permit permit) {
                        return CallMasters(kQueryBatchMethod, std::move(batch),
-                                          /*needs_leader=*/false, options);
+                                          /*needs_leader=*/false, options, std::move(permit));
                      }),
-      mutation_batcher_(runtime, /*combines_backlog=*/false,
-                        [this](proto::BatchRequest batch, MasterCallOptions options) {
-                          return CallLeader(kMutateBatchMethod, std::move(batch), options);
-                        }) {
+      mutation_batcher_(runtime, leader_route_.credits, /*combines_backlog=*/false,
+                        [this](proto::BatchRequest batch, MasterCallOptions options,
+                               CreditWindow::Permit permit) {
+                          return CallMasters(kMutateBatchMethod, std::move(batch),
+                                             /*needs_leader=*/true, options, std::move(permit));
+                        }),
+      query_limiter_(runtime, retry_budget, BacklogLimiter::GetMetadataOptions(),
+                     &query_route_.credits),
+      mutation_limiter_(runtime, retry_budget, BacklogLimiter::GetMetadataOptions(),
+                        &leader_route_.credits) {
   RACKFS_CHECK(!config.masters.empty());
   for (const Address& address : config.masters) AddMaster(address);
   leader_index_ = query_index_ = runtime_.GetRandomBelow(masters_.size());
@@ -112,7 +111,7 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
 Task<absl::StatusOr<proto::MutationResponse>> MasterClient::SendMutation(
     const proto::MutationRequest& request, MasterCallOptions options) {
   if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes) {
-    co_return co_await CallLeader(kMutateMethod, request, options);
+    co_return co_await CallWithCredit(kMutateMethod, request, /*needs_leader=*/true, options);
   }
   CO_RETURN_IF_ERROR(ValidateStrings(request));
   CO_ASSIGN_OR_RETURN(std::optional<proto::MutationResponse> response,
@@ -141,7 +140,8 @@ Task<absl::StatusOr<proto::QueryResponse>> MasterClient::RunQuery(proto::QueryRe
     }
   }
   // This also repeats a query that its batch did not answer, or answered with a retryable error.
-  co_return co_await CallMasters(kQueryMethod, std::move(request), /*needs_leader=*/false, options);
+  co_return co_await CallWithCredit(kQueryMethod, std::move(request), /*needs_leader=*/false,
+                                    options);
 }
 
 size_t MasterClient::AddMaster(const Address& address) {
@@ -193,17 +193,11 @@ absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response
   return GetUnloggedError(first);
 }
 
-void MasterClient::UpdateLeaderWindow() {
-  const bool is_overloaded = mutation_limiter_.IsRefusing(runtime_.GetTime());
-  leader_route_.call_window.SetLimits(is_overloaded ? kOverloadedCallWindowLimits
-                                                    : kCallWindowLimits);
-}
-
 // Keeps to one master, and so to one connection, unless that master is busy or failing.
 size_t MasterClient::ChooseQueryMaster() {
   const TimePoint now = runtime_.GetTime();
   // Each master has a share for each team, so an overloaded client uses all that answer.
-  const bool is_overloaded = query_limiter_.IsRefusing(now);
+  const bool is_overloaded = query_route_.credits.HasRecentShortage(now);
   const auto get_cost = [&](size_t index) {
     const Master& master = masters_[index];
     const bool has_answered = master.answer_time + kQueryAvoidanceTime > master.avoided_until;
@@ -231,8 +225,7 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
 }
 
 MasterClient::Route::Route(Runtime& runtime)
-    : probe_budget(runtime, kProbeLimits),
-      call_window(runtime, kCallWindowLimits, QueueWaitMetric("master_call")) {}
+    : probe_budget(runtime, kProbeLimits), credits(runtime, {}) {}
 
 bool MasterClient::Route::AdmitProbe(Runtime& runtime, bool has_pending_attempt) {
   if (runtime.GetTime() < next_probe_time || !probe_budget.TryConsumeToken()) return false;
@@ -251,7 +244,7 @@ void MasterClient::Route::RecordAnswer() {
 MasterClient::Call::Call(MasterClient& client, bool needs_leader, const MasterCallOptions& options)
     : client_(client),
       needs_leader_(needs_leader),
-      route_(needs_leader ? client.leader_route_ : client.query_route_),
+      route_(client.GetRoute(needs_leader)),
       options_(options),
       start_time_(client.runtime_.GetTime()),
       deadline_(*options.deadline),

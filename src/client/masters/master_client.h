@@ -8,13 +8,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "client/backlog_limiter.h"
 #include "client/masters/attempt_set.h"
-#include "client/masters/backlog_limiter.h"
+#include "client/masters/credit_window.h"
 #include "client/masters/request_batcher.h"
 #include "client/retry.h"
 #include "protocol/master_methods.h"
 #include "rackfs/client_config.h"
-#include "rpc/fair_queue.h"
 #include "rpc/rpc_client.h"
 
 namespace rackfs {
@@ -39,6 +39,7 @@ class MasterClient {
   Task<absl::StatusOr<proto::MutationResponse>> SendMutation(const proto::MutationRequest& request,
                                                              MasterCallOptions options);
 
+  // Needs no credit, so that keep-alives and administration do not wait behind a backlog.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallLeader(Method<Request, Response> method, Request request,
                                             MasterCallOptions options = {}) {
@@ -77,8 +78,7 @@ class MasterClient {
     // The probes since the last answer, and the earliest time of the next one.
     size_t probe_count = 0;
     TimePoint next_probe_time = TimePoint::min();
-    // Keeps a backlog in the client, where it costs the masters nothing. Each method is a flow.
-    FairQueue call_window;
+    CreditWindow credits;
     LatencyEstimator latency{50ms};
     uint64_t success_count = 0;
     size_t successful_master_index = 0;
@@ -142,16 +142,22 @@ class MasterClient {
     absl::Status final_error_;
   };
 
+  // Sends one query or mutation outside a batch. Requires a deadline.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallWithCredit(Method<Request, Response> method, Request request,
+                                                bool needs_leader, MasterCallOptions options) {
+    CreditWindow& credits = GetRoute(needs_leader).credits;
+    co_await credits.WaitForCredit(*options.deadline);
+    co_return co_await CallMasters(method, std::move(request), needs_leader, options,
+                                   credits.TakeCredits(1));
+  }
+
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallMasters(Method<Request, Response> method, Request request,
-                                             bool needs_leader, MasterCallOptions options) {
+                                             bool needs_leader, MasterCallOptions options,
+                                             CreditWindow::Permit permit = nullptr) {
     CO_RETURN_IF_ERROR(ValidateStrings(request));
     options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
-    Route& route = needs_leader ? leader_route_ : query_route_;
-    if (needs_leader) UpdateLeaderWindow();
-    // After an error the deadline has passed, so the call is exhausted.
-    FairQueue::Permit permit =
-        (co_await route.call_window.Acquire(method.id, 1, *options.deadline)).value_or(nullptr);
     Call call(*this, needs_leader, options);
     AttemptSet<absl::StatusOr<Response>> attempts(runtime_);
     while (!call.IsExhausted() || (attempts.GetPendingCount() > 0 && call.NeedsPendingResults())) {
@@ -167,6 +173,10 @@ class MasterClient {
       if (!completion) continue;
       if (completion->result.ok()) {
         call.RecordSuccess(completion->target_index);
+        if constexpr (requires { &Response::credit_count; }) {
+          GetRoute(needs_leader)
+              .credits.RecordGrant(completion->target_index, completion->result->credit_count());
+        }
         co_return std::move(completion->result);
       }
       // A call that fails for a reason of its own must not block the others.
@@ -200,7 +210,7 @@ class MasterClient {
   static absl::Status GetUnloggedError(const proto::BatchResponse& response);
   static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
 
-  void UpdateLeaderWindow();
+  Route& GetRoute(bool needs_leader) { return needs_leader ? leader_route_ : query_route_; }
   size_t ChooseQueryMaster();
   void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
 
@@ -215,8 +225,8 @@ class MasterClient {
   size_t query_index_ = 0;
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
-  BacklogLimiter query_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
-  BacklogLimiter mutation_limiter_{runtime_, retry_budget_, BacklogLimiter::kMetadataLimits};
+  BacklogLimiter query_limiter_;
+  BacklogLimiter mutation_limiter_;
 };
 
 }  // namespace rackfs

@@ -65,9 +65,11 @@ Task<> RequestBatcher::SendBatch(std::shared_ptr<Batch> batch) {
     if (runtime_.GetTime() >= send_time) break;
     co_await change_.Wait(send_time);
   }
+  co_await credits_.WaitForCredit(*batch->options.deadline);
   if (batch == open_batch_) open_batch_.reset();
   if (pending_batch_count_++ == 0) progress_time_ = runtime_.GetTime();
-  batch->response = co_await sender_(std::move(batch->request), batch->options);
+  batch->response = co_await sender_(std::move(batch->request), batch->options,
+                                     credits_.TakeCredits(batch->request_count));
   --pending_batch_count_;
   progress_time_ = runtime_.GetTime();
   if (batch->response.ok()) {

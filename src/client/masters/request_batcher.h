@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/masters/credit_window.h"
 #include "client/masters/master_call_options.h"
 #include "common/identifiers.h"
 #include "common/status.h"
@@ -17,17 +18,19 @@ namespace rackfs {
 // Combines the concurrent requests of one client into batches, each of which is sent and retried as
 // one call. Requests that start in the same pass of the loop share a batch. While several batches
 // are pending, the next one also waits briefly for one of them, so batches grow with the backlog.
+// A batch that waits for a credit keeps accepting requests.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class RequestBatcher {
  public:
-  using Sender = std::function<Task<absl::StatusOr<proto::BatchResponse>>(proto::BatchRequest,
-                                                                          MasterCallOptions)>;
+  using Sender = std::function<Task<absl::StatusOr<proto::BatchResponse>>(
+      proto::BatchRequest, MasterCallOptions, CreditWindow::Permit)>;
 
   // With `combines_backlog`, the requests that start while no batch is being answered share a few
   // batches. A batch can then time out before the deadline of a request, which must be repeatable.
-  RequestBatcher(Runtime& runtime, bool combines_backlog, Sender sender)
+  RequestBatcher(Runtime& runtime, CreditWindow& credits, bool combines_backlog, Sender sender)
       : runtime_(runtime),
+        credits_(credits),
         combines_backlog_(combines_backlog),
         sender_(std::move(sender)),
         change_(runtime) {}
@@ -69,6 +72,7 @@ class RequestBatcher {
   Task<> SendBatch(std::shared_ptr<Batch> batch);
 
   Runtime& runtime_;
+  CreditWindow& credits_;
   const bool combines_backlog_;
   const Sender sender_;
   // The only batch that accepts requests, or null.

@@ -1,8 +1,10 @@
-#include "client/masters/backlog_limiter.h"
+#include "client/backlog_limiter.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "common/testing.h"
+#include "master/credit_allocator.h"
 #include "runtime/simulated/simulated_world.h"
 
 namespace rackfs {
@@ -10,10 +12,14 @@ namespace {
 
 constexpr int kCapacityPerMs = 10;
 
-// Two clients of a server that executes kCapacityPerMs operations in arrival order.
-class BacklogLimiterTest : public ::testing::Test {
+// Clients of a server that executes kCapacityPerMs operations in arrival order. The parameter is
+// true if the server grants credits.
+class BacklogLimiterTest : public ::testing::TestWithParam<bool> {
  protected:
   struct LoadClient {
+    TeamId team_id;
+    uint64_t client_id;
+    CreditWindow& credits;
     BacklogLimiter& limiter;
     int pending_count = 0;
     int success_count = 0;
@@ -21,9 +27,21 @@ class BacklogLimiterTest : public ::testing::Test {
     Duration max_latency{};
   };
 
-  LoadClient CreateClient() {
-    return {process_.CreateComponent<BacklogLimiter>(runtime_, budget_,
-                                                     BacklogLimiter::kMetadataLimits)};
+  LoadClient CreateClient(TeamId team_id) {
+    auto& credits = process_.CreateComponent<CreditWindow>(runtime_, CreditWindow::Options());
+    const BacklogLimiter::Options options =
+        GetParam() ? BacklogLimiter::GetMetadataOptions() : BacklogLimiter::GetSmallWriteOptions();
+    return {team_id, ++client_count_, credits,
+            process_.CreateComponent<BacklogLimiter>(runtime_, budget_, options, &credits)};
+  }
+
+  Task<absl::StatusOr<bool>> CallWithCredit(LoadClient& client) {
+    co_await client.credits.WaitForCredit(kNoDeadline);
+    const CreditWindow::Permit permit = client.credits.TakeCredits(1);
+    CreditAllocator::Request request(allocator_, client.team_id, client.client_id, 1);
+    const absl::StatusOr<bool> result = co_await CallServer();
+    if (result.ok()) client.credits.RecordGrant(0, request.GrantCredits());
+    co_return result;
   }
 
   Task<absl::StatusOr<bool>> CallServer() {
@@ -38,7 +56,8 @@ class BacklogLimiterTest : public ::testing::Test {
   Task<> RecordOperation(LoadClient& client) {
     const TimePoint start_time = runtime_.GetTime();
     ++client.pending_count;
-    const auto result = co_await client.limiter.RunOperation(CallServer());
+    auto call = GetParam() ? CallWithCredit(client) : CallServer();
+    const auto result = co_await client.limiter.RunOperation(std::move(call));
     --client.pending_count;
     ++(result.ok() ? client.success_count : client.refusal_count);
     client.max_latency = std::max(client.max_latency, runtime_.GetTime() - start_time);
@@ -73,74 +92,77 @@ class BacklogLimiterTest : public ::testing::Test {
   SimulatedProcess& process_ = world_.StartProcess("client");
   Runtime& runtime_ = process_.GetRuntime();
   RequestBudget budget_{runtime_, {.capacity = 1024}};
-  LoadClient first_ = CreateClient();
-  LoadClient second_ = CreateClient();
+  CreditAllocator& allocator_ =
+      process_.CreateComponent<CreditAllocator>(runtime_, CreditAllocator::Options());
+  uint64_t client_count_ = 0;
+  LoadClient first_ = CreateClient(1);
+  LoadClient second_ = CreateClient(2);
   TimePoint idle_time_;
   Duration service_time_ = Duration(1ms) / kCapacityPerMs;
   Duration batch_interval_ = 1ms;
   Duration max_queue_delay_ = 1h;
 };
 
-TEST_F(BacklogLimiterTest, FloodKeepsGoodputWithAShortQueue) { ExpectGoodputWithShortQueue(200ms); }
+TEST_P(BacklogLimiterTest, FloodKeepsGoodputWithAShortQueue) { ExpectGoodputWithShortQueue(200ms); }
 
-TEST_F(BacklogLimiterTest, FloodIsLimitedWhenRepliesArriveInLargeBatches) {
+TEST_P(BacklogLimiterTest, FloodIsLimitedWhenRepliesArriveInLargeBatches) {
   batch_interval_ = 200ms;
   OfferLoad(1s, 10 * kCapacityPerMs, 0);
   EXPECT_LT(idle_time_ - world_.GetTime(), 500ms);
 }
 
-TEST_F(BacklogLimiterTest, FloodKeepsGoodputWhenTheServerRefuses) {
+TEST_P(BacklogLimiterTest, FloodKeepsGoodputWhenTheServerRefuses) {
   max_queue_delay_ = 30ms;
   ExpectGoodputWithShortQueue(40ms);
 }
 
-TEST_F(BacklogLimiterTest, ClientBelowItsShareIsNotRefusedBesideAFlood) {
+TEST_P(BacklogLimiterTest, ClientBelowItsShareIsNotRefusedBesideAFlood) {
   OfferLoad(3s, 10 * kCapacityPerMs, 3);
   second_.refusal_count = 0;
   OfferLoad(2s, 10 * kCapacityPerMs, 3);
   EXPECT_EQ(second_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, RetriesCauseNoRefusalWhileTheBacklogIsShort) {
+TEST_P(BacklogLimiterTest, RetriesCauseNoRefusalWhileTheBacklogIsShort) {
   OfferLoad(3s, 4, 0);
   // The server keeps a standing queue of 300 ms.
   service_time_ = 250us;
   idle_time_ = world_.GetTime() + 300ms;
   OfferLoad(6s, 4, 0);
   for (int count = 0; count < 8; ++count) budget_.TryConsumeToken();
-  ASSERT_GT(budget_.GetShortageCount(), 0u);
+  ASSERT_EQ(budget_.GetShortageTime(), world_.GetTime());
   OfferLoad(2s, 4, 0);
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, TwoFloodsConvergeToEqualRates) {
+TEST_P(BacklogLimiterTest, TwoFloodsConvergeToEqualRates) {
   OfferLoad(5s, 5 * kCapacityPerMs, kCapacityPerMs);
   first_.success_count = second_.success_count = 0;
   OfferLoad(1s, 5 * kCapacityPerMs, kCapacityPerMs);
   EXPECT_NEAR(first_.success_count, second_.success_count, 100 * kCapacityPerMs);
 }
 
-TEST_F(BacklogLimiterTest, FloodIsLimitedBeforeTheFirstReply) {
+TEST_P(BacklogLimiterTest, FloodIsLimitedBeforeTheFirstReply) {
   idle_time_ = world_.GetTime() + 2s;
   OfferLoad(1s, 10 * kCapacityPerMs, 0);
   EXPECT_GT(first_.refusal_count, 95'000);
 }
 
-TEST_F(BacklogLimiterTest, BurstIsNotRefused) {
+TEST_P(BacklogLimiterTest, BurstIsNotRefused) {
   OfferLoad(1s, 1, 0);
   OfferLoad(1ms, 20'000, 0);
   world_.RunFor(3s);
   EXPECT_EQ(first_.success_count, 21'000);
 }
 
-TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedAtItsStart) {
+TEST_P(BacklogLimiterTest, DeepClosedLoopIsNotRefusedAtItsStart) {
   batch_interval_ = 100ms;
   RunClosedLoop(3s, 2000);
   EXPECT_GT(first_.success_count, 20'000);
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedWhenTheServerSlowsDown) {
+TEST_P(BacklogLimiterTest, DeepClosedLoopIsNotRefusedWhenTheServerSlowsDown) {
   for (const Duration batch_interval : {1ms, 50ms, 300ms, 7000ms}) {
     batch_interval_ = batch_interval;
     for (const Duration service_time : {100us, 5000us}) {
@@ -151,7 +173,7 @@ TEST_F(BacklogLimiterTest, DeepClosedLoopIsNotRefusedWhenTheServerSlowsDown) {
   }
 }
 
-TEST_F(BacklogLimiterTest, EarlierBurstDoesNotRaiseTheLimitOfAFlood) {
+TEST_P(BacklogLimiterTest, EarlierBurstDoesNotRaiseTheLimitOfAFlood) {
   OfferLoad(1ms, 20'000, 0);
   world_.RunFor(3s);
   OfferLoad(12s, 1, 0);
@@ -159,7 +181,7 @@ TEST_F(BacklogLimiterTest, EarlierBurstDoesNotRaiseTheLimitOfAFlood) {
   EXPECT_GT(first_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) {
+TEST_P(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) {
   OfferLoad(3s, 6, 0);
   idle_time_ = world_.GetTime() + 1s;
   OfferLoad(10ms, 6, 0);
@@ -168,7 +190,7 @@ TEST_F(BacklogLimiterTest, FailoverWhoseBacklogDrainsWithPausesCausesNoRefusal) 
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, StallOfASlowServerCausesNoRefusal) {
+TEST_P(BacklogLimiterTest, StallOfASlowServerCausesNoRefusal) {
   batch_interval_ = 100ms;
   OfferLoad(4s, 8, 0);
   idle_time_ = world_.GetTime() + 400ms;
@@ -176,12 +198,56 @@ TEST_F(BacklogLimiterTest, StallOfASlowServerCausesNoRefusal) {
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
-TEST_F(BacklogLimiterTest, FailoverCausesNoRefusal) {
+TEST_P(BacklogLimiterTest, FailoverCausesNoRefusal) {
   OfferLoad(1s, 2, 0);
   idle_time_ = world_.GetTime() + 2s;
   OfferLoad(4s, 2, 0);
   EXPECT_EQ(first_.refusal_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutCredits, BacklogLimiterTest, ::testing::Bool());
+
+class CreditFloodTest : public BacklogLimiterTest {
+ protected:
+  // `client_count` clients of the first team offer ten times the capacity, and `second_` offers
+  // the capacity.
+  void OfferFlood(Duration duration, size_t client_count) {
+    while (flooding_clients_.size() < client_count) flooding_clients_.push_back(CreateClient(1));
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1ms) {
+      for (int count = 0; count < 10 * kCapacityPerMs; ++count) {
+        runtime_.Spawn(RecordOperation(flooding_clients_[runtime_.GetRandomBelow(client_count)]));
+      }
+      OfferLoad(1ms, 0, kCapacityPerMs);
+    }
+  }
+
+  std::deque<LoadClient> flooding_clients_;
+};
+
+TEST_P(CreditFloodTest, TeamWithOneClientGetsHalfBesideFiveHundredClients) {
+  OfferFlood(10s, 500);
+  second_.success_count = 0;
+  OfferFlood(1s, 500);
+  EXPECT_NEAR(second_.success_count, 500 * kCapacityPerMs, 100 * kCapacityPerMs);
+  EXPECT_GT(idle_time_, world_.GetTime());
+  EXPECT_LT(idle_time_ - world_.GetTime(), 400ms);
+}
+
+TEST_P(CreditFloodTest, FiftyThousandClientsKeepFewerThanTwoRequestsEachAtTheServer) {
+  constexpr size_t kClientCount = 50'000;
+  service_time_ = 15us;
+  OfferFlood(6s, kClientCount);
+  EXPECT_GT(idle_time_, world_.GetTime());
+  EXPECT_LT((idle_time_ - world_.GetTime()) / service_time_, 2 * kClientCount);
+}
+
+TEST_P(CreditFloodTest, ClientsThatStopLeaveTheWholeWindowToTheOthers) {
+  OfferFlood(3s, 16);
+  OfferLoad(2s, 2 * kCapacityPerMs, 0);
+  EXPECT_GT(first_.credits.GetCreditCount(world_.GetTime()), CreditAllocator::Options().base_cost);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithCredits, CreditFloodTest, ::testing::Values(true));
 
 }  // namespace
 }  // namespace rackfs

@@ -1,0 +1,80 @@
+#include "client/backlog_limiter.h"
+
+#include <algorithm>
+
+namespace rackfs {
+
+BacklogLimiter::BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Options options,
+                               const CreditWindow* credits)
+    : runtime_(runtime),
+      retry_budget_(retry_budget),
+      options_(options),
+      credits_(credits),
+      refusal_(MakeOverloadedError(
+          "the cluster is overloaded: this client starts operations faster than they complete",
+          options.retry_delay)) {}
+
+bool BacklogLimiter::AdmitOperation() {
+  const TimePoint now = runtime_.GetTime();
+  const auto pending_count = static_cast<double>(pending_count_);
+  const double limit = ComputeLimit(now);
+  if (pending_count < limit || IsInOutage(now))
+    recovery_end_time_ = now + options_.recovery_duration;
+  if (pending_count < limit) {
+    backlog_start_ = {now, pending_count, recent_admissions_.GetValue(now)};
+  } else if (IsRefusing(now) || !IsExcessAllowed(now, limit)) {
+    refusal_end_time_ = now + options_.refusal_duration;
+    return false;
+  }
+  ++pending_count_;
+  UpdatePeakCount(now);
+  recent_admissions_.AddAmount(now, 1);
+  return true;
+}
+
+double BacklogLimiter::ComputeLimit(TimePoint now) const {
+  const uint64_t credit_count = credits_ == nullptr ? 0 : credits_->GetCreditCount(now);
+  const bool is_retrying = now < retry_budget_.GetShortageTime() + options_.refusal_duration;
+  return (is_retrying ? options_.reduced_base_count : options_.base_count) +
+         options_.count_per_credit * static_cast<double>(credit_count) +
+         recent_successes_.GetValue(now) * ToSeconds(options_.target_delay);
+}
+
+bool BacklogLimiter::IsExcessAllowed(TimePoint now, double limit) const {
+  const Duration age = now - backlog_start_.time;
+  if (age <= options_.burst_duration || pending_count_ < peak_count_) return true;
+  double max_count = options_.first_refusal_factor * limit;
+  if (now < recovery_end_time_) {
+    // A stall explains the backlog that the earlier arrival rate would have caused.
+    const double arrival_count = (IsInOutage(now) ? options_.first_refusal_factor : 1) *
+                                 backlog_start_.arrivals_per_second * ToSeconds(age);
+    max_count += std::max(0.0, backlog_start_.pending_count + arrival_count -
+                                   backlog_start_.later_completion_count - limit);
+  }
+  return static_cast<double>(pending_count_) < max_count;
+}
+
+bool BacklogLimiter::IsInOutage(TimePoint now) const {
+  return now - std::max(last_success_time_, backlog_start_.time) > options_.min_outage_duration;
+}
+
+void BacklogLimiter::UpdatePeakCount(TimePoint now) {
+  if (IsRefusing(now)) {
+    peak_count_ = 0;
+  } else if (pending_count_ >= peak_count_ || now - peak_time_ > options_.recovery_duration) {
+    peak_count_ = pending_count_;
+    peak_time_ = now;
+  }
+}
+
+void BacklogLimiter::RecordCompletion(const absl::Status& status) {
+  const TimePoint now = runtime_.GetTime();
+  UpdatePeakCount(now);
+  --pending_count_;
+  ++backlog_start_.later_completion_count;
+  if (IsRetryable(status)) return;
+  last_success_time_ = now;
+  recent_successes_.AddAmount(now, 1);
+}
+
+}  // namespace rackfs

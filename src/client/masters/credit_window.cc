@@ -1,0 +1,42 @@
+#include "client/masters/credit_window.h"
+
+#include <algorithm>
+
+namespace rackfs {
+
+void CreditWindow::Releaser::operator()(CreditWindow* window) const {
+  window->used_count_ -= count;
+  window->change_.NotifyOne();
+}
+
+Task<> CreditWindow::WaitForCredit(TimePoint deadline) {
+  const Semaphore::Permit lock = co_await queue_mutex_.Acquire(1, deadline);
+  while (lock && used_count_ >= GetCreditCount(runtime_.GetTime())) {
+    shortage_time_ = runtime_.GetTime();
+    if (!co_await change_.Wait(std::min(deadline, probe_time_))) break;
+  }
+}
+
+CreditWindow::Permit CreditWindow::TakeCredits(uint64_t count) {
+  used_count_ += count;
+  probe_time_ = runtime_.GetTime() + options_.grant_lifetime;
+  return Permit(this, {count});
+}
+
+void CreditWindow::RecordGrant(size_t master_index, uint64_t count) {
+  if (count == 0) return;
+  if (master_index >= grants_.size()) grants_.resize(master_index + 1);
+  grants_[master_index] = {count, runtime_.GetTime() + options_.grant_lifetime};
+  fallback_count_ = std::min(count, options_.default_count);
+  change_.NotifyOne();
+}
+
+uint64_t CreditWindow::GetCreditCount(TimePoint now) const {
+  uint64_t count = 0;
+  for (const Grant& grant : grants_) {
+    if (now < grant.expiry) count += grant.count;
+  }
+  return count > 0 ? count : fallback_count_;
+}
+
+}  // namespace rackfs
