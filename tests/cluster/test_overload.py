@@ -41,7 +41,9 @@ def start_cluster(cluster, create_file_system):
 
 
 @pytest.fixture
-def control_groups(cluster, create_file_system):
+def control_groups(cluster, create_file_system, monkeypatch):
+    # The documented setting for a CPU quota, which polling would consume.
+    monkeypatch.setenv("RACKFS_DISABLE_POLLING", "1")
     start_cluster(cluster, create_file_system)
     groups = ControlGroups()
     yield groups
@@ -130,7 +132,6 @@ def check_overload(cluster, control_groups, operation, generator_cores, referenc
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 
 
-@pytest.mark.marginal
 @pytest.mark.parametrize("operation", MASTER_CORE_FRACTIONS)
 def test_masters_refuse_quickly_and_keep_goodput(cluster, reference_cluster, control_groups,
                                                  operation):
