@@ -271,6 +271,8 @@ bool DelegationService::MayBeDelegated(FileId file_id) const {
 }
 
 Task<> DelegationService::RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit) {
+  static const QueueWaitMetric wait_metric("delegation_recall");
+  const TimePoint start_time = runtime_.GetTime();
   ObserveLeadership();
   // Every renewal from now on carries the recall.
   const TimePoint lapse_time = runtime_.GetTime() + kDelegationLifetime;
@@ -296,6 +298,7 @@ Task<> DelegationService::RecallFiles(std::span<const Change> changes, FairQueue
     }
   }
   if (runtime_.GetTime() < grace_end_time) co_await runtime_.SleepUntil(grace_end_time);
+  wait_metric.RecordWait(runtime_.GetTime() - start_time);
 }
 
 Task<> DelegationService::WaitForHolder(HolderKey key, TimePoint deadline) {
