@@ -73,8 +73,10 @@ void ClusterModel::SetCapacity(DiskIndex disk, uint64_t capacity_bytes) {
   catalog_.PutDisk(disk, view);
 }
 
-PlacementPolicy::Placement ClusterModel::PlaceChunk(uint64_t length) {
-  const absl::StatusOr<PlacementPolicy::Placement> placement = placement_.ChoosePlacement({});
+PlacementPolicy::Placement ClusterModel::PlaceChunk(uint64_t length,
+                                                    std::optional<RackIndex> writer_rack) {
+  const absl::StatusOr<PlacementPolicy::Placement> placement =
+      placement_.ChoosePlacement({}, writer_rack);
   RACKFS_CHECK(placement.ok());
   for (const DiskIndex disk : *placement) {
     DiskView view = catalog_.GetDisk(disk);

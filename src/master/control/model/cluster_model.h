@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "master/control/repair/repair_scheduler.h"
@@ -48,7 +49,7 @@ class ClusterModel {
   void SetCapacity(DiskIndex disk, uint64_t capacity_bytes);
 
   // Places a chunk and subtracts its length from the available space of its disks.
-  PlacementPolicy::Placement PlaceChunk(uint64_t length);
+  PlacementPolicy::Placement PlaceChunk(uint64_t length, std::optional<RackIndex> writer_rack = {});
 
   // Places `sample_count` samples of `chunks_per_sample` chunks each, kills the first rack, and
   // repairs its replicas.

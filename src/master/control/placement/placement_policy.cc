@@ -25,6 +25,9 @@ constexpr size_t kMaxUnrestrictedDiskCount = 32;
 // One open chunk costs as much as this fraction of a disk's capacity.
 constexpr double kOpenChunkCost = 0.005;
 
+// A chain that starts in the writer's rack crosses two uplinks instead of three. Loads are squared.
+constexpr double kLocalLoadFactor = 4.0 / 9;
+
 uint64_t CombineKeys(uint64_t first_key, uint64_t second_key) {
   return HashReplica(first_key, second_key);
 }
@@ -56,18 +59,29 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 }
 
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
-    std::span<const DiskIndex> avoided_disks) {
+    std::span<const DiskIndex> avoided_disks, std::optional<RackIndex> writer_rack) {
   RETURN_IF_ERROR(CheckWritableRacks());
   const auto is_idle = [&](DiskIndex disk) {
     const DiskView& view = catalog_.GetDisk(disk);
     return view.mean_wait <= options_.acceptable_wait && view.open_chunk_count == 0;
   };
+  const bool has_local_disks =
+      writer_rack && std::ranges::count(catalog_.GetWritableRacks(), *writer_rack) > 0;
+  const auto get_load = [&](const DiskList& copyset) {
+    return GetLoad(copyset) *
+           (writer_rack && HasLocalSpace(copyset, *writer_rack) ? kLocalLoadFactor : 1);
+  };
   DiskList disks;
   for (size_t round = 0;
        round < options_.max_round_count && (disks.empty() || !std::ranges::all_of(disks, is_idle));
        ++round) {
-    DiskList copyset = ChooseCopyset(avoided_disks);
-    if (disks.empty() || (!copyset.empty() && GetLoad(copyset) < GetLoad(disks)))
+    DiskList copyset;
+    if (has_local_disks && round % 2 == 0) {
+      copyset = ChooseCopyset(catalog_.GetWritableDisksInRack(*writer_rack), avoided_disks);
+      if (!HasLocalSpace(copyset, *writer_rack)) copyset.clear();
+    }
+    if (copyset.empty()) copyset = ChooseCopyset(catalog_.GetWritableDisks(), avoided_disks);
+    if (disks.empty() || (!copyset.empty() && get_load(copyset) < get_load(disks)))
       disks = std::move(copyset);
   }
   AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
@@ -75,6 +89,8 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
 
   Placement placement = {disks[0], disks[1], disks[2]};
   std::ranges::shuffle(placement, random_);
+  std::ranges::partition(
+      placement, [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == writer_rack; });
   return placement;
 }
 
@@ -110,7 +126,8 @@ size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count
   return std::min<size_t>(1 + byte_count / part_bytes, options_.substitute_count);
 }
 
-DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> avoided_disks) {
+DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> anchors,
+                                        std::span<const DiskIndex> avoided_disks) {
   const auto is_usable = [&](DiskIndex disk) {
     return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
   };
@@ -118,16 +135,15 @@ DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> avoided_disks
   size_t choice_count = 0;
   for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
        ++attempt) {
-    const std::optional<DiskList> copyset = SampleCopyset();
+    const std::optional<DiskList> copyset = SampleCopyset(anchors);
     if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
     if (choice_count++ == 0 || GetCost(*copyset) < GetCost(disks)) disks = *copyset;
   }
   return disks;
 }
 
-std::optional<DiskList> PlacementPolicy::SampleCopyset() {
-  const std::vector<DiskIndex>& writable_disks = catalog_.GetWritableDisks();
-  const DiskIndex anchor = writable_disks[random_() % writable_disks.size()];
+std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex> anchors) {
+  const DiskIndex anchor = anchors[random_() % anchors.size()];
   if (!PassesCapacityFilter(anchor, random_())) return std::nullopt;
 
   const uint64_t key =
@@ -183,6 +199,20 @@ bool PlacementPolicy::PassesCapacityFilter(DiskIndex disk, uint64_t random_bits)
 bool PlacementPolicy::SharesRack(const DiskList& disks, RackIndex rack) const {
   return std::ranges::any_of(disks,
                              [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
+}
+
+bool PlacementPolicy::HasLocalSpace(const DiskList& disks, RackIndex rack) const {
+  std::optional<double> local_fraction;
+  double remote_fraction = 0;
+  for (const DiskIndex disk : disks) {
+    const DiskView& view = catalog_.GetDisk(disk);
+    if (view.rack == rack) {
+      local_fraction = view.GetUsedFraction();
+    } else {
+      remote_fraction = std::max(remote_fraction, view.GetUsedFraction());
+    }
+  }
+  return local_fraction && *local_fraction <= remote_fraction + options_.max_local_excess;
 }
 
 double PlacementPolicy::GetCost(const DiskList& disks) const {

@@ -36,6 +36,9 @@ class PlacementPolicy {
     Duration acceptable_wait = 10ms;
     // The duration of a write to an idle disk.
     Duration base_wait = 100ms;
+    // A disk in the writer's rack is preferred until its used fraction exceeds those of the rest
+    // of its copyset by this much.
+    double max_local_excess = 0.01;
     // The destinations among which the replacements of one copyset's replica are spread.
     size_t substitute_count = 3;
     // The disks from which a repair chooses those destinations when the first ones are busy.
@@ -48,8 +51,10 @@ class PlacementPolicy {
   uint64_t GetScatterWidth() const;
 
   // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
-  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace.
-  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks);
+  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. It prefers
+  // a copyset with a disk in `writer_rack`, which then comes first.
+  absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
+                                            std::optional<RackIndex> writer_rack = {});
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists.
@@ -69,8 +74,9 @@ class PlacementPolicy {
  private:
   DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
   // Returns the best of `choice_count` usable copysets, or no disks if it finds none.
-  DiskList ChooseCopyset(std::span<const DiskIndex> avoided_disks);
-  std::optional<DiskList> SampleCopyset();
+  DiskList ChooseCopyset(std::span<const DiskIndex> anchors,
+                         std::span<const DiskIndex> avoided_disks);
+  std::optional<DiskList> SampleCopyset(std::span<const DiskIndex> anchors);
 
   // Returns the member that `key` selects outside the racks of `disks`, with a probability
   // proportional to its capacity.
@@ -82,6 +88,8 @@ class PlacementPolicy {
 
   bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
   bool SharesRack(const DiskList& disks, RackIndex rack) const;
+  // Returns true if one of `disks` is in `rack` and within `max_local_excess`.
+  bool HasLocalSpace(const DiskList& disks, RackIndex rack) const;
   double GetCost(const DiskList& disks) const;
   double GetLoad(const DiskList& disks) const;
   absl::Status CheckWritableRacks() const;

@@ -102,6 +102,27 @@ TEST(PlacementPolicyTest, VariesTheHeadOfTheChain) {
   EXPECT_GT(std::ranges::min(head_counts), 850);
 }
 
+TEST(PlacementPolicyTest, StartsChainsInTheRacksOfEvenlySpreadWriters) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(40, 5)});
+  for (DiskIndex disk = 0; disk < 200; ++disk) model.SetCapacity(disk, 1000);
+  int local_count = 0;
+  for (int count = 0; count < 10'000; ++count) {
+    const RackIndex rack = count % 40;
+    local_count += model.GetCatalog().GetDisk(model.PlaceChunk(1, rack).front()).rack == rack;
+  }
+  EXPECT_GT(local_count, 9500);
+}
+
+TEST(PlacementPolicyTest, RackOfTheOnlyWriterDoesNotFillFirst) {
+  ClusterModel model({.rack_sizes = std::vector<size_t>(20, 5)});
+  for (DiskIndex disk = 0; disk < 100; ++disk) model.SetCapacity(disk, 1000);
+  for (int count = 0; count < 10'000; ++count) model.PlaceChunk(1, /*writer_rack=*/0);
+  // The mean is 0.3.
+  for (const DiskIndex disk : model.GetCatalog().GetWritableDisksInRack(0)) {
+    EXPECT_LT(model.GetCatalog().GetDisk(disk).GetUsedFraction(), 0.33);
+  }
+}
+
 TEST(PlacementPolicyTest, FillsUnequalDisksInUnequalRacksEvenly) {
   ClusterModel model({.rack_sizes = {30, 30, 20, 10, 5, 5}});
   uint64_t total_capacity = 0;
