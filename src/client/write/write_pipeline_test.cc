@@ -4,9 +4,17 @@ namespace rackfs {
 namespace {
 
 // An appender that has an open chunk, whose replicas a test can then fail.
-class WritePipelineTest : public LargeChunkTest {
+class WritePipelineTest : public ClientCoreTest {
  protected:
-  WritePipelineTest() : writer_(RunTask(core_.OpenAppender("/log")).value()) {
+  static SimulatedClusterOptions MakeLargeChunkOptions(const WriteTuning& tuning) {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.write_tuning = tuning;
+    return options;
+  }
+
+  explicit WritePipelineTest(const WriteTuning& tuning = {})
+      : ClientCoreTest(MakeLargeChunkOptions(tuning)),
+        writer_(RunTask(core_.OpenAppender("/log")).value()) {
     for (int count = 0; count < 10; ++count) AppendAndFlush(kBlockBytes);
     chain_ = LocateExtents("/log").back().replicas;
   }
@@ -111,7 +119,13 @@ TEST_F(WritePipelineTest, ChunkSealedForIdlenessIsReplaced) {
   EXPECT_EQ(LocateExtents("/log").size(), 2);
 }
 
-TEST_F(WritePipelineTest, DurableBytesAreRewrittenIfTheirChunkIsSealedBeforeTheCommit) {
+// Its bursts are shorter than its commits.
+class ShortBurstTest : public WritePipelineTest {
+ protected:
+  ShortBurstTest() : WritePipelineTest({.burst_bytes = kMiB}) {}
+};
+
+TEST_F(ShortBurstTest, DurableBytesAreRewrittenIfTheirChunkIsSealedBeforeTheCommit) {
   const Buffer data = GenerateData(kMiB);
   expected_ += data.GetView();
   ASSERT_OK(RunTask(writer_->Write(data)));
