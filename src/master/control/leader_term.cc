@@ -1,7 +1,9 @@
 #include "master/control/leader_term.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <functional>
 
 #include "master/control/liveness/unreachable_disks.h"
 #include "master/control/status_report.h"
@@ -10,6 +12,8 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kMetricsInterval = 1s;
+// A scan of 12,000 servers takes up to 3 ms. This pause keeps a request from waiting for several.
+constexpr Duration kStatusScanPause = 10ms;
 constexpr size_t kMaxAvoidedDiskCount = 64;
 // Enough for a rack of servers with many disks.
 constexpr size_t kMaxLateDiskCount = 512;
@@ -93,6 +97,11 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
 
 void LeaderTerm::FillStatus(bool includes_servers, proto::ClusterStatus& status) const {
   FillServerStatus(context_, monitor_, includes_servers, status);
+  FillRedundancyStatus(status);
+  FillActivityStatus(status);
+}
+
+void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   tracker_.FillCounts(*status.mutable_chunks());
   status.mutable_chunks()->set_total(context_.GetChunks().GetChunkCount());
   status.mutable_chunks()->set_open(context_.GetState().GetOpenChunks().size());
@@ -105,7 +114,9 @@ void LeaderTerm::FillStatus(bool includes_servers, proto::ClusterStatus& status)
   repair.set_running_tasks(dispatcher_.GetRunningTaskCount());
   repair.set_estimated_seconds(RoundUpToSeconds(dispatcher_.GetRemainingTime()));
   repair.set_is_held(monitor_.IsRepairHeld());
+}
 
+void LeaderTerm::FillActivityStatus(proto::ClusterStatus& status) const {
   proto::ClusterStatus::Scrub& scrub = *status.mutable_scrub();
   scrub.set_oldest_unverified_age_seconds(RoundUpToSeconds(scrubber_.GetOldestUnverifiedAge()));
   scrub.set_period_seconds(RoundUpToSeconds(context_.settings.scrub_period));
@@ -126,12 +137,22 @@ Task<> LeaderTerm::Run() {
   is_ready_ = true;
   while (context_.IsActive()) {
     unreachable_disks_ = FindDisksUnreachableByPeers(context_, kMaxAvoidedDiskCount);
-    proto::ClusterStatus status;
-    FillStatus(/*includes_servers=*/false, status);
-    PublishStatusMetrics(status);
+    co_await PublishMetrics();
     co_await context_.Sleep(kMetricsInterval);
   }
   PublishStatusMetrics({});
+}
+
+Task<> LeaderTerm::PublishMetrics() {
+  proto::ClusterStatus status;
+  const std::array<std::function<void()>, 4> scans = {
+      [&] { FillServerStatus(context_, monitor_, /*includes_servers=*/false, status); },
+      [&] { FillActivityStatus(status); }, [&] { FillRedundancyStatus(status); },
+      [&] { PublishStatusMetrics(status); }};
+  for (const auto& run_scan : scans) {
+    if (!co_await context_.Sleep(kStatusScanPause)) co_return;
+    run_scan();
+  }
 }
 
 void LeaderTerm::ExamineDisk(DiskIndex disk) {

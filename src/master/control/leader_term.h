@@ -43,7 +43,10 @@ class LeaderTerm final : public ClusterObserver {
   void OnDeletionScheduled(DiskIndex disk_index) override { deleter_.NoteDeletion(disk_index); }
 
  private:
+  void FillRedundancyStatus(proto::ClusterStatus& status) const;
+  void FillActivityStatus(proto::ClusterStatus& status) const;
   Task<> Run();
+  Task<> PublishMetrics();
   void ExamineDisk(DiskIndex disk);
 
   LeaderContext context_;
