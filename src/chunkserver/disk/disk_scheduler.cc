@@ -134,6 +134,11 @@ TimePoint DiskScheduler::GetSyncStartTime() const {
   if (!bulk_lane_.flows.empty() || !HasCapacity(bulk_lane_.load) || sync_load_.count > 0) {
     return sync_deadline_;
   }
+  // The sync would wait in the device anyway, where later ones cannot join it.
+  if (IsSpinning() &&
+      bulk_lane_.load.count + repair_load_.count + scrub_load_.count > running_write_count_) {
+    return sync_deadline_;
+  }
   if (running_write_count_ == 0) return TimePoint::min();
   // A running write is worth waiting for as long as its own sync would take.
   return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSyncSeekTime());
