@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentBatches = 4096;
 constexpr size_t kMaxBatchSize = 256;
-constexpr double kMaxBatchSeconds = 20;
+constexpr int kBatchesPerPollInterval = 3;
 constexpr size_t kMaxUrgentCount = 256;
 
 // The rest of the period absorbs failovers, restarts and the growth of the inventory.
@@ -193,7 +193,8 @@ Scrubber::Batch Scrubber::SelectBatch(DiskIndex disk, size_t due_count) const {
   const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(disk).slots;
   Batch batch = {.cursor = disks_[disk].cursor};
   auto slot = batch.cursor == 0 ? slots.begin() : slots.upper_bound(GetChunkSlot(batch.cursor));
-  double remaining_bytes = kMaxBatchSeconds * static_cast<double>(GetReadRate(disk));
+  double remaining_bytes = ToSeconds(GetMaxPollInterval()) / kBatchesPerPollInterval *
+                           static_cast<double>(GetReadRate(disk));
   for (; slot != slots.end() && batch.visited_count < due_count && remaining_bytes > 0; ++slot) {
     batch.cursor = chunks.GetChunkId(*slot);
     ++batch.visited_count;
@@ -216,9 +217,13 @@ bool Scrubber::IsVerifiable(DiskIndex disk, ChunkId chunk_id) const {
 }
 
 void Scrubber::ExtendYield(DiskIndex disk) {
-  if (disk >= context_.GetCatalog().GetDiskCount()) return;
+  const DiskCatalog& catalog = context_.GetCatalog();
+  if (disk >= catalog.GetDiskCount()) return;
+  // A batch cannot be recalled, so none starts while the repair of a silent rack is imminent.
+  const bool is_rack_silent = catalog.GetRackInServiceCount() < catalog.GetRackWithSpaceCount();
   const ResourceList resources = budget_.ListResources({disk}, std::nullopt);
-  if (budget_.GetAvailableRate(resources, 1) == resources.front().capacity) return;
+  if (!is_rack_silent && budget_.GetAvailableRate(resources, 1) == resources.front().capacity)
+    return;
   disks_[disk].yield_end_time = context_.GetTime() + kYieldPollCount * GetPollInterval();
 }
 
@@ -264,10 +269,13 @@ uint64_t Scrubber::GetReadRate(DiskIndex disk) const {
   return static_cast<uint64_t>(rate * GetPolicyFraction()) + 1;
 }
 
+Duration Scrubber::GetMaxPollInterval() const {
+  const auto disk_count = static_cast<int64_t>(context_.GetServers().GetDiskCount());
+  return std::clamp<Duration>(disk_count * kPollIntervalPerDisk, 10s, 1min);
+}
+
 Duration Scrubber::GetPollInterval() const {
-  const Duration max_interval = std::clamp<Duration>(
-      static_cast<int64_t>(context_.GetServers().GetDiskCount()) * kPollIntervalPerDisk, 10s, 1min);
-  return std::clamp<Duration>(context_.settings.scrub_period / 16, 10ms, max_interval);
+  return std::clamp<Duration>(context_.settings.scrub_period / 16, 10ms, GetMaxPollInterval());
 }
 
 }  // namespace rackfs
