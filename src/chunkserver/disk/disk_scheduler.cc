@@ -167,8 +167,25 @@ DiskScheduler::Entry* DiskScheduler::ChooseClientEntry(bool may_start_bulk) {
   };
   if (may_start(small_lane_, small)) return &small->entries.front();
   if (!may_start_bulk || !may_start(bulk_lane_, bulk)) return nullptr;
-  Entry* const continuation = FindRunContinuation();
-  return continuation != nullptr ? continuation : &bulk->entries.front();
+  if (Entry* const continuation = FindRunContinuation()) return continuation;
+  if (!IsSpinning()) return &bulk->entries.front();
+  return FindOldestBulkEntry(bulk->start_tag +
+                             options_.team_lead_factor * model_.GetSyncSeekTime());
+}
+
+DiskScheduler::Entry* DiskScheduler::FindOldestBulkEntry(Duration max_start_tag) {
+  const Duration write_lead = options_.write_lead_factor * model_.GetSyncSeekTime();
+  const auto get_rank = [write_lead](const Entry& entry) {
+    return entry.arrival_time - (entry.request.operation == IoOperation::kWrite ? write_lead : 0s);
+  };
+  Entry* oldest = nullptr;
+  for (auto& [team_id, flow] : bulk_lane_.flows) {
+    if (flow.start_tag > max_start_tag) continue;
+    for (Entry& entry : flow.entries) {
+      if (oldest == nullptr || get_rank(entry) < get_rank(*oldest)) oldest = &entry;
+    }
+  }
+  return oldest;
 }
 
 DiskScheduler::Entry* DiskScheduler::FindRunContinuation() {

@@ -49,6 +49,12 @@ struct DiskSchedulerOptions {
   Duration min_spinning_seek_time = 2ms;
   // Syncs have a spinning disk to themselves for at most this many seek times after its backlog.
   int sync_hold_factor = 8;
+  // On a spinning disk, the oldest bulk transfer starts unless its team is ahead of another by more
+  // than this many seek times. Strict turns would give the busiest team the whole tail of the
+  // waits.
+  int team_lead_factor = 16;
+  // A write, which still needs its sync on three disks, counts as this many seek times older.
+  int write_lead_factor = 32;
   // What a drive is assumed to acknowledge before it has stored it.
   uint64_t write_cache_bytes = 64 * kMiB;
 
@@ -158,6 +164,7 @@ class DiskScheduler {
   // Returns null if no client transfer may start.
   Entry* ChooseClientEntry(bool may_start_bulk);
   Entry* FindRunContinuation();
+  Entry* FindOldestBulkEntry(Duration max_start_tag);
   static Flow* FindNextFlow(Lane& lane);
   Grant StartEntry(TimePoint now, Entry& entry);
   void ExtendBacklog(Grant& grant);
