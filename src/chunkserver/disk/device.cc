@@ -138,9 +138,13 @@ bool Device::IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const 
 }
 
 Task<absl::Status> Device::SyncFile(File& file) {
-  const IoRequest request{.operation = IoOperation::kSync};
+  return RunSync(file.Sync(), /*is_directory=*/false);
+}
+
+Task<absl::Status> Device::RunSync(Task<absl::Status> sync, bool is_directory) {
+  const IoRequest request{.operation = IoOperation::kSync, .is_directory = is_directory};
   const IoQueue::Slot slot = co_await queue_.AcquireSlot(request);
-  co_return co_await Run(file.Sync());
+  co_return co_await Run(std::move(sync));
 }
 
 Task<absl::Status> Device::SyncReplicaDirectory() {
@@ -150,7 +154,7 @@ Task<absl::Status> Device::SyncReplicaDirectory() {
   std::optional<absl::Status>& result = *shared_result;
   if (!result) {
     next_directory_sync_.reset();
-    result = co_await Run(disk_.SyncDirectory(kReplicaDirectory));
+    result = co_await RunSync(disk_.SyncDirectory(kReplicaDirectory), /*is_directory=*/true);
   }
   co_return *result;
 }

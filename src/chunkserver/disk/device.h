@@ -87,7 +87,7 @@ class Device {
   Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
                                            IoContext context, BadSectorMap* bad_sectors = nullptr);
 
-  // Syncs `file`, which must outlive the call, at once. The waiting syncs of other files join it.
+  // Syncs `file`, which must outlive the call, together with the waiting syncs of other files.
   Task<absl::Status> SyncFile(File& file);
 
   // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
@@ -116,6 +116,7 @@ class Device {
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
+  Task<absl::Status> RunSync(Task<absl::Status> sync, bool is_directory);
   absl::Status HandleError(const absl::Status& error);
 
   // Repeats `start_attempt()` after I/O errors, for up to `timeout`. Returns DataLoss if a last

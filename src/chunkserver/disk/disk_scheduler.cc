@@ -48,8 +48,9 @@ void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
     flow.entries.push_back(entry);
     waiting_cost_ += entry.estimated_cost;
   } else if (request.operation == IoOperation::kSync) {
+    const bool is_urgent = entry.is_small && (request.length > 0 || !IsSpinning());
     const TimePoint deadline =
-        entry.is_small ? now : now + options_.sync_delay_factor * model_.GetSyncSeekTime();
+        is_urgent ? now : now + options_.sync_delay_factor * model_.GetSyncSeekTime();
     sync_deadline_ = syncs_.empty() ? deadline : std::min(sync_deadline_, deadline);
     syncs_.push_back(entry);
   } else {
@@ -109,7 +110,7 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
   if (request.operation == IoOperation::kWrite) {
     --running_write_count_;
   } else if (request.operation == IoOperation::kSync) {
-    model_.RecordSync(now - grant.start_time);
+    if (!request.is_directory) model_.RecordSync(now - grant.start_time);
     if (load.count == 0) hold_end_ = TimePoint::min();
   } else if (grant.needs_seek) {
     model_.RecordRead(request.length, service_time);

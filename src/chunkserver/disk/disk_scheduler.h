@@ -30,8 +30,10 @@ struct IoRequest {
   // Only compared for equality. A request without a file always costs a seek.
   const void* file = nullptr;
   uint64_t offset = 0;
-  // For a sync, the bytes that it makes durable.
+  // For a sync, the bytes of clients that it makes durable.
   uint64_t length = 0;
+  // The latency of a directory sync is not measured, because it often has nothing to write.
+  bool is_directory = false;
 };
 
 struct DiskSchedulerOptions {
