@@ -13,8 +13,8 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = kWriteBurstBytes;
 constexpr size_t kMaxBatchPartCount = 512;
 
-// The time for which a batch waits for the next frame of a burst.
-constexpr Duration kMaxFrameInterval = 100ms;
+// The time for which a batch waits for the next frame of a burst, which shares busy links.
+constexpr Duration kMaxFrameInterval = 250ms;
 
 // A preallocation is at most this multiple of the file's size, and of the size that amortizes a
 // seek. Without it, concurrent replicas interleave on the disk. See journal/few-seeks.md.
