@@ -7,7 +7,10 @@ namespace rackfs {
 namespace {
 
 // With several batches in flight, the data of one overlaps with the commit of another.
-constexpr size_t kMaxWorkerCount = 3;
+constexpr size_t kBaseWorkerCount = 3;
+// If even the newest batch has taken this long, a record starts another instead of waiting.
+constexpr Duration kSlowBatchTime = 20ms;
+constexpr size_t kMaxWorkerCount = 8;
 // A larger record is a batch by itself.
 constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
 constexpr size_t kMaxQueuedRecordCount = 1 << 16;
@@ -22,7 +25,10 @@ Task<absl::StatusOr<uint64_t>> RecordAppender::AppendRecord(FileReference file, 
   }
   const Promise<absl::StatusOr<uint64_t>> offset(context_.runtime);
   queue.records.push_back({std::move(record), context_.GetDeadline(), offset});
-  if (queue.worker_count < kMaxWorkerCount) {
+  const TimePoint now = context_.runtime.GetTime();
+  if (queue.worker_count <
+      (now - queue.batch_start_time < kSlowBatchTime ? kBaseWorkerCount : kMaxWorkerCount)) {
+    queue.batch_start_time = now;
     ++queue.worker_count;
     context_.runtime.Spawn(RunWorker(std::move(file)));
   }
@@ -41,6 +47,7 @@ Task<> RecordAppender::RunWorker(FileReference file) {
       batch.push_back(std::move(records.front()));
       records.pop_front();
     }
+    queue.batch_start_time = context_.runtime.GetTime();
     const absl::Status status = co_await WriteBatch(file, std::move(batch));
     if (status.ok()) continue;
     // The records that have waited for most of the failed batch would wait for the timeout again.

@@ -28,6 +28,7 @@ class RecordAppender {
   struct Queue {
     std::deque<Record> records;
     size_t worker_count = 0;
+    TimePoint batch_start_time;
   };
 
   Task<> RunWorker(FileReference file);
