@@ -204,9 +204,37 @@ TEST_F(DiskSchedulerTest, OverlappingSyncsDoNotStarveABulkTransfer) {
   AddRequests({.offset = 1, .length = kBulkBytes});
   now_ = scheduler_.StartNextEntry(now_).wakeup_time;
   EXPECT_EQ(now_.time_since_epoch(), DiskSchedulerOptions().sync_hold_factor * kSeekTime);
-  AddRequests({.operation = IoOperation::kSync});
+  AddRequests({.operation = IoOperation::kSync, .length = kBlockBytes});
   StartRequests();
   EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 1, 0));
+}
+
+TEST_F(DiskSchedulerTest, SyncsWithoutSmallAppendsWaitForTheRunningRead) {
+  AddRequests({.length = kBulkBytes});
+  AddRequests({.operation = IoOperation::kSync, .is_directory = true});
+  AddRequests({.operation = IoOperation::kSync, .length = kBulkBytes});
+  RunFor(1s);
+  const Duration read_time = GetServiceTime({.length = kBulkBytes});
+  EXPECT_THAT(GetSyncTimes(), ElementsAre(read_time, read_time));
+}
+
+TEST_F(DiskSchedulerTest, EmptyDirectorySyncsAreNotTakenForFlash) {
+  seek_time_ = 50us;
+  AddRequests({.operation = IoOperation::kSync, .is_directory = true}, 40);
+  RunFor(1s);
+  EXPECT_TRUE(scheduler_.IsSpinning());
+}
+
+TEST_F(DiskSchedulerTest, WriteOvertakesOnlyRecentReads) {
+  AddRequests({.length = kBulkBytes}, 2);
+  const std::vector<DiskScheduler::Grant> running_reads = StartRequests();
+  AddRequests({.team_id = 1, .offset = 1, .length = kBulkBytes});
+  now_ += 300ms;
+  AddRequests({.team_id = 2, .offset = 2, .length = kBulkBytes});
+  AddRequests({.operation = IoOperation::kWrite, .team_id = 1, .offset = 3, .length = kBulkBytes});
+  for (const DiskScheduler::Grant& grant : running_reads) scheduler_.CompleteRequest(now_, grant);
+  RunFor(1s);
+  EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 0, 1, 3, 2));
 }
 
 TEST_F(DiskSchedulerTest, SyncHoldsNothingOnFlash) {

@@ -48,6 +48,21 @@ TEST_F(RecordAppenderTest, ConcurrentRecordsShareExtents) {
   EXPECT_LT(LocateExtents("/records").size(), 4);
 }
 
+TEST_F(RecordAppenderTest, RecordDoesNotWaitForSlowBatches) {
+  WriteRandomFile("/records", 0);
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) node.disks.front()->GetConditions().sync_latency = 400ms;
+  }
+  std::vector<Promise<absl::StatusOr<uint64_t>>> offsets;
+  for (int index = 0; index < 6; ++index) {
+    offsets.push_back(StartInBackground(core_.AppendRecord("/records", GenerateData(100))));
+    world_.RunFor(25ms);
+  }
+  for (const auto& offset : offsets) ASSERT_OK(WaitForResult(offset));
+
+  EXPECT_EQ(LocateExtents("/records").size(), 6);
+}
+
 TEST_F(RecordAppenderTest, RefusesEmptyRecordAndMissingFile) {
   EXPECT_TRUE(absl::IsInvalidArgument(RunTask(core_.AppendRecord("/records", {})).status()));
   EXPECT_TRUE(absl::IsNotFound(RunTask(core_.AppendRecord("/records", GenerateData(1))).status()));
