@@ -234,7 +234,9 @@ double PlacementPolicy::GetLoad(const DiskList& disks) const {
     const double chunk_count = view.open_chunk_count *
                                static_cast<double>(catalog_.GetReferenceCapacity() + 1) /
                                static_cast<double>(view.capacity_bytes + 1);
-    const double load = (1 + chunk_count) * ToSeconds(options_.base_wait + view.mean_wait);
+    const double queued_bytes = ToSeconds(view.mean_wait) *
+                                static_cast<double>(catalog_.GetBandwidths(disk).disk_bandwidth);
+    const double load = (1 + chunk_count) * (options_.base_queue_bytes + queued_bytes);
     sum += load * load;
   }
   return sum;

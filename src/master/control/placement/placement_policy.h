@@ -34,8 +34,8 @@ class PlacementPolicy {
     // wins. See journal/load-aware-choice.md and journal/write-credits.md.
     size_t max_round_count = 16;
     Duration acceptable_wait = 10ms;
-    // The duration of a write to an idle disk.
-    Duration base_wait = 100ms;
+    // A wait for the transfer of this many bytes doubles the load of a disk.
+    double base_queue_bytes = 15e6;
     // A disk in the writer's rack is preferred until its used fraction exceeds those of the rest
     // of its copyset by this much.
     double max_local_excess = 0.01;
