@@ -35,21 +35,27 @@ class MemoryQueue {
 // that are waited for are released without any action of the application.
 struct MemoryBudget {
   static constexpr uint64_t kWriteBytes = 128 * kMiB;
+  static constexpr uint64_t kStreamWriteBytes = 112 * kMiB;
   static constexpr uint64_t kReadAheadBytes = 96 * kMiB;
   static constexpr uint64_t kDemandReadBytes = 32 * kMiB;
 
   MemoryBudget(Runtime& runtime, Duration timeout)
       : writes(runtime, kWriteBytes, timeout),
+        stream_writes(runtime, kStreamWriteBytes),
         read_ahead(runtime, kReadAheadBytes),
         demand_reads(runtime, kDemandReadBytes, timeout) {}
 
   // Held until the bytes are committed.
   MemoryQueue writes;
+  // The part of `writes` that streams may hold, so that other writes do not queue behind them.
+  Semaphore stream_writes;
   // Held until the application takes the bytes, and so never waited for.
   Semaphore read_ahead;
   // Held for a read for which the application is waiting.
   MemoryQueue demand_reads;
   size_t read_stream_count = 0;
+  // The streams that have uncommitted bytes.
+  size_t write_stream_count = 0;
 };
 
 }  // namespace rackfs

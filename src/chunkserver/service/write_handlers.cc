@@ -226,6 +226,9 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
     CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   }
   if (credits.IsCongested(position.grant.chunk_id())) reply.header.set_is_congested(true);
+  if (position.disk->device.GetQueue().GetScheduler().IsSpinning()) {
+    reply.header.set_has_slow_syncs(true);
+  }
   co_return reply;
 }
 

@@ -114,7 +114,7 @@ Task<> ChunkWriter::SendBurst() {
     request.set_has_more_frames(sent_length_ < burst_end);
     if (!request.has_more_frames()) ++unsynced_burst_count_;
     request.set_defers_sync(sent_length_ < GetSendEnd() &&
-                            unsynced_burst_count_ < tuning.bursts_per_sync);
+                            unsynced_burst_count_ < bursts_per_sync_);
     if (!request.defers_sync()) unsynced_burst_count_ = 0;
     ++pending_call_count_;
     ++context_.pending_frame_count;
@@ -140,6 +140,8 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
   const auto reply = *co_await call.TakeValue();
   has_credit_ = reply.ok();
+  bursts_per_sync_ =
+      reply.ok() && reply->header.has_slow_syncs() ? context_.write_tuning.bursts_per_sync : 1;
   is_congested_ = reply.ok() && reply->header.is_congested();
   if (observer_ != nullptr) observer_->NotifyAll();
   if (reply.ok()) co_return std::clamp<uint64_t>(reply->header.length(), 1, byte_count);

@@ -103,6 +103,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   uint32_t crc32c_ = 0;
   // Below WriteTuning::chain_window_bytes only after a refusal.
   uint64_t window_bytes_;
+  uint64_t bursts_per_sync_ = 1;
   uint64_t unsynced_burst_count_ = 0;
   bool is_last_frame_fanned_out_ = false;
   size_t pending_call_count_ = 0;

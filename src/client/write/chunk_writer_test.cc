@@ -72,6 +72,16 @@ TEST_F(BusyDiskTest, StreamAddsNoChainWhileServersAreCongested) {
   EXPECT_EQ(LocateExtents("/file").size(), 1);
 }
 
+TEST_F(BusyDiskTest, SmallWriteDoesNotWaitForTheMemoryOfStreams) {
+  for (size_t index = 0; index < 12; ++index) {
+    StartInBackground(core_.WriteFile({.path = "/" + GetName(index)}, data_));
+  }
+  world_.RunFor(100ms);
+  const TimePoint start_time = world_.GetTime();
+  WriteRandomFile("/small", kBlockBytes);
+  EXPECT_LT(GetSecondsSince(start_time), 1);
+}
+
 TEST_F(BusyDiskTest, ReadStreamsThatHaveBegunAreNotRefused) {
   ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, data_)));
   std::vector<std::shared_ptr<StreamReader>> readers;

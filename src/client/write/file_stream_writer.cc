@@ -40,11 +40,12 @@ class FileStreamWriter : public StreamWriter,
     const Semaphore::Permit turn = co_await call_order_.Acquire();
     for (uint64_t offset = 0; offset < data.size() && status_.ok(); offset += kFrameBytes) {
       const Buffer slice = data.Slice(offset, std::min(kFrameBytes, data.size() - offset));
+      std::shared_ptr<Semaphore::Permit> reservation = co_await UseReservation(slice.size());
       Semaphore::Permit permit = co_await ReserveMemory(slice.size() + kBufferOverheadBytes);
       if (!status_.ok()) break;
       if (written_bytes_ == committed_bytes_) commit_time_ = GetTime() + kCommitDelay;
       written_bytes_ += slice.size();
-      permits_.emplace_back(written_bytes_, std::move(permit));
+      permits_.push_back({written_bytes_, std::move(permit), std::move(reservation)});
       pipeline_->AddData(slice);
       WakeCommitter();
     }
@@ -76,28 +77,67 @@ class FileStreamWriter : public StreamWriter,
     state_change_.NotifyAll();
     pipeline_->Cancel();
     permits_.clear();
+    reservation_.reset();
     if (!is_committer_running_) DiscardStagingFile();
   }
 
  private:
+  // Held until `committed_bytes_` reaches `end_offset`.
+  struct SliceMemory {
+    uint64_t end_offset;
+    Semaphore::Permit permit;
+    std::shared_ptr<Semaphore::Permit> reservation;
+  };
+
   TimePoint GetTime() const { return context_.runtime.GetTime(); }
   bool IsNewFile() const { return std::holds_alternative<NewFileTarget>(target_); }
   bool IsAppendTargetMissing() const {
     return std::holds_alternative<AppendTarget>(target_) && file_.file_id == 0;
   }
 
+  uint64_t GetWindowBytes() const {
+    const uint64_t share_bytes =
+        MemoryBudget::kStreamWriteBytes / std::max<size_t>(context_.memory.write_stream_count, 1);
+    return std::min(context_.write_tuning.window_bytes, std::max(share_bytes, kWriteBurstBytes));
+  }
+
+  // Waits for the window, and returns the permit of MemoryBudget::stream_writes that covers the
+  // next `byte_count` bytes. Reservations grow to one burst, so that many streams take turns
+  // instead of all sending short bursts. The first bytes need none, so small files do not queue.
+  Task<std::shared_ptr<Semaphore::Permit>> UseReservation(uint64_t byte_count) {
+    co_await state_change_.WaitUntil(
+        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < GetWindowBytes(); });
+    if (!status_.ok() || written_bytes_ == 0) co_return nullptr;
+    if (!reservation_ || used_reservation_bytes_ + byte_count > reservation_bytes_) {
+      reservation_.reset();
+      reservation_bytes_ =
+          std::clamp(2 * std::exchange(used_reservation_bytes_, 0), byte_count, kWriteBurstBytes);
+      Semaphore& memory = context_.memory.stream_writes;
+      Semaphore::Permit permit = memory.TryAcquire(reservation_bytes_);
+      if (!permit) {
+        StartWaitingForMemory();
+        permit = co_await memory.Acquire(reservation_bytes_);
+        is_waiting_for_memory_ = false;
+        if (!status_.ok()) co_return nullptr;
+      }
+      reservation_ = std::make_shared<Semaphore::Permit>(std::move(permit));
+    }
+    used_reservation_bytes_ += byte_count;
+    co_return reservation_;
+  }
+
+  // The memory that this writer holds must not wait for kCommitDelay.
+  void StartWaitingForMemory() {
+    is_waiting_for_memory_ = true;
+    WakeCommitter();
+  }
+
   // Returns null if the writer has failed.
   Task<Semaphore::Permit> ReserveMemory(uint64_t byte_count) {
-    co_await state_change_.WaitUntil([this] {
-      return !status_.ok() ||
-             written_bytes_ - committed_bytes_ < context_.write_tuning.window_bytes;
-    });
     if (!status_.ok()) co_return nullptr;
     if (Semaphore::Permit permit = context_.memory.writes.TryAcquireBytes(byte_count))
       co_return permit;
-    // The memory that this writer holds must not wait for kCommitDelay.
-    is_waiting_for_memory_ = true;
-    WakeCommitter();
+    StartWaitingForMemory();
     auto permit = co_await context_.memory.writes.AcquireBytes(
         byte_count, /*is_continuation=*/written_bytes_ > 0);
     is_waiting_for_memory_ = false;
@@ -175,6 +215,7 @@ class FileStreamWriter : public StreamWriter,
   }
 
   Task<> RunCommitter([[maybe_unused]] std::shared_ptr<FileStreamWriter> self) {
+    ++context_.memory.write_stream_count;
     while (status_.ok() && written_bytes_ > committed_bytes_) {
       co_await state_change_.WaitUntil([this] { return IsCommitDue(); }, commit_time_);
       uint64_t minimum_bytes =
@@ -192,6 +233,8 @@ class FileStreamWriter : public StreamWriter,
       commit_time_ = GetTime() + kCommitDelay;
       state_change_.NotifyAll();
     }
+    --context_.memory.write_stream_count;
+    reservation_.reset();
     is_committer_running_ = false;
     if (!status_.ok()) DiscardStagingFile();
     state_change_.NotifyAll();
@@ -223,7 +266,8 @@ class FileStreamWriter : public StreamWriter,
                         co_await pipeline_->CommitPrefix(std::move(commit), minimum_bytes));
     file_ = DecodeFileInfo(result.response.file());
     committed_bytes_ += result.byte_count;
-    while (!permits_.empty() && permits_.front().first <= committed_bytes_) permits_.pop_front();
+    while (!permits_.empty() && permits_.front().end_offset <= committed_bytes_)
+      permits_.pop_front();
     co_return absl::OkStatus();
   }
 
@@ -285,8 +329,10 @@ class FileStreamWriter : public StreamWriter,
   uint64_t written_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   uint64_t flushed_bytes_ = 0;
-  // Each permit is held until `committed_bytes_` reaches the offset beside it.
-  std::deque<std::pair<uint64_t, Semaphore::Permit>> permits_;
+  std::deque<SliceMemory> permits_;
+  std::shared_ptr<Semaphore::Permit> reservation_;
+  uint64_t reservation_bytes_ = 0;
+  uint64_t used_reservation_bytes_ = 0;
 
   TimePoint commit_time_;
   bool is_committer_running_ = false;

@@ -14,7 +14,7 @@ struct WriteTuning {
   uint64_t commit_bytes = 8 * kMiB;
   // A stream collects this many bytes before it sends them. A chunk with fewer needs no credit.
   uint64_t burst_bytes = kWriteBurstBytes;
-  // While a chunk has further frames, it is synced only after this many bursts.
+  // While a chunk on spinning disks has further frames, it is synced only after this many bursts.
   uint64_t bursts_per_sync = 4;
   // The unacknowledged bytes on one chain: one burst in transit, one queued and one being written.
   uint64_t chain_window_bytes = 3 * kWriteBurstBytes;
