@@ -52,7 +52,9 @@ class MachineClient:
             self.run_requests("fault-free", rate, lambda: time.sleep(parameters.step_seconds))
         self.run_requests("degraded", parameters.degraded, self.wait_for_repair)
         self.run_phase("read", [f"--read={index}" for index in self.file_indexes])
-        self.result["extents"] = self.list_extents()
+        self.result["extent_ends"] = [
+            (extent["chunk_id"], extent["chunk_offset"] + extent["length"])
+            for extent in self.list_extents()]
         self.result["status"] = self.administrator.try_command("status").stdout.decode()
         (self.output_directory / "client.json").write_text(json.dumps(self.result))
 

@@ -19,9 +19,8 @@ def read_outputs(directories: list[Path], name: str, expected_count: int) -> lis
 def summarize_repair(parameters: Parameters, clients: list[Report],
                      servers: list[Report]) -> Report:
     required_lengths: dict[str, int] = collections.defaultdict(int)
-    for extent in (extent for client in clients for extent in client["extents"]):
-        required_lengths[extent["chunk_id"]] = max(required_lengths[extent["chunk_id"]],
-                                                   extent["chunk_offset"] + extent["length"])
+    for chunk_id, end in (item for client in clients for item in client["extent_ends"]):
+        required_lengths[chunk_id] = max(required_lengths[chunk_id], end)
     rack_indexes = {address: index for index, addresses in enumerate(parameters.racks)
                     for address in addresses}
     racks = collections.defaultdict(set)
