@@ -150,3 +150,20 @@ limit gains nothing.
 The main job did not change. At 1,100 MB/s on an idle machine, in three alternating runs each, the p99 was 118, 87 and 102 ms with
 the headroom and 83, 141 and 177 ms without, and repair took 4.9, 5.8 and 5.4 s against 6.5, 5.6 and 4.6 s. The simulator's seeds
 60,001 to 64,000 passed with it.
+
+## Chunks of mixed lengths
+
+On [100 machines](hundred-machines.md), a repair of 59 long and 212 short chunks took 146 s after the dead timeout, against a bound
+of 106 s for an even spread. No earlier scenario mixed lengths. With a temporary change that gives seven of nine chunks 4 to 20 MiB,
+the model shows the same tail. Seconds, as best / median / worst of 40 seeds, with 31 MB/s disks:
+
+| Variant | 10x10, 900 chunks | 10x10, 2,700 chunks | 5x3, 600 chunks |
+|---|---|---|---|
+| Before | 127 / 127 / 175 | 233 / 250 / 272 | 600 / 617 / 645 |
+| Short copies first | 125 / 128 / 170 | 231 / 256 / 282 | 605 / 625 / 654 |
+| Long copies first | 98 / 127 / 153 | 222 / 244 / 270 | 599 / 625 / 653 |
+| A task in a gap must end half a copy before the backlog, instead of after it | 96 / 112 / 127 | 237 / 249 / 263 | 600 / 617 / 645 |
+| Both of the last two (chosen) | 95 / 100 / 127 | 218 / 240 / 259 | 599 / 625 / 653 |
+
+With equal lengths, the median ratios of `policy_benchmark` rose by at most 0.011, and the testbed's from 0.90 to 0.94. Applying
+the stricter rule to slow servers too, not only to gaps, raised the latter to 1.08.

@@ -144,6 +144,10 @@ bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   // destination's disk.
   for (const DiskIndex source : request.sources) candidate.score += GetBacklogScore(source);
   candidate.score /= static_cast<double>(request.sources.size());
+  // Long copies start first, and short ones fill the end of the repair.
+  if (candidate.max_capacity > 0) {
+    candidate.score += candidate.group->chunks.begin()->second / candidate.max_capacity;
+  }
   if (candidate.destination) {
     candidate.score -= queue_.GetDiskBacklogSeconds(*candidate.destination);
     candidate.score -= kUsedSpaceWeight * remaining_seconds_ *
@@ -220,12 +224,20 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
                                      max_capacity * kHighMinRateFraction);
   if (available_rate < min_rate) return 0;
 
+  // A last replica may use any gap, because less urgent tasks would take that rate.
+  if (available_rate >= capacity * kHighMinRateFraction ||
+      group.request->priority == RepairPriority::kLastReplica) {
+    return static_cast<uint64_t>(available_rate);
+  }
+
+  // The last waiting chunks need the full rate, so a task in a gap must end before the backlog.
+  const double seconds = chunk_bytes / available_rate;
+  if (seconds > remaining_seconds_ - chunk_bytes / 2 / capacity) return 0;
+
   // A gap in another resource must not fragment the free rate of the bottleneck for longer than a
   // batch: the fragments are released at different times, and each is idle until both ends of some
-  // copy are free. A last replica is exempt, because less urgent tasks would take that rate.
-  if (group.request->priority != RepairPriority::kLastReplica &&
-      chunk_bytes > available_rate * kMaxTaskSeconds &&
-      available_rate < capacity * kHighMinRateFraction &&
+  // copy are free.
+  if (seconds > kMaxTaskSeconds &&
       available_rate <
           GetBottleneckRate(candidate.source, resources, fraction) * kHighMinRateFraction) {
     return 0;

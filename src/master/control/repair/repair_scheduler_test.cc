@@ -88,6 +88,22 @@ TEST_F(RepairSchedulerTest, FillsAGapOfTheBottleneck) {
   EXPECT_THAT(RunPass(), ElementsAre(Field(&RepairTask::bytes_per_second, kGapRate)));
 }
 
+TEST_F(RepairSchedulerTest, DoesNotFillAGapForAsLongAsTheWholeBacklog) {
+  const Resource host_link = budget_.ListOutgoingResources(0)[1];
+  budget_.ReserveRate({host_link}, host_link.capacity * 2 / 3);
+  for (ChunkId id = 1; id <= 3; ++id) {
+    queue_.PutChunk(id, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  }
+  EXPECT_THAT(RunPass(), IsEmpty());
+}
+
+TEST_F(RepairSchedulerTest, CopiesALongChunkBeforeShortOnes) {
+  queue_.PutChunk(1, 4 * kMiB, {.sources = {0}, .kept_disks = {0, 1}});
+  queue_.PutChunk(2, kChunkBytes, {.sources = {0}, .kept_disks = {0, 2}});
+  queue_.PutChunk(3, 4 * kMiB, {.sources = {0}, .kept_disks = {0, 3}});
+  EXPECT_THAT(RunPass(), ElementsAre(Field(&RepairTask::chunk_ids, ElementsAre(2))));
+}
+
 TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
   queue_.PutChunk(1, kChunkBytes,
                   {.sources = {0, 1, 2}, .needs_all_sources = true, .preferred_destination = 0});
