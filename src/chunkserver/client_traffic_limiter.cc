@@ -24,8 +24,10 @@ constexpr uint64_t kSlicesPerUnlimitedWrite = 16;
 constexpr uint64_t kDelayedSegmentCount = 2;
 constexpr uint64_t kMinWindowSegmentCount = 4;
 
-// Loss is at least this many retransmissions between two samples. A tail loss probe is one.
-constexpr uint64_t kMinLostSegmentCount = 3;
+// TCP's probing for bandwidth causes occasional loss, which does not slow repair. The limiter
+// starts when lost bytes overflow a bucket that drains at this fraction of the guaranteed rate.
+constexpr double kToleratedLossFraction = 0.02;
+constexpr Duration kLossBucketDuration = 2s;
 constexpr Duration kMinSampleInterval = 50ms;
 constexpr Duration kMaxSampleInterval = 1s;
 // The limit prevents the loss that activates it, so it must last much longer than its reaction
@@ -152,9 +154,8 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const TimePoint now = limiter_.runtime_.GetTime();
     if (now < sample_time_ + kMinSampleInterval) return;
     const TransportState state = GetTransportState();
-    if (now < sample_time_ + kMaxSampleInterval &&
-        state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
-      limiter_.active_until_ = now + kActiveDuration;
+    if (now < sample_time_ + kMaxSampleInterval && state.lost_segment_count > lost_segment_count_) {
+      limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes);
     }
     sample_time_ = now;
     lost_segment_count_ = state.lost_segment_count;
@@ -203,6 +204,17 @@ uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
     return !stream || stream->CollectRetransmittedBytes(byte_count);
   });
   return byte_count;
+}
+
+void ClientTrafficLimiter::RecordLoss(uint64_t byte_count) {
+  if (guaranteed_bytes_per_second_ == 0) return;
+  const TimePoint now = runtime_.GetTime();
+  loss_drain_time_ = std::max(loss_drain_time_, now) +
+                     FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
+                                 static_cast<double>(guaranteed_bytes_per_second_));
+  if (loss_drain_time_ <= now + kLossBucketDuration) return;
+  loss_drain_time_ = now + kLossBucketDuration;
+  active_until_ = now + kActiveDuration;
 }
 
 uint64_t ClientTrafficLimiter::GetSliceBytes() const {

@@ -12,8 +12,7 @@
 namespace rackfs {
 
 // Keeps the client traffic of a chunkserver from overflowing the FIFO queues that it shares with
-// repair. It is active only while repair runs and a stream of this server has recently lost
-// packets.
+// repair. It is active only while repair runs and this server has recently lost many packets.
 //
 // While it is active, the streams that are not assured send in slices. The next slice starts when
 // at most half a slice is unacknowledged, or when the previous one has had its time at the
@@ -47,6 +46,7 @@ class ClientTrafficLimiter {
  private:
   class LimitedStream;
 
+  void RecordLoss(uint64_t byte_count);
   uint64_t GetSliceBytes() const;
   uint64_t GetBytesInFlight() const;
 
@@ -55,6 +55,8 @@ class ClientTrafficLimiter {
 
   Runtime& runtime_;
   uint64_t guaranteed_bytes_per_second_ = 0;
+  // When the bucket of lost bytes will be empty.
+  TimePoint loss_drain_time_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();
   Semaphore slice_mutex_;
   // The pending calls of WaitForQueuedSlices().

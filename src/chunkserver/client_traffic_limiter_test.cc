@@ -51,7 +51,7 @@ class ClientTrafficLimiterTest : public ::testing::Test {
 
   void ActivateLimiter() {
     limiter_.SetGuaranteedRate(kGuaranteedRate);
-    LoseSegments(10);
+    LoseSegments(50);
     ASSERT_TRUE(limiter_.IsActive());
   }
 
@@ -65,18 +65,27 @@ class ClientTrafficLimiterTest : public ::testing::Test {
 };
 
 TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
-  LoseSegments(10);
+  LoseSegments(50);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
   limiter_.SetGuaranteedRate(kGuaranteedRate);
   LoseSegments(1);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  LoseSegments(10);
+  LoseSegments(50);
   EXPECT_GT(MeasureWriteMs(*stream_), 0);
   world_.RunFor(30s);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  LoseSegments(10);
+  LoseSegments(50);
   limiter_.SetGuaranteedRate(0);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+}
+
+TEST_F(ClientTrafficLimiterTest, SustainedLossActivatesItOnlyAboveTwoPercentOfTheRate) {
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  // Each call takes 200 ms, in which the rate is 210 segments.
+  for (int count = 0; count < 100; ++count) LoseSegments(4);
+  EXPECT_FALSE(limiter_.IsActive());
+  for (int count = 0; count < 25; ++count) LoseSegments(6);
+  EXPECT_TRUE(limiter_.IsActive());
 }
 
 TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
