@@ -25,14 +25,6 @@ void ChunkLocator::AddLimits(proto::AllocateChunks& request) const {
   request.set_overhead_allowance_bytes(settings_.overhead_allowance_bytes);
 }
 
-void ChunkLocator::StartChainInRack(const std::string& rack, std::span<DiskId> chain) const {
-  const auto is_in_rack = [&](DiskId disk_id) {
-    const std::optional<DiskIndex> disk_index = GetServers().FindDisk(disk_id);
-    return disk_index && GetServers().GetServerOfDisk(*disk_index).rack == rack;
-  };
-  std::ranges::rotate(chain, std::ranges::find_if(chain, is_in_rack));
-}
-
 void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
   for (proto::ReplicaLocation& location : *chunk.mutable_replicas()) {
     const std::optional<DiskIndex> disk_index = GetServers().FindDisk(location.disk_id());

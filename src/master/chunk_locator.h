@@ -24,9 +24,6 @@ class ChunkLocator {
   // Adds the settings by which the state machine limits a team's open chunks.
   void AddLimits(proto::AllocateChunks& request) const;
 
-  // Moves the disk in the writer's `rack`, if any, to the head, which saves crossing an uplink.
-  void StartChainInRack(const std::string& rack, std::span<DiskId> chain) const;
-
   // Adds addresses, the capacity and a write token.
   void CompleteAllocation(proto::AllocatedChunk& chunk) const;
 

@@ -325,10 +325,10 @@ absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
   for (uint32_t index = 0; index < std::clamp(request.count(), 1U, kMaxAllocationCount); ++index) {
     auto disk_ids = controller_.ChoosePlacement(
         std::span(request.avoided_disk_ids().data(),
-                  std::min<size_t>(request.avoided_disk_ids_size(), kMaxAllocationCount)));
+                  std::min<size_t>(request.avoided_disk_ids_size(), kMaxAllocationCount)),
+        request.rack());
     if (!disk_ids.ok() && index == 0) return disk_ids.status();
     if (!disk_ids.ok()) break;
-    locator_.StartChainInRack(request.rack(), *disk_ids);
     request.add_placements()->mutable_disk_ids()->Add(disk_ids->begin(), disk_ids->end());
   }
   request.clear_avoided_disk_ids();

@@ -25,9 +25,9 @@ ClusterController::~ClusterController() = default;
 void ClusterController::Start() { runtime_.Spawn(FollowLeadership()); }
 
 absl::StatusOr<std::array<DiskId, kReplicaCount>> ClusterController::ChoosePlacement(
-    std::span<const DiskId> avoided_disk_ids) {
+    std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack) {
   ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  return term->ChoosePlacement(avoided_disk_ids);
+  return term->ChoosePlacement(avoided_disk_ids, writer_rack);
 }
 
 absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest& request,

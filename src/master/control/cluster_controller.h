@@ -40,9 +40,10 @@ class ClusterController {
 
   // Returns three writable disks in three racks, in chain order, in constant time. It uses
   // `avoided_disk_ids` only if there is no placement without them. Returns Unavailable with
-  // kTooFewRacks, or ResourceExhausted with kNoSpace if full disks are the cause.
+  // kTooFewRacks, or ResourceExhausted with kNoSpace if full disks are the cause. `writer_rack` may
+  // be empty.
   absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
-      std::span<const DiskId> avoided_disk_ids);
+      std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack);
 
   // Sets every field except `leader`, `masters` and `busiest_teams`.
   absl::Status FillStatus(const proto::GetClusterStatusRequest& request,

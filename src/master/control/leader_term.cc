@@ -63,7 +63,7 @@ absl::Status LeaderTerm::CheckReady() const {
 }
 
 absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
-    std::span<const DiskId> avoided_disk_ids) {
+    std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack) {
   if (context_.IsFrozen()) {
     return absl::UnavailableError("the cluster is frozen: " +
                                   context_.GetState().GetFreezeReason());
@@ -80,12 +80,14 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
   }
   avoided_disks.insert(avoided_disks.end(), late_disks_.begin(), late_disks_.end());
-  ASSIGN_OR_RETURN(PlacementPolicy::Placement disks, placement_.ChoosePlacement(avoided_disks));
+  const std::optional<RackIndex> rack = context_.GetServers().FindRack(writer_rack);
+  ASSIGN_OR_RETURN(PlacementPolicy::Placement disks,
+                   placement_.ChoosePlacement(avoided_disks, rack));
   // A client also avoids the healthy disks of a failed chain. If too few racks remain, they are
   // better than unreachable ones.
   const auto unreachable_disks = std::span(avoided_disks).subspan(requested_count);
   if (std::ranges::find_first_of(disks, unreachable_disks) != disks.end()) {
-    ASSIGN_OR_RETURN(disks, placement_.ChoosePlacement(unreachable_disks));
+    ASSIGN_OR_RETURN(disks, placement_.ChoosePlacement(unreachable_disks, rack));
   }
   std::array<DiskId, kReplicaCount> disk_ids = {};
   for (size_t index = 0; index < kReplicaCount; ++index) {

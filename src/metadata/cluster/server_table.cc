@@ -14,6 +14,11 @@ std::optional<DiskIndex> ServerTable::FindDisk(DiskId disk_id) const {
   return entry == disk_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::optional<RackIndex> ServerTable::FindRack(const std::string& name) const {
+  const auto entry = rack_indexes_.find(name);
+  return entry == rack_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 bool ServerTable::IsDiskAvailable(DiskIndex index) const {
   return !disks_[index].is_failed && !GetServerOfDisk(index).is_dead;
 }

@@ -79,6 +79,7 @@ class ServerTable {
 
   std::optional<ServerIndex> FindServer(const std::string& name) const;
   std::optional<DiskIndex> FindDisk(DiskId disk_id) const;
+  std::optional<RackIndex> FindRack(const std::string& name) const;
 
   // True if the disk has not failed and its server is not dead.
   bool IsDiskAvailable(DiskIndex index) const;
