@@ -20,6 +20,11 @@ pytestmark = [pytest.mark.root, pytest.mark.timed,
 # With equal periods, one cluster would run directly after the other for the whole test.
 QUOTA_PERIODS_MICROSECONDS = [19_800, 20_200]
 MASTER_CORE_FRACTIONS = {"stat": 0.1, "update": 0.3}
+# One flood of `stat` gives the masters under a second of CPU time, in which two clusters with the
+# same load differ by up to 12%. The goodput is therefore that of several runs together.
+MASTER_RUN_COUNTS = {"stat": 3, "update": 1}
+MIN_GOODPUT_FRACTION = 0.9
+MIN_SINGLE_RUN_GOODPUT_FRACTION = 0.8
 DISK_BYTES_PER_SECOND = 40 * MIB
 CHUNKSERVER_MEMORY_LIMIT = 64 * MIB
 MAX_MEMORY_GROWTH = 96 * MIB
@@ -84,11 +89,9 @@ def time_commands(cluster, benchmark, cores):
     return max(durations)
 
 
-def check_overload(cluster, control_groups, operation, generator_cores, reference_cluster=None):
+def run_benchmark(cluster, control_groups, operation, generator_cores, reference_cluster):
     options = (["--reference-config", reference_cluster.config_file, "--duration=9s"]
                if reference_cluster else [])
-    nodes = cluster.get_nodes()
-    initial_memory = [get_peak_memory_bytes(node) for node in nodes]
     with cluster.start_command("bench", "overload", operation, *options, "--json",
                                stdout=subprocess.PIPE) as benchmark:
         control_groups.limit_cpu([benchmark.pid], len(generator_cores), generator_cores)
@@ -98,28 +101,33 @@ def check_overload(cluster, control_groups, operation, generator_cores, referenc
                 lambda target: time_commands(target, benchmark, generator_cores),
                 filter(None, [cluster, reference_cluster]))
         report = json.loads(benchmark.stdout.read())
-    memory_growth = max(get_peak_memory_bytes(node) - initial_bytes
-                        for node, initial_bytes in zip(nodes, initial_memory))
+    print(f"command_seconds={command_seconds:.2f}")
+    assert benchmark.returncode == 0, report
+    return report
+
+
+def get_goodput(report, phase):
+    return sum(report[phase][team]["goodput_per_second"] for team in TEAMS)
+
+
+def check_report(report):
     capacities = {phase: report[phase]["capacity_per_second"]
                   for phase in FLOOD_PHASES + NORMAL_PHASES}
     normal_capacity = statistics.mean([report["capacity_per_second"],
                                        *(capacities[phase] for phase in NORMAL_PHASES)])
-    print(f"capacities={capacities} memory_growth_mib={memory_growth // MIB} "
-          f"command_seconds={command_seconds:.2f}")
+    print(f"capacities={capacities}")
     for phase in ["before", *FLOOD_PHASES, "recovery", "after"]:
         for team in TEAMS:
             print(phase, team, report[phase][team])
 
-    assert benchmark.returncode == 0
     for phase in FLOOD_PHASES:
         teams = [report[phase][team] for team in TEAMS]
         assert report[phase]["flooding"]["refusals"]["count"] > 0
         assert all((team["refusals"]["p99_ms"] or 0) < MAX_REFUSAL_MS for team in teams)
         assert max(team[outcome]["max_ms"] or 0 for team in teams
                    for outcome in ["successes", "refusals"]) < MAX_LATENCY_MS
-        goodput = sum(team["goodput_per_second"] for team in teams)
         assert capacities[phase] > 0.5 * normal_capacity
-        assert goodput > 0.9 * capacities[phase]
+        assert get_goodput(report, phase) > MIN_SINGLE_RUN_GOODPUT_FRACTION * capacities[phase]
     steady = report["overload"]["steady"]
     assert steady["refusals"]["count"] <= 0.01 * steady["successes"]["count"]
     goodputs = [report["contention"][team]["goodput_per_second"] for team in TEAMS]
@@ -128,6 +136,25 @@ def check_overload(cluster, control_groups, operation, generator_cores, referenc
         before, after = report["before"][team], report["after"][team]
         assert after["refusals"]["count"] == 0
         assert after["successes"]["p50_ms"] < 2 * before["successes"]["p50_ms"] + 50
+
+
+def check_overload(cluster, control_groups, operation, generator_cores, reference_cluster=None,
+                   run_count=1):
+    nodes = cluster.get_nodes()
+    initial_memory = [get_peak_memory_bytes(node) for node in nodes]
+    reports = []
+    for _ in range(run_count):
+        reports.append(
+            run_benchmark(cluster, control_groups, operation, generator_cores, reference_cluster))
+        check_report(reports[-1])
+    memory_growth = max(get_peak_memory_bytes(node) - initial_bytes
+                        for node, initial_bytes in zip(nodes, initial_memory))
+    goodput_fractions = [sum(get_goodput(report, phase) for report in reports)
+                         / sum(report[phase]["capacity_per_second"] for report in reports)
+                         for phase in FLOOD_PHASES]
+    print(f"goodput_fractions={goodput_fractions} memory_growth_mib={memory_growth // MIB}")
+
+    assert min(goodput_fractions) > MIN_GOODPUT_FRACTION
     assert memory_growth < MAX_MEMORY_GROWTH
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 
@@ -141,7 +168,8 @@ def test_masters_refuse_quickly_and_keep_goodput(cluster, reference_cluster, con
     for confined_cluster, period in zip([cluster, reference_cluster], QUOTA_PERIODS_MICROSECONDS):
         control_groups.limit_cpu([node.pid for node in confined_cluster.get_nodes(role="master")],
                                  MASTER_CORE_FRACTIONS[operation], [master_core], period)
-    check_overload(cluster, control_groups, operation, generator_cores, reference_cluster)
+    check_overload(cluster, control_groups, operation, generator_cores, reference_cluster,
+                   MASTER_RUN_COUNTS[operation])
 
 
 @pytest.mark.parametrize("operation", ["read", "write"])
