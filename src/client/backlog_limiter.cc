@@ -5,7 +5,7 @@
 namespace rackfs {
 
 BacklogLimiter::BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Options options,
-                               const CreditWindow* credits)
+                               CreditWindow* credits)
     : runtime_(runtime),
       retry_budget_(retry_budget),
       options_(options),
@@ -67,11 +67,23 @@ void BacklogLimiter::UpdatePeakCount(TimePoint now) {
   }
 }
 
+// A backlog that was admitted under a much larger grant would time out at the current one. Half of
+// its excess therefore completes in each round trip. A refusing client does not refill it.
+void BacklogLimiter::DrainExcess(TimePoint now) {
+  double excess_count = 0;
+  if (IsRefusing(now)) {
+    excess_count =
+        static_cast<double>(pending_count_) - options_.first_refusal_factor * ComputeLimit(now);
+  }
+  credits_->SetMinPendingCount(static_cast<uint64_t>(std::max(0.0, excess_count / 2)));
+}
+
 void BacklogLimiter::RecordCompletion(const absl::Status& status) {
   const TimePoint now = runtime_.GetTime();
   UpdatePeakCount(now);
   --pending_count_;
   ++backlog_start_.later_completion_count;
+  if (credits_ != nullptr) DrainExcess(now);
   if (IsRetryable(status)) return;
   last_success_time_ = now;
   recent_successes_.AddAmount(now, 1);

@@ -50,7 +50,7 @@ class BacklogLimiter {
   // `credits` is null for operations that no server grants credits for, and must outlive the
   // limiter.
   BacklogLimiter(Runtime& runtime, const RequestBudget& retry_budget, Options options,
-                 const CreditWindow* credits = nullptr);
+                 CreditWindow* credits = nullptr);
 
   // Returns the result of `operation`, or an error with kOverloaded without starting it.
   template <typename T>
@@ -77,12 +77,13 @@ class BacklogLimiter {
   bool IsExcessAllowed(TimePoint now, double limit) const;
   bool IsInOutage(TimePoint now) const;
   void UpdatePeakCount(TimePoint now);
+  void DrainExcess(TimePoint now);
   void RecordCompletion(const absl::Status& status);
 
   Runtime& runtime_;
   const RequestBudget& retry_budget_;
   const Options options_;
-  const CreditWindow* const credits_;
+  CreditWindow* const credits_;
   const absl::Status refusal_;
   uint64_t pending_count_ = 0;
   TimePoint refusal_end_time_ = TimePoint::min();

@@ -211,13 +211,13 @@ class CreditFloodTest : public BacklogLimiterTest {
  protected:
   // `client_count` clients of the first team offer ten times the capacity, and `second_` offers
   // the capacity.
-  void OfferFlood(Duration duration, size_t client_count) {
+  void OfferFlood(Duration duration, size_t client_count, int first_per_ms = 0) {
     while (flooding_clients_.size() < client_count) flooding_clients_.push_back(CreateClient(1));
     for (Duration elapsed = 0s; elapsed < duration; elapsed += 1ms) {
       for (int count = 0; count < 10 * kCapacityPerMs; ++count) {
         runtime_.Spawn(RecordOperation(flooding_clients_[runtime_.GetRandomBelow(client_count)]));
       }
-      OfferLoad(1ms, 0, kCapacityPerMs);
+      OfferLoad(1ms, first_per_ms, kCapacityPerMs);
     }
   }
 
@@ -239,6 +239,13 @@ TEST_P(CreditFloodTest, FiftyThousandClientsKeepFewerThanTwoRequestsEachAtTheSer
   OfferFlood(6s, kClientCount);
   EXPECT_GT(idle_time_, world_.GetTime());
   EXPECT_LT((idle_time_ - world_.GetTime()) / service_time_, 2 * kClientCount);
+}
+
+TEST_P(CreditFloodTest, AdmittedBacklogDrainsAfterTheGrantCollapses) {
+  OfferLoad(3s, 10 * kCapacityPerMs, 0);
+  const int initial_count = first_.pending_count;
+  OfferFlood(6s, 2000, /*first_per_ms=*/kCapacityPerMs);
+  EXPECT_LT(first_.pending_count, initial_count / 20);
 }
 
 TEST_P(CreditFloodTest, ClientsThatStopLeaveTheWholeWindowToTheOthers) {

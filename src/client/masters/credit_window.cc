@@ -11,7 +11,7 @@ void CreditWindow::Releaser::operator()(CreditWindow* window) const {
 
 Task<> CreditWindow::WaitForCredit(TimePoint deadline) {
   const Semaphore::Permit lock = co_await queue_mutex_.Acquire(1, deadline);
-  while (lock && used_count_ >= GetCreditCount(runtime_.GetTime())) {
+  while (lock && used_count_ >= std::max(min_pending_count_, GetCreditCount(runtime_.GetTime()))) {
     shortage_time_ = runtime_.GetTime();
     if (!co_await change_.Wait(std::min(deadline, probe_time_))) break;
   }

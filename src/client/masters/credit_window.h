@@ -41,6 +41,9 @@ class CreditWindow {
   // Replaces the previous grant of that master. Ignores a `count` of zero.
   void RecordGrant(size_t master_index, uint64_t count);
 
+  // Lets `count` operations be pending even if the grants are smaller.
+  void SetMinPendingCount(uint64_t count) { min_pending_count_ = count; }
+
   // Includes the credits in use.
   uint64_t GetCreditCount(TimePoint now) const;
 
@@ -61,6 +64,7 @@ class CreditWindow {
   absl::InlinedVector<Grant, 5> grants_;
   // Applies once all grants have expired. Silence must not raise a small grant.
   uint64_t fallback_count_ = options_.default_count;
+  uint64_t min_pending_count_ = 0;
   uint64_t used_count_ = 0;
   // From then on one call needs no credit, so that calls that wait for a lease at a master do not
   // block the others.
