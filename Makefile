@@ -19,7 +19,7 @@ CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-fail
 UNTIMED_MARKERS := not large and not timed and not upgrade
 
 .PHONY: all configure build-tests test test-long test-programs test-browser test-untimed test-timed \
-  test-large test-marginal test-upgrade package test-package lint demo clean
+  test-large test-upgrade package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -54,11 +54,11 @@ test-untimed: build-tests
 # These assert a time or memory bound, so they need PRESET=release and an otherwise idle machine.
 test-timed: build-tests
 	@scripts/install_dependencies.sh testbed
-	$(PYTEST) $(PYTEST_PATHS) -m "timed and not large and not marginal"
+	$(PYTEST) $(PYTEST_PATHS) -m "timed and not large"
 
-test-large test-marginal: all
+test-large: all
 	@scripts/install_dependencies.sh test
-	$(PYTEST) tests --ignore tests/package -m $(@:test-%=%)
+	$(PYTEST) tests --ignore tests/package -m large
 
 test-upgrade: all $(RACKFS_PREVIOUS_BINARY)
 	@scripts/install_dependencies.sh test
