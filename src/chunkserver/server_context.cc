@@ -47,7 +47,9 @@ ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
                            .wrap_stream = GetStreamWrapper()}) {}
 
 StreamWrapper ServerContext::GetStreamWrapper() {
-  return std::bind_front(&ClientTrafficLimiter::WrapStream, &client_traffic_limiter);
+  return [this](std::shared_ptr<Stream> stream) {
+    return client_traffic_limiter.WrapStream(receive_window_sharer.WrapStream(std::move(stream)));
+  };
 }
 
 absl::StatusOr<ServedDisk*> ServerContext::FindDisk(DiskId disk_id) const {

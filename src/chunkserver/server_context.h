@@ -13,6 +13,7 @@
 #include "chunkserver/repair/read_ahead_cache.h"
 #include "chunkserver/served_disk.h"
 #include "chunkserver/service/peer_monitor.h"
+#include "chunkserver/service/receive_window_sharer.h"
 #include "chunkserver/service/write_credits.h"
 #include "rpc/credentials.h"
 #include "rpc/rpc_client.h"
@@ -42,7 +43,7 @@ struct ServerContext {
   // Returns Unavailable if the server has no such disk, which says nothing about its replicas.
   absl::StatusOr<ServedDisk*> FindDisk(DiskId disk_id) const;
 
-  // Subjects a stream to `client_traffic_limiter`.
+  // Subjects a stream to `client_traffic_limiter` and `receive_window_sharer`.
   StreamWrapper GetStreamWrapper();
 
   Runtime& runtime;
@@ -61,6 +62,7 @@ struct ServerContext {
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;
   ClientTrafficLimiter client_traffic_limiter;
+  ReceiveWindowSharer receive_window_sharer{runtime, {options.bandwidth.host_bandwidth}};
   WriteCredits write_credits;
   TrafficCounter client_reads{"client_read"};
   TrafficCounter client_writes{"client_write"};

@@ -41,6 +41,7 @@ struct TransportState {
   // Includes the bytes that have not been read yet.
   uint64_t received_bytes = 0;
   Duration round_trip_time{};
+  Duration min_round_trip_time{};
 };
 
 // A reliable byte stream whose peer has proved possession of a pre-shared key.

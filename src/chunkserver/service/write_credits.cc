@@ -118,12 +118,6 @@ bool WriteCredits::IsCongested(ChunkId chunk_id) const {
   return byte_count >= capacity_bytes_ / 2;
 }
 
-Duration WriteCredits::GetQueueTime() const {
-  uint64_t byte_count = 0;
-  for (const std::shared_ptr<Credit>& credit : waiting_) byte_count += credit->burst.length;
-  return GetTransferTime(byte_count);
-}
-
 Duration WriteCredits::GetTransferTime(uint64_t byte_count) const {
   return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(options_.bandwidth));
 }

@@ -79,9 +79,6 @@ class WriteCredits {
   // Returns true if chunks other than `chunk_id` hold or request half of the space.
   bool IsCongested(ChunkId chunk_id) const;
 
-  // The time that the waiting requests take at the configured bandwidth.
-  Duration GetQueueTime() const;
-
  private:
   Duration GetTransferTime(uint64_t byte_count) const;
   void StartLifetime(Credit& credit) const;

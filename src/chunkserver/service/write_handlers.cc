@@ -225,7 +225,10 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
     credits.RenewCredit(credit, reply.header.length());
     CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   }
-  if (credits.IsCongested(position.grant.chunk_id())) reply.header.set_is_congested(true);
+  if (credits.IsCongested(position.grant.chunk_id())) {
+    reply.header.set_is_congested(true);
+    server.receive_window_sharer.StartSharing();
+  }
   if (position.disk->device.GetQueue().GetScheduler().IsSpinning()) {
     reply.header.set_has_slow_syncs(true);
   }

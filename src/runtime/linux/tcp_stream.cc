@@ -91,7 +91,8 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
                 info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, excluded_count),
             .acknowledged_bytes = info.tcpi_bytes_acked,
             .received_bytes = info.tcpi_bytes_received,
-            .round_trip_time = info.tcpi_rtt * 1us};
+            .round_trip_time = info.tcpi_rtt * 1us,
+            .min_round_trip_time = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us};
   }
 
   void LimitReceiveWindow(uint64_t byte_count) override {
