@@ -41,6 +41,9 @@ directory through a mount, in ms:
 In 2,506 remote moves of an ancestor of the current directory, beside local `stat`, `rename` or `rmdir` loops in 1,922 of them, every
 `getcwd` and `..` was right.
 
+Long differential runs found two false errors after the targeted tests had passed. `ENOENT` from a rename makes the kernel unlink the
+source (seed 44), and unlinking a dentry a second time displaced the directory that had replaced its parent (seed 186).
+
 ## What remains
 
 `readlink` of `/proc/PID/fd/N` shows the old name of a file that another client has renamed. procfs answers it from the dentry, and

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -53,23 +54,22 @@ bool KernelDirectories::MoveNode(const NodeTable::Node& node, std::span<const Fi
 }
 
 void KernelDirectories::RetireNode(uint64_t node_id, NodeTable::State state, TimePoint deadline) {
-  nodes_.SetState(node_id, state);
-  // A lookup can add a directory until its parent is revoked.
+  std::set<uint64_t> retired_ids;
   std::vector<uint64_t> subtree_ids;
-  for (bool has_tracked_node = true; has_tracked_node;) {
-    has_tracked_node = false;
+  // A lookup can add a tracked directory until its parent is retired.
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
     subtree_ids = nodes_.ListSubtree(node_id);
     for (const uint64_t id : subtree_ids) {
-      const auto node = nodes_.FindNode(id);
-      has_tracked_node |= node && node->state == NodeTable::State::kTracked;
-      nodes_.SetState(id, NodeTable::State::kRevoked);
+      if (!nodes_.SetState(id, id == node_id ? state : NodeTable::State::kRevoked)) continue;
+      retired_ids.insert(id);
+      has_changed = true;
     }
   }
   for (const uint64_t id : subtree_ids) {
     const auto node = nodes_.FindNode(id);
     if (!node) continue;
     // getcwd() does not check the ancestors.
-    if (node->may_be_current_directory) UnlinkDentry(*node, deadline);
+    if (retired_ids.contains(id) && node->may_be_current_directory) UnlinkDentry(*node, deadline);
     if (id != node_id || state != NodeTable::State::kRevoked) continue;
     LookUpPath(KernelProbe::GetNodePath(id), *node, GetDentryPath(id), deadline).IgnoreError();
   }

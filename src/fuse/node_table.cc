@@ -158,10 +158,11 @@ bool NodeTable::EnterDirectory(uint64_t node_id) {
   return node.may_be_current_directory;
 }
 
-void NodeTable::SetState(uint64_t node_id, State state) {
+bool NodeTable::SetState(uint64_t node_id, State state) {
   const MutexLock lock(mutex_);
   const auto node = nodes_.find(node_id);
-  if (node != nodes_.end() && node->second.state != State::kRemoved) node->second.state = state;
+  return node != nodes_.end() && node->second.state != State::kRemoved &&
+         std::exchange(node->second.state, state) == State::kTracked;
 }
 
 uint64_t NodeTable::RemoveLink(const Link& link) {

@@ -79,8 +79,8 @@ class NodeTable {
 
   // Returns false for a directory that is not tracked, unless it may already be a current one.
   bool EnterDirectory(uint64_t node_id);
-  // kRemoved is final.
-  void SetState(uint64_t node_id, State state);
+  // kRemoved is final. Returns true if the node was tracked.
+  bool SetState(uint64_t node_id, State state);
 
   // The changes of this mount. These return the node id, or zero for an unknown link.
   uint64_t RemoveLink(const Link& link);

@@ -88,6 +88,15 @@ def test_remotely_removed_directory_has_no_path(shared_cluster, directory, mount
         assert get_errno(os.getcwd) == errno.ENOENT
 
 
+def test_directory_that_replaces_another_keeps_its_path(mount, other_mount):
+    (mount / "target/removed").mkdir(parents=True)
+    (mount / "work").mkdir()
+    with contextlib.chdir(mount / "work"), open_descriptor("../target/removed", os.O_PATH):
+        (mount / "target/removed").rmdir()
+        (other_mount / "work").rename(other_mount / "target")
+        assert Path.cwd() == mount / "target"
+
+
 def test_failed_move_into_a_removed_directory_keeps_the_path(mount, other_mount):
     for name in ("work", "removed"):
         (mount / name).mkdir()
