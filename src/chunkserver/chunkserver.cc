@@ -63,9 +63,10 @@ void UpdateNetworkLimits(ServerContext& server) {
   server.ingress_cap.SetLimit(host_cap);
   server.egress_cap.SetLimit(host_cap);
 
-  const uint64_t rack_share = bandwidth.rack_bandwidth / view.rack_server_count;
+  server.uplink_share = bandwidth.rack_bandwidth / view.rack_server_count;
   server.client_traffic_limiter.SetGuaranteedRate(
-      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
+      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, server.uplink_share))
+                            : 0);
 }
 
 Task<> RunPeriodicWork(ServerContext& server) {

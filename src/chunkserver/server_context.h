@@ -58,6 +58,8 @@ struct ServerContext {
   // This server's share of the host's background cap.
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
+  // As in ProbeLinkResponse.
+  uint64_t uplink_share = 0;
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;

@@ -76,14 +76,21 @@ ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration 
                      keys_.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId));
 }
 
+ClientNode SimulatedCluster::StartClientInRack(const std::string& host_name,
+                                               const std::string& rack) {
+  return StartClient(host_name, 60s,
+                     keys_.DeriveAccessKey(kAdministratorTeamId, kInitialAdministratorKeyId), rack);
+}
+
 ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration timeout,
-                                         const PresharedKey& key) {
-  SimulatedProcess& process = world_.AddHost(host_name, "clients").StartProcess();
-  const ClientConfig config{.masters = GetMasterAddresses(),
-                            .access_key = key.identity,
-                            .secret_key = key.secret,
-                            .encryption = options_.use_encryption,
-                            .timeout = timeout};
+                                         const PresharedKey& key, const std::string& rack) {
+  SimulatedProcess& process = world_.AddHost(host_name, rack).StartProcess();
+  ClientConfig config{.masters = GetMasterAddresses(),
+                      .access_key = key.identity,
+                      .secret_key = key.secret,
+                      .encryption = options_.use_encryption,
+                      .timeout = timeout};
+  config.rack = rack;
   return {&world_, &process,
           &process.CreateComponent<ClientCore>(process.GetRuntime(), config, nullptr,
                                                options_.write_tuning)};

@@ -103,7 +103,9 @@ class SimulatedCluster {
 
   // Starts a client process with the administrator's key on the host `host_name`.
   ClientNode StartClient(const std::string& host_name, Duration timeout = 60s);
-  ClientNode StartClient(const std::string& host_name, Duration timeout, const PresharedKey& key);
+  ClientNode StartClient(const std::string& host_name, Duration timeout, const PresharedKey& key,
+                         const std::string& rack = "clients");
+  ClientNode StartClientInRack(const std::string& host_name, const std::string& rack);
 
   // Returns the started masters, paused ones included.
   std::vector<ServerNode*> GetRunningMasters();

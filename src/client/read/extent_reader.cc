@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "client/load_probe.h"
 #include "client/masters/attempt_set.h"
 #include "client/read/hedged_read.h"
+#include "client/read/load_probe.h"
 #include "client/read/replica_errors.h"
 #include "common/crc32c.h"
 
@@ -134,7 +134,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
   if (FindPreference(chunk_id) == preferences_.end() && !IsFast()) {
     std::vector<size_t> indexes =
         context_.read_health.ListProbeCandidates(extent->replicas(), length);
-    if (indexes.size() > 1) co_await ProbeReplicas(extent, chunk_offset, std::move(indexes));
+    if (indexes.size() > 1)
+      co_await ProbeReplicas(extent, {chunk_offset, length}, std::move(indexes));
   }
   const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
   const ReplicaRead read{.extent = extent,
@@ -190,14 +191,15 @@ bool ExtentReader::IsFast() const {
              kMinFastBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
 }
 
-Task<> ExtentReader::ProbeReplicas(ExtentPointer extent, uint64_t chunk_offset,
+Task<> ExtentReader::ProbeReplicas(ExtentPointer extent, FileRange chunk_range,
                                    std::vector<size_t> indexes) {
   // The concurrent reads of a chunk wait for the first one's choice.
   const Semaphore::Permit lock = co_await probe_mutex_.Acquire();
   const ChunkId chunk_id = extent->extent().chunk_id();
   if (FindPreference(chunk_id) != preferences_.end()) co_return;
-  const size_t index = co_await FindLeastCongestedReplica(context_, extent, std::move(indexes));
-  AddPreference({chunk_id, extent->replicas(index).disk_id(), chunk_offset});
+  const size_t index =
+      co_await FindLeastCongestedReplica(context_, extent, std::move(indexes), chunk_range.length);
+  AddPreference({chunk_id, extent->replicas(index).disk_id(), chunk_range.offset});
 }
 
 std::deque<ExtentReader::Preference>::iterator ExtentReader::FindPreference(ChunkId chunk_id) {

@@ -82,7 +82,7 @@ class ExtentReader {
   std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
 
   // Before the first slow read of a chunk, prefers the replica whose path has the shortest queues.
-  Task<> ProbeReplicas(ExtentPointer extent, uint64_t chunk_offset, std::vector<size_t> indexes);
+  Task<> ProbeReplicas(ExtentPointer extent, FileRange chunk_range, std::vector<size_t> indexes);
   std::deque<Preference>::iterator FindPreference(ChunkId chunk_id);
   std::deque<Preference>::iterator AddPreference(Preference preference);
 

@@ -17,8 +17,6 @@ constexpr uint64_t kMaxSmallReadBytes = 2 * kBlockBytes;
 constexpr double kRemoteRackCostFactor = 2;
 constexpr Duration kMinProbedReadLatency = 20ms;
 constexpr double kMaxProbedRelativeLatency = 3;
-// A read on a congested uplink delays the others by about as much as it is delayed.
-constexpr int kUplinkPenaltyFactor = 2;
 constexpr double kSuspectCost = 1e12;
 // Useless hedges run for about this fraction of the time.
 constexpr int kLinkHedgeTimeDivisor = 20;
@@ -52,12 +50,6 @@ std::vector<size_t> ReadHealth::ListProbeCandidates(const ReplicaLocations& repl
             EstimateRelativeLatency(disks_[replica.disk_id()]) > kMaxProbedRelativeLatency);
   });
   return indexes;
-}
-
-Duration ReadHealth::GetUplinkPenalty(const proto::ReplicaLocation& replica) const {
-  if (replica.rack() == local_rack_ || !local_latency_.HasSample()) return {};
-  return kUplinkPenaltyFactor *
-         std::max(Duration::zero(), remote_latency_.GetMean() - local_latency_.GetMean());
 }
 
 bool ReadHealth::IsSuspect(const proto::ReplicaLocation& replica) {
@@ -95,12 +87,7 @@ void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t l
                                Duration latency) {
   LatencyEstimator& estimator = GetEstimator(length);
   // The limit keeps one slow disk from raising the hedge delay to its own latency.
-  const Duration limited_latency = std::min(latency, 2 * GetHedgeDelay(length));
-  estimator.RecordLatency(limited_latency);
-  if (length > kMaxSmallReadBytes) {
-    (replica.rack() == local_rack_ ? local_latency_ : remote_latency_)
-        .RecordLatency(limited_latency);
-  }
+  estimator.RecordLatency(std::min(latency, 2 * GetHedgeDelay(length)));
   Disk& disk = disks_[replica.disk_id()];
   --disk.pending_count;
   disk.progress_time = disk.sample_time = runtime_.GetTime();

@@ -32,10 +32,6 @@ class ReadHealth {
   // `length` bytes take so long that probing them first costs little. Otherwise returns none.
   std::vector<size_t> ListProbeCandidates(const ReplicaLocations& replicas, uint64_t length);
 
-  // The delay to charge a large read of `replica` for leaving the rack of this client. It is zero
-  // unless such reads are slower than local ones.
-  Duration GetUplinkPenalty(const proto::ReplicaLocation& replica) const;
-
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
   void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency);
@@ -83,9 +79,6 @@ class ReadHealth {
   LatencyEstimator large_read_latency_{200ms};
   TimePoint next_link_hedge_time_ = TimePoint::min();
   bool prefers_large_reads_ = false;
-  // Of large reads.
-  LatencyEstimator local_latency_{0ms};
-  LatencyEstimator remote_latency_{0ms};
 };
 
 }  // namespace rackfs

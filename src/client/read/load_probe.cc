@@ -1,4 +1,4 @@
-#include "client/load_probe.h"
+#include "client/read/load_probe.h"
 
 #include <algorithm>
 
@@ -14,10 +14,10 @@ constexpr Duration kCallTimeout = 5s;
 constexpr Duration kChoiceTimeout = 100ms;
 constexpr Duration kMinLead = 1ms;
 
-}  // namespace
-
-Task<absl::StatusOr<Duration>> MeasureQueueDelay(ClientContext& context,
-                                                 proto::ReplicaLocation replica) {
+// Returns the time for which a read would wait for the links and the disk of `replica`. A read from
+// another rack is also charged its time on the server's share of the uplink, which appends need.
+Task<absl::StatusOr<Duration>> MeasureReadCost(ClientContext& context,
+                                               proto::ReplicaLocation replica, uint64_t length) {
   const TimePoint start_time = context.runtime.GetTime();
   proto::ProbeLinkRequest request;
   request.set_disk_id(replica.disk_id());
@@ -25,15 +25,22 @@ Task<absl::StatusOr<Duration>> MeasureQueueDelay(ClientContext& context,
       co_await context.rpc.Call(kProbeLinkMethod, replica.address(), std::move(request),
                                 {.deadline = start_time + kCallTimeout, .lane = kLargeReadLane});
   if (!reply.ok()) co_return reply.status();
-  co_return context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
+  Duration cost = context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
+  if (const uint64_t rate = reply->header.uplink_share();
+      rate > 0 && replica.rack() != context.config.rack) {
+    cost += FromSeconds(static_cast<double>(length) / static_cast<double>(rate));
+  }
+  co_return cost;
 }
 
+}  // namespace
+
 Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer extent,
-                                       std::vector<size_t> indexes) {
+                                       std::vector<size_t> indexes, uint64_t length) {
   const TimePoint start_time = context.runtime.GetTime();
   AttemptSet<absl::StatusOr<Duration>> probes(context.runtime);
   for (const size_t index : indexes) {
-    probes.StartAttempt(index, MeasureQueueDelay(context, extent->replicas(index)));
+    probes.StartAttempt(index, MeasureReadCost(context, extent->replicas(index), length));
   }
   size_t best_index = indexes.front();
   Duration best_delay = Duration::max();
@@ -45,8 +52,7 @@ Task<size_t> FindLeastCongestedReplica(ClientContext& context, ExtentPointer ext
     const absl::StatusOr<Duration>& measured_delay = completion->result;
     if (!measured_delay.ok()) continue;
     const size_t index = completion->target_index;
-    const Duration delay = *measured_delay + (index == indexes.front() ? 0s : kMinLead) +
-                           context.read_health.GetUplinkPenalty(extent->replicas(index));
+    const Duration delay = *measured_delay + (index == indexes.front() ? 0s : kMinLead);
     if (delay < best_delay) {
       best_delay = delay;
       best_index = index;
