@@ -99,6 +99,7 @@ std::shared_ptr<void> WriteCredits::ChargeFrame(ChunkId chunk_id, uint64_t offse
     if (burst.chunk_id != chunk_id || offset < burst.offset || offset >= burst.GetEnd()) continue;
     burst.length = burst.GetEnd() - std::min(burst.GetEnd(), offset + length);
     burst.offset = offset + length;
+    if (length > credit->max_frame_bytes) break;
     credit->frame_bytes += length;
     return {credit.get(), [this, credit, length](void* /*unused*/) {
               credit->frame_bytes -= length;
@@ -169,6 +170,7 @@ void WriteCredits::GrantCredits() {
       return left->burst.team_id != team_id && right->burst.team_id == team_id;
     });
     credit->is_waiting = false;
+    credit->max_frame_bytes = credit->burst.length;
     credit->grant.NotifyOne();
     StartLifetime(*credit);
     granted_.push_back(credit);

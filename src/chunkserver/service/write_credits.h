@@ -53,6 +53,8 @@ class WriteCredits {
     bool is_renewal = false;
     TimePoint expiry;
     uint64_t frame_bytes = 0;
+    // The granted length, which bounds how far the last frame can exceed the credit.
+    uint64_t max_frame_bytes = 0;
   };
 
   WriteCredits(Runtime& runtime, const WriteCreditOptions& options);

@@ -70,6 +70,11 @@ TEST_F(WriteCreditsTest, FramesStayChargedButAnUnusedCreditExpires) {
   EXPECT_EQ(CountGranted(credits), 10);
 }
 
+TEST_F(WriteCreditsTest, ShortCreditDoesNotCoverALongFrame) {
+  ASSERT_OK(credits_->RequestCredit({.chunk_id = 1, .length = 1}, /*is_continuation=*/false));
+  EXPECT_EQ(credits_->ChargeFrame(1, 0, kMaxFrameBytes), nullptr);
+}
+
 TEST_F(WriteCreditsTest, TeamsConvergeToEqualSharesWhateverTheirRequestCounts) {
   const Credits busy_team_credits = RequestCredits(100, /*team_id=*/1);
   const Credits other_team_credits = RequestCredits(6, /*team_id=*/2);

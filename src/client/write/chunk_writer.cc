@@ -17,8 +17,13 @@ namespace {
 constexpr uint64_t kMaxUnpacedBytes = 2 * kBlockBytes;
 constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 
-// Far above the time that the bytes of all granted credits take.
+// For a frame without a credit, whose servers may be too old to report a stalled disk.
 constexpr Duration kWriteCallTimeout = 30s;
+
+// The pipeline's timeout, which any progress restarts, ends the wait first.
+Duration GetQueueTimeout(const ClientContext& context) {
+  return std::max<Duration>(kWriteCallTimeout, 2 * context.config.timeout);
+}
 
 }  // namespace
 
@@ -132,11 +137,11 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
   request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
   request.set_is_continuation(is_continuation_ || acknowledged_length_ > durable_length_);
   // As a task, the request follows the preceding burst on the connection, so a credit is not held
-  // while that burst waits for the client's link. The pipeline's timeout precedes that of the call.
+  // while that burst waits for the client's link.
   const auto call = StartTask(
       context_.runtime,
       context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(), std::move(request),
-                        MakeCallOptions(2 * context_.config.timeout, {})));
+                        MakeCallOptions(GetQueueTimeout(context_), {})));
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
   const auto reply = *co_await call.TakeValue();
   has_credit_ = reply.ok();
@@ -187,11 +192,12 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   request.set_offset(frame->offset);
   request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
   request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
+  const Duration timeout = request.has_credit() ? GetQueueTimeout(context_) : kWriteCallTimeout;
   const bool is_synced = !request.defers_sync();
   const TimePoint send_time = context_.runtime.GetTime();
   const auto reply =
       co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
-                            MakeCallOptions(kWriteCallTimeout, frame->data));
+                            MakeCallOptions(timeout, frame->data));
   --context_.pending_frame_count;
   --pending_call_count_;
   if (reply.ok()) context_.retry_budget.RecordSuccess();
