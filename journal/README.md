@@ -73,7 +73,7 @@ current product.
 - [Detecting a silently dead peer](silent-peers.md)
 - [Hedging reads and leaving slow chains](hedging.md)
 - [Replica choice for hot files](hot-files.md)
-- [Write credits: built, measured, not adopted](write-credits.md)
+- [Write credits](write-credits.md)
 - [Choosing replicas and copysets by expected wait](load-aware-choice.md)
 
 ## Client

@@ -20,7 +20,7 @@ inline constexpr uint64_t kBlockBytes = 64 * kKiB;
 // The largest range of one WriteChunk or ReadChunk request.
 inline constexpr uint64_t kMaxFrameBytes = 4 * kMiB;
 
-// What a writer sends after the pause that a congested disk has asked for.
+// The largest write credit, and the largest disk write of a replica.
 inline constexpr uint64_t kWriteBurstBytes = 8 * kMiB;
 
 // The largest record append or atomic write at an offset.
