@@ -23,13 +23,13 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
 
 Task<bool> LeaderContext::EndSlice() {
   co_await runtime.Sleep(kMinSlicePause);
-  co_await WaitForTurn();
-  co_return IsActive();
+  co_return co_await EndStep();
 }
 
-Task<> LeaderContext::WaitForTurn() {
+Task<bool> LeaderContext::EndStep() {
   // The caller may be the last owner of an ended term, which the task of the queue would outlive.
   if (IsActive()) co_await background_queue_.WaitForTurn();
+  co_return IsActive();
 }
 
 Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand command) {

@@ -79,7 +79,11 @@ class LeaderContext : public ControlEnvironment {
   // Returns IsActive(), at most kMaxWaitTime after the term has ended.
   Task<bool> Sleep(Duration duration);
 
-  // Separates two slices of a long computation, and leaves the loop to clients in between.
+  // Separates two steps of a long computation, and returns IsActive(). A request waits for one step
+  // in each of its several turns of the loop, so a step should take about 0.1 ms.
+  Task<bool> EndStep();
+
+  // Like EndStep(), but also pauses, which bounds the computation's share of the loop.
   Task<bool> EndSlice();
 
   Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
@@ -97,7 +101,7 @@ class LeaderContext : public ControlEnvironment {
                                            {.deadline = GetTime() + timeout}));
     while (true) {
       auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
-      if (reply) co_await WaitForTurn();
+      if (reply) co_await EndStep();
       CO_RETURN_IF_ERROR(CheckActive());
       if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
       if (!reply) continue;
@@ -136,7 +140,6 @@ class LeaderContext : public ControlEnvironment {
                          google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
  private:
-  Task<> WaitForTurn();
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
   proto::LeaderStamp CreateStamp() const;

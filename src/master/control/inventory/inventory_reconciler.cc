@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentDisks = 64;
 constexpr uint32_t kPageSize = 4096;
+constexpr int kReplicasPerStep = 256;
 constexpr size_t kMaxBatchSize = 256;
 constexpr Duration kMaxAuditInterval = 6h;
 constexpr Duration kMinAuditInterval = 10s;
@@ -122,7 +123,15 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
     }
     Semaphore::Permit permit = co_await page_mutex_.Acquire();
     if (!co_await context_.EndSlice()) co_return absl::CancelledError();
-    Differences differences = ComparePage(disk, request.start_after_chunk_id(), page);
+    Differences differences;
+    int index = 0;
+    do {
+      const int end_index = std::min(index + kReplicasPerStep, page.chunk_ids_size());
+      CompareRange(disk, index > 0 ? page.chunk_ids(index - 1) : request.start_after_chunk_id(),
+                   page, index, end_index, differences);
+      index = end_index;
+    } while (index < page.chunk_ids_size() && co_await context_.EndStep());
+    CO_RETURN_IF_ERROR(context_.CheckActive());
     permit.reset();
     CO_RETURN_IF_ERROR(co_await ResolveDifferences(disk, std::move(differences)));
     if (!page.has_more()) co_return absl::OkStatus();
@@ -130,17 +139,20 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
   }
 }
 
-InventoryReconciler::Differences InventoryReconciler::ComparePage(
-    DiskIndex disk, ChunkId start_after_chunk_id, const proto::ListReplicasResponse& page) const {
+void InventoryReconciler::CompareRange(DiskIndex disk, ChunkId start_after_chunk_id,
+                                       const proto::ListReplicasResponse& page, int start_index,
+                                       int end_index, Differences& differences) const {
   const ChunkTable& chunks = context_.GetChunks();
-  Differences differences;
-  for (const ChunkId chunk_id : page.chunk_ids()) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
-  for (int index = 0; index < page.chunk_ids_size(); ++index) {
+  for (int index = start_index; index < end_index; ++index) {
+    chunks.PrefetchRecord(GetChunkSlot(page.chunk_ids(index)));
+  }
+  for (int index = start_index; index < end_index; ++index) {
     CompareReplica(disk, page.chunk_ids(index), page.lengths(index), differences);
   }
-  const ChunkId last_chunk_id = page.has_more() ? *page.chunk_ids().rbegin() : UINT64_MAX;
+  const bool has_more = page.has_more() || end_index < page.chunk_ids_size();
+  const ChunkId last_chunk_id = has_more ? page.chunk_ids(end_index - 1) : UINT64_MAX;
   const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(disk).slots;
-  auto stored_id = page.chunk_ids().begin();
+  auto stored_id = page.chunk_ids().begin() + start_index;
   for (auto slot = slots.lower_bound(GetChunkSlot(start_after_chunk_id)); slot != slots.end();
        ++slot) {
     const ChunkId chunk_id = chunks.GetChunkId(*slot);
@@ -152,7 +164,6 @@ InventoryReconciler::Differences InventoryReconciler::ComparePage(
       differences.suspect_chunk_ids.push_back(chunk_id);
     }
   }
-  return differences;
 }
 
 void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint32_t length,

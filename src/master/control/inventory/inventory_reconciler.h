@@ -32,8 +32,10 @@ class InventoryReconciler {
   Task<absl::StatusOr<proto::DiskRegistration>> FetchDigest(DiskIndex disk);
   bool MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report) const;
   Task<absl::Status> CompareListing(DiskIndex disk);
-  Differences ComparePage(DiskIndex disk, ChunkId start_after_chunk_id,
-                          const proto::ListReplicasResponse& page) const;
+  // Compares the entries of `page` from `start_index` up to `end_index`, which it excludes.
+  void CompareRange(DiskIndex disk, ChunkId start_after_chunk_id,
+                    const proto::ListReplicasResponse& page, int start_index, int end_index,
+                    Differences& differences) const;
 
   // `length` is zero for an unsealed replica.
   void CompareReplica(DiskIndex disk, ChunkId chunk_id, uint32_t length,

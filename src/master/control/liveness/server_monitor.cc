@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kRefreshInterval = 100ms;
 constexpr Duration kTrafficInterval = 1s;
-constexpr size_t kServersPerSlice = 256;
+constexpr size_t kServersPerStep = 32;
+constexpr size_t kServersPerSlice = 8 * kServersPerStep;
 constexpr size_t kMaxConcurrentCommands = 64;
 
 // The silences that the other masters report are up to this old.
@@ -88,7 +89,7 @@ Task<> ServerMonitor::RefreshContinuously() {
         continue;
       }
       RefreshServer(changed_servers_.extract(changed_servers_.begin()).value());
-      if (count++ % kServersPerSlice == 0) co_await context_.EndSlice();
+      co_await PaceRefresh(count++);
     }
   }
 }
@@ -105,11 +106,7 @@ Task<> ServerMonitor::RefreshAllServers() {
   for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
     if (!NeedsRefresh(index)) continue;
     RefreshServer(index);
-    if (++count % kServersPerSlice != 0) continue;
-    // Allocations wait for the first refresh of a term, so it does not slow down under load.
-    Task<bool> pause =
-        is_ready_ ? context_.EndSlice() : context_.Sleep(LeaderContext::kMinSlicePause);
-    if (!co_await pause) co_return;
+    if (!co_await PaceRefresh(++count)) co_return;
   }
   is_ready_ = true;
   UpdateTraffic();
@@ -118,8 +115,17 @@ Task<> ServerMonitor::RefreshAllServers() {
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
     rollback_detector_.CheckStamp(heartbeat->name(), heartbeat->highest_stamp());
     registrar_.RequestRegistration(*heartbeat);
-    if (++count % kServersPerSlice == 0 && !co_await context_.EndSlice()) co_return;
+    if (!co_await PaceRefresh(++count)) co_return;
   }
+}
+
+Task<bool> ServerMonitor::PaceRefresh(size_t refreshed_count) {
+  const bool is_slice_complete = refreshed_count % kServersPerSlice == 0;
+  // Allocations wait for the first refresh of a term, so it does not slow down under load.
+  if (!is_ready_)
+    co_return !is_slice_complete || co_await context_.Sleep(LeaderContext::kMinSlicePause);
+  if (is_slice_complete) co_return co_await context_.EndSlice();
+  co_return refreshed_count % kServersPerStep != 0 || co_await context_.EndStep();
 }
 
 bool ServerMonitor::NeedsRefresh(ServerIndex server_index) {

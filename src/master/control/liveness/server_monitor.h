@@ -62,6 +62,8 @@ class ServerMonitor {
 
   Task<> RefreshContinuously();
   Task<> RefreshAllServers();
+  // Ends a step or a slice if one is complete. Returns false if the term has ended meanwhile.
+  Task<bool> PaceRefresh(size_t refreshed_count);
   // False if only a new heartbeat, silence or a logged change could alter the views of the server.
   bool NeedsRefresh(ServerIndex server_index);
   void RefreshServer(ServerIndex server_index);

@@ -8,7 +8,8 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kChunksPerSlice = 1024;
+constexpr size_t kChunksPerStep = 128;
+constexpr size_t kStepsPerSlice = 8;
 
 // After a mass restart every disk is briefly suspect, and walking them all would only be undone.
 constexpr Duration kDeferredWalkPause = 5ms;
@@ -49,9 +50,13 @@ void RedundancyTracker::Start() {
 
 Task<> RedundancyTracker::AssessContinuously() {
   if (context_.IsActive()) co_await LoadSurplusChunks();
-  while (context_.IsActive()) {
-    AssessSlice();
+  for (size_t step_count = 0; context_.IsActive();) {
+    AssessChunks();
     if (!changed_chunk_ids_.empty() || walk_ || !waiting_walks_.empty()) {
+      if (++step_count % kStepsPerSlice != 0) {
+        co_await context_.EndStep();
+        continue;
+      }
       Task<bool> pause = HasUrgentWork() ? context_.EndSlice() : context_.Sleep(kDeferredWalkPause);
       co_await pause;
       continue;
@@ -154,20 +159,20 @@ Task<> RedundancyTracker::LoadSurplusChunks() {
       changed_chunk_ids_.push_back(context_.GetChunks().GetChunkId(slot));
       ++loaded_count;
     }
-    if (loaded_count < kChunksPerSlice) continue;
+    if (loaded_count < kStepsPerSlice * kChunksPerStep) continue;
     loaded_count = 0;
     if (!co_await context_.EndSlice()) break;
   }
 }
 
-void RedundancyTracker::AssessSlice() {
+void RedundancyTracker::AssessChunks() {
   size_t count = 0;
-  for (; count < kChunksPerSlice && !backoff_timers_.empty() &&
+  for (; count < kChunksPerStep && !backoff_timers_.empty() &&
          backoff_timers_.begin()->first <= context_.GetTime();
        ++count) {
     RefreshChunk(backoff_timers_.extract(backoff_timers_.begin()).value().second);
   }
-  for (; count < kChunksPerSlice && !changed_chunk_ids_.empty(); ++count) {
+  for (; count < kChunksPerStep && !changed_chunk_ids_.empty(); ++count) {
     callbacks_.on_chunk_changed(changed_chunk_ids_.front());
     RefreshChunk(changed_chunk_ids_.front());
     changed_chunk_ids_.pop_front();
@@ -178,9 +183,9 @@ void RedundancyTracker::AssessSlice() {
     unassessed_disks_.insert(disk);
     ScheduleWalk(disk);
   }
-  while (count < kChunksPerSlice && (walk_ || !waiting_walks_.empty())) {
+  while (count < kChunksPerStep && (walk_ || !waiting_walks_.empty())) {
     if (!walk_) StartNextWalk();
-    count += 1 + (walk_ ? ContinueWalk(kChunksPerSlice - count) : 0);
+    count += 1 + (walk_ ? ContinueWalk(kChunksPerStep - count) : 0);
   }
 }
 

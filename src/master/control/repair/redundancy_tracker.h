@@ -87,7 +87,7 @@ class RedundancyTracker {
   Task<> AssessContinuously();
   Task<> LoadSurplusChunks();
   bool HasUrgentWork() const;
-  void AssessSlice();
+  void AssessChunks();
   void ScheduleWalk(DiskIndex disk);
   void StartNextWalk();
   size_t ContinueWalk(size_t max_count);
