@@ -10,11 +10,11 @@ namespace {
 constexpr uint64_t kHeartbeatTicks = 2;
 constexpr uint64_t kQuorumTimeoutTicks = 2 * kElectionTimeoutTicks;
 constexpr size_t kMaxAcceptBytes = 1 * kMiB;
-constexpr size_t kMaxPendingAppendCount = 4;
 
-// While an append to a peer is pending, a smaller one waits for it. The peer writes one record at a
-// time, so the wait costs a round trip at most, and saves most messages of a busy leader.
-constexpr uint64_t kMinPipelinedBytes = 256 * kKiB;
+// Appends beyond the first limit are sent only while the pending ones are small together, so that a
+// commit does not wait for the round trip of the previous one. See journal/many-clients.md.
+constexpr size_t kMaxPendingAppendCount = 4;
+constexpr size_t kMaxPendingSmallAppendCount = 16;
 
 // A learner that lags by more entries would delay commits if it became a member.
 constexpr LogIndex kMaxLearnerLag = 16'384;
@@ -205,10 +205,12 @@ void Leader::AddPeerRequests(Peer& peer, bool announces_commit_index,
     peer.sent_tick = tick_;
     outbox.push_back(MakeAccept(peer, 0));
   }
+  const bool is_backlog_small = peer.matched_index >= log.GetBaseIndex() &&
+                                log.CountBytesAfter(peer.matched_index) <= kMaxAcceptBytes;
+  const size_t max_pending_count =
+      is_backlog_small ? kMaxPendingSmallAppendCount : kMaxPendingAppendCount;
   while (!peer.is_probing && peer.sent_index < log.GetLastIndex() &&
-         (peer.pending_append_count == 0 ||
-          (peer.pending_append_count < kMaxPendingAppendCount &&
-           log.CountBytesAfter(peer.sent_index) >= kMinPipelinedBytes))) {
+         peer.pending_append_count < max_pending_count) {
     ++peer.pending_append_count;
     outbox.push_back(MakeAccept(peer, kMaxAcceptBytes));
   }

@@ -92,6 +92,30 @@ TEST_F(PaxosNodeTest, ReadsWaitForNoTimerAndNoDisk) {
   }
 }
 
+TEST_F(PaxosNodeTest, RequestsDoNotWaitForTheRoundTripsOfEarlierOnes) {
+  StartGroup(1);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  constexpr Duration kRoundTripTime = 20ms;
+  world_.GetNetwork().GetConditions() = {.min_latency = kRoundTripTime / 2,
+                                         .max_latency = kRoundTripTime / 2};
+  ASSERT_OK(group_.WaitForReadIndex(follower));
+  for (const bool is_read : {true, false}) {
+    world_.RunFor(1s);
+    for (int count = 0; count < 6; ++count) {
+      StartTask(leader.process->GetRuntime(), leader.node->Propose("earlier", kNoDeadline));
+      StartTask(follower.process->GetRuntime(), follower.node->WaitForReadIndex(kNoDeadline));
+      world_.RunFor(1100us);
+    }
+    const TimePoint start = world_.GetTime();
+    EXPECT_OK(is_read ? group_.WaitForReadIndex(follower)
+                      : group_.Propose(leader, "last").status());
+    EXPECT_LT(world_.GetTime() - start, kRoundTripTime * 3 / 2) << "is_read=" << is_read;
+    // A faster read would have used votes that were requested before it.
+    EXPECT_GE(world_.GetTime() - start, kRoundTripTime) << "is_read=" << is_read;
+  }
+}
+
 TEST_F(PaxosNodeTest, FollowerRefusesCommandsWithLeaderHint) {
   StartGroup(0);
   const absl::Status status = group_.Propose(*group_.GetFollowers()[0], "command").status();

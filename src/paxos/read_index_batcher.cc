@@ -10,8 +10,12 @@ namespace {
 // A check that lasts longer asks every master. The delay doubles, up to the tick interval.
 constexpr Duration kInitialRetryDelay = 2ms;
 
+// The next check overlaps one that lasts longer. See journal/many-clients.md.
+constexpr Duration kMaxBatchDelay = 1ms;
+constexpr size_t kMaxRunningCheckCount = 16;
+
 // Bounds the calls to a master that does not answer.
-constexpr size_t kMaxPendingCallCount = 4;
+constexpr size_t kMaxPendingCallCount = 2 * kMaxRunningCheckCount;
 
 CallOptions GetCallOptions(const CoreDriver& driver) {
   return {.deadline = driver.GetRuntime().GetTime() + driver.GetOptions().settings.election_timeout,
@@ -30,42 +34,62 @@ void ReadIndexBatcher::QuorumCheck::StoreVote(const std::string& name, wire::Rea
   }
 }
 
+void ReadIndexBatcher::QuorumCheck::SetResult(absl::StatusOr<LogIndex> result) {
+  is_complete = true;
+  index = std::move(result);
+  change.NotifyAll();
+  completion.NotifyAll();
+}
+
 ReadIndexBatcher::ReadIndexBatcher(CoreDriver& driver)
-    : driver_(driver), batch_available_(driver.GetRuntime()) {
+    : driver_(driver), change_(driver.GetRuntime()) {
   driver.GetRuntime().Spawn(RunBatchLoop());
 }
 
 Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::GetReadIndex(TimePoint deadline) {
-  if (!next_batch_) {
-    next_batch_ = std::make_shared<Batch>(driver_.GetRuntime());
-    batch_available_.NotifyOne();
+  if (!next_check_) {
+    next_check_ = std::make_shared<QuorumCheck>(driver_.GetRuntime());
+    change_.NotifyOne();
   }
-  const std::shared_ptr<Batch> batch = next_batch_;
-  if (co_await batch->completion.Wait(deadline)) co_return batch->index;
+  const std::shared_ptr<QuorumCheck> check = next_check_;
+  if (co_await check->completion.Wait(deadline)) co_return check->index;
   co_return absl::DeadlineExceededError("quorum check did not complete before the deadline");
 }
 
 Task<> ReadIndexBatcher::RunBatchLoop() {
   while (true) {
-    while (!next_batch_) co_await batch_available_.Wait();
-    const std::shared_ptr<Batch> batch = std::exchange(next_batch_, nullptr);
-    batch->index = co_await CheckQuorum();
-    batch->completion.NotifyAll();
+    co_await change_.WaitUntil(
+        [this] { return next_check_ && running_checks_.size() < kMaxRunningCheckCount; });
+    const std::shared_ptr<QuorumCheck> check =
+        running_checks_.emplace_back(std::exchange(next_check_, nullptr));
+    driver_.GetRuntime().Spawn(RunCheck(check));
+    co_await check->completion.Wait(driver_.GetRuntime().GetTime() + kMaxBatchDelay);
   }
 }
 
-Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum() {
+Task<> ReadIndexBatcher::RunCheck(std::shared_ptr<QuorumCheck> check) {
+  const absl::StatusOr<LogIndex> index = co_await CheckQuorum(check);
+  if (check->is_complete) co_return;
+  const auto position = std::ranges::find(running_checks_, check);
+  // The requests of earlier checks also arrived before this one started.
+  const auto first = index.ok() ? running_checks_.begin() : position;
+  std::for_each(first, position + 1,
+                [&](const auto& ended_check) { ended_check->SetResult(index); });
+  running_checks_.erase(first, position + 1);
+  change_.NotifyOne();
+}
+
+Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum(std::shared_ptr<QuorumCheck> check) {
   Runtime& runtime = driver_.GetRuntime();
   ConsensusCore& core = driver_.GetCore();
   if (!core.GetLeaderMember()) co_return driver_.MakeNotLeaderError();
   const TimePoint start_time = runtime.GetTime();
-  const auto check = std::make_shared<QuorumCheck>(runtime);
   ++check_number_;
   RequestQuorumVotes(check, *core.GetLeaderMember());
 
   Duration retry_delay = kInitialRetryDelay;
   TimePoint retry_time = start_time + retry_delay;
-  while (true) {
+  while (!check->is_complete) {
     check->StoreVote(driver_.GetOptions().name, core.GetReadVote());
     const LogIndex commit_index = core.GetAcceptor().GetCommitIndex();
     if (const std::optional<LogIndex> index = core.CountReadVotes(check->votes)) {
@@ -81,6 +105,11 @@ Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum() {
          now >= start_time + driver_.GetOptions().settings.election_timeout)) {
       co_return driver_.MakeNotLeaderError();
     }
+    if (retrying_check_ && retrying_check_ != check && !retrying_check_->is_complete) {
+      retry_time = now + retry_delay;
+      continue;
+    }
+    retrying_check_ = check;
     for (const Member& member : core.GetMembership().GetAllMembers()) RequestVote(check, member);
     if (core.GetLeader() == nullptr && !std::exchange(check->has_called_leader, true)) {
       runtime.Spawn(CallLeader(check, *core.GetLeaderMember()));
@@ -88,6 +117,7 @@ Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum() {
     retry_delay = std::min(2 * retry_delay, driver_.GetTickInterval());
     retry_time = now + retry_delay;
   }
+  co_return check->index;
 }
 
 void ReadIndexBatcher::RequestQuorumVotes(const std::shared_ptr<QuorumCheck>& check,
@@ -120,27 +150,25 @@ void ReadIndexBatcher::RequestVote(const std::shared_ptr<QuorumCheck>& check,
   driver_.GetRuntime().Spawn(CallVoter(check, member));
 }
 
-Task<> ReadIndexBatcher::CallLeader(std::weak_ptr<QuorumCheck> check, Member leader) {
+Task<> ReadIndexBatcher::CallLeader(std::shared_ptr<QuorumCheck> check, Member leader) {
   wire::ReadIndexRequest request;
   *request.mutable_envelope() = driver_.MakeEnvelopeFor(leader);
   const auto reply = co_await driver_.GetRpcClient().Call(kReadIndexMethod, leader.address, request,
                                                           GetCallOptions(driver_));
-  const std::shared_ptr<QuorumCheck> running_check = check.lock();
-  if (!reply.ok() || !running_check) co_return;
-  running_check->leader_result = reply->header.index();
-  running_check->change.NotifyAll();
+  if (!reply.ok() || check->is_complete) co_return;
+  check->leader_result = reply->header.index();
+  check->change.NotifyAll();
 }
 
-Task<> ReadIndexBatcher::CallVoter(std::weak_ptr<QuorumCheck> check, Member member) {
+Task<> ReadIndexBatcher::CallVoter(std::shared_ptr<QuorumCheck> check, Member member) {
   auto reply = co_await driver_.GetRpcClient().Call(
       kGetReadVoteMethod, member.address, driver_.MakeEnvelopeFor(member), GetCallOptions(driver_));
   Voter& voter = voters_[member.name];
   --voter.pending_call_count;
-  const std::shared_ptr<QuorumCheck> running_check = check.lock();
-  if (!reply.ok() || !running_check) co_return;
+  if (!reply.ok() || check->is_complete) co_return;
   if (reply->header.has_promised_ballot()) voter.timely_check_number = check_number_;
-  running_check->StoreVote(member.name, std::move(reply->header));
-  running_check->change.NotifyAll();
+  check->StoreVote(member.name, std::move(reply->header));
+  check->change.NotifyAll();
 }
 
 }  // namespace rackfs::paxos
