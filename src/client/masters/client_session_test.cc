@@ -191,6 +191,45 @@ TEST_F(ClientSessionTest, MutationsResumeWithinThreeSecondsOfAPausedLeader) {
   EXPECT_LT(GetSecondsSince(start_time), 3);
 }
 
+TEST_F(ClientSessionTest, ClientsDoNotConnectToEveryMasterInAFailover) {
+  constexpr int kClientCount = 40;
+  std::vector<ClientNode> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    const ClientNode client = cluster_.StartClient(absl::StrFormat("other%d", index));
+    ASSERT_OK(client.RunTask(client.core->CreateDirectory(absl::StrFormat("/%d", index))));
+    ASSERT_OK(client.RunTask(client.core->GetFileInfo("/first")));
+    clients.push_back(client);
+  }
+  cluster_.FindLeader()->host->CutPower();
+  const auto count_connections = [&] {
+    int64_t count = 0;
+    for (const ServerNode* master : cluster_.GetRunningMasters()) {
+      count += std::ranges::count_if(master->host->GetInterface().stream_endpoints,
+                                     [](const auto& endpoint) { return !endpoint.expired(); });
+    }
+    return count;
+  };
+  const int64_t initial_count = count_connections();
+  const TimePoint start_time = world_.GetTime();
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  for (int round = 0; round < 8; ++round) {
+    for (const ClientNode& client : clients) {
+      Runtime& runtime = client.process->GetRuntime();
+      results.push_back(StartTask(runtime, client.core->GetFileInfo("/first")));
+      results.push_back(StartTask(
+          runtime, client.core->CreateDirectory(absl::StrFormat("/new%d", results.size()))));
+    }
+    world_.RunFor(200ms);
+  }
+  for (size_t index = 0; index < results.size(); ++index) {
+    const auto result = clients[index / 2 % kClientCount].RunTask(results[index].TakeValue());
+    EXPECT_OK(result.value_or(absl::UnknownError("no result")));
+  }
+  EXPECT_LT(GetSecondsSince(start_time), 3);
+  // One hedge of a query and the new leader, of the three masters that a client has not used.
+  EXPECT_LE(count_connections() - initial_count, 2 * kClientCount);
+}
+
 TEST_F(ClientSessionTest, QueriesLeaveAPausedFollowerQuickly) {
   for (ServerNode* master : cluster_.GetRunningMasters()) {
     if (master == cluster_.FindLeader()) continue;

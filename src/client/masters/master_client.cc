@@ -28,6 +28,9 @@ constexpr RequestBudget::Limits kProbeLimits = {.capacity = 16, .tokens_per_seco
 // The pause after each consecutive probe. Tens of thousands of clients probe during an election,
 // which they must not delay. journal/many-clients.md has the measurements.
 constexpr std::array<Duration, 3> kProbePauses = {0ms, 100ms, 350ms};
+// The pause after a query was also sent to a second master. If that one is silent too, both
+// probably wait for an election.
+constexpr Duration kQueryHedgePause = 1500ms;
 // While no leader is known, only one in this many probes changes the master and so needs a
 // handshake.
 constexpr size_t kProbesPerMaster = 4;
@@ -195,6 +198,8 @@ absl::Status MasterClient::GetUnloggedError(const proto::BatchResponse& response
 
 // Keeps to one master, and so to one connection, unless that master is busy or failing.
 size_t MasterClient::ChooseQueryMaster() {
+  // While no query succeeds, only probes change the master.
+  if (query_route_.probe_count > 0) return query_index_;
   const TimePoint now = runtime_.GetTime();
   // Each master has a share for each team, so an overloaded client uses all that answer.
   const bool is_overloaded = query_route_.credits.HasRecentShortage(now);
@@ -227,11 +232,12 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
 MasterClient::Route::Route(Runtime& runtime)
     : probe_budget(runtime, kProbeLimits), credits(runtime, {}) {}
 
-bool MasterClient::Route::AdmitProbe(Runtime& runtime, bool has_pending_attempt) {
+bool MasterClient::Route::AdmitProbe(Runtime& runtime, std::optional<Duration> hedge_pause) {
   if (runtime.GetTime() < next_probe_time || !probe_budget.TryConsumeToken()) return false;
   // Silence, unlike a refusal, can be overload.
-  if (has_pending_attempt) probe_count = kProbePauses.size();
-  const Duration pause = kProbePauses[std::min(probe_count++, kProbePauses.size() - 1)];
+  if (hedge_pause) probe_count = std::max(probe_count, kProbesPerMaster);
+  const Duration pause =
+      hedge_pause.value_or(kProbePauses[std::min(probe_count++, kProbePauses.size() - 1)]);
   next_probe_time = runtime.GetTime() + runtime.AddJitter(pause);
   return true;
 }
@@ -292,7 +298,11 @@ bool MasterClient::Call::AdmitAttempt() {
     if (std::exchange(is_postponed_, false)) target_index_ = route_.successful_master_index;
     return true;
   }
-  is_postponed_ = is_queued || !route_.AdmitProbe(client_.runtime_, awaited_index_.has_value());
+  std::optional<Duration> hedge_pause;
+  // A new client is more likely to have met two masters that are down.
+  const bool suspects_election = !needs_leader_ && route_.success_count > 0;
+  if (awaited_index_) hedge_pause = suspects_election ? kQueryHedgePause : kProbePauses.back();
+  is_postponed_ = is_queued || !route_.AdmitProbe(client_.runtime_, hedge_pause);
   if (is_postponed_) {
     const Duration delay = std::clamp((now - start_time_) / 8, kMinPostponement, kMaxPostponement);
     attempt_time_ = now + client_.runtime_.AddJitter(delay);
@@ -315,14 +325,36 @@ TimePoint MasterClient::Call::RecordAttempt() {
   ++client_.masters_[target_index_].pending_count;
   start_times_.resize(client_.masters_.size());
   start_times_[target_index_] = now;
+  if (!needs_leader_) client_.query_index_ = target_index_;
   awaited_index_ = target_index_;
-  target_index_ = (target_index_ + 1) % client_.masters_.size();
+  referring_index_.reset();
+  target_index_ = ChooseHedgeTarget();
   attempt_time_ = now + GetFailoverDelay();
   return std::min(deadline_, now + attempt_timeout_);
 }
 
+bool MasterClient::Call::HasAttempted(size_t master_index) const {
+  return master_index < start_times_.size() && start_times_[master_index] != TimePoint();
+}
+
+size_t MasterClient::Call::ChooseHedgeTarget() const {
+  // The master that answers queries knows the leader and needs no handshake.
+  const size_t query_index = client_.query_route_.successful_master_index;
+  if (needs_leader_ && client_.query_route_.success_count > 0 && !HasAttempted(query_index) &&
+      client_.runtime_.GetTime() <
+          client_.masters_[query_index].answer_time + kQueryAvoidanceTime) {
+    return query_index;
+  }
+  // A follower is most often silent because the leader is.
+  const size_t index = (target_index_ + 1) % client_.masters_.size();
+  const bool skips_leader =
+      !needs_leader_ && index == client_.leader_index_ && route_.probe_count == 0;
+  return skips_leader ? (index + 1) % client_.masters_.size() : index;
+}
+
 void MasterClient::Call::SkipTarget() {
-  target_index_ = (target_index_ + 1) % client_.masters_.size();
+  target_index_ = std::exchange(referring_index_, std::nullopt)
+                      .value_or((target_index_ + 1) % client_.masters_.size());
   attempt_time_ = client_.runtime_.GetTime() + client_.runtime_.AddJitter(kLeaderFailoverDelay / 2);
 }
 
@@ -330,7 +362,11 @@ void MasterClient::Call::RecordSuccess(size_t master_index) {
   ++route_.success_count;
   route_.RecordAnswer();
   route_.successful_master_index = master_index;
-  if (needs_leader_) client_.leader_index_ = master_index;
+  if (needs_leader_) {
+    client_.leader_index_ = master_index;
+  } else {
+    client_.masters_[master_index].avoided_until = {};
+  }
   // The late reply of a master that was passed over does not count.
   route_.latency.RecordLatency(client_.runtime_.GetTime() - start_times_[master_index]);
 }
@@ -356,24 +392,28 @@ void MasterClient::Call::RecordFailure(size_t master_index, const absl::Status& 
   // The hint of a master that was passed over is news if it names a master without an attempt.
   const std::optional<std::string> hint = needs_leader_ ? GetLeaderHint(error) : std::nullopt;
   const size_t hinted_index = hint ? client_.AddMaster(*hint) : master_index;
-  const bool has_new_hint =
-      hinted_index >= start_times_.size() || start_times_[hinted_index] == TimePoint();
-  if (master_index == awaited_index_ || has_new_hint) ChooseNextTarget(master_index, error);
+  if (master_index == awaited_index_ || !HasAttempted(hinted_index))
+    ChooseNextTarget(master_index, error);
 }
 
 void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Status& error) {
   awaited_index_.reset();
   is_postponed_ = false;
+  route_.next_probe_time =
+      std::min(route_.next_probe_time, client_.runtime_.GetTime() + kProbePauses.back());
   const bool is_from_leader =
       needs_leader_ && (GetReason(error) == ErrorReason::kTooFewRacks ||
                         (IsOverloaded(error) && master_index == client_.leader_index_));
-  const bool lacks_leader = GetReason(error) == ErrorReason::kNotLeader && !GetLeaderHint(error);
+  const bool lacks_leader =
+      GetReason(error) == ErrorReason::kNotLeader && (!needs_leader_ || !GetLeaderHint(error));
+  const bool should_stay = route_.probe_count % kProbesPerMaster != 0;
   const std::string hint = needs_leader_ ? GetLeaderHint(error).value_or("") : "";
-  if (is_from_leader || (lacks_leader && failure_count_ % kProbesPerMaster != 0)) {
+  if (is_from_leader || (lacks_leader && should_stay)) {
     target_index_ = master_index;
   } else if (!hint.empty() && failure_count_ % 4 != 3) {
     // Some hints are passed over, so that two masters that name each other cannot trap the call.
     target_index_ = client_.AddMaster(hint);
+    if (should_stay) referring_index_ = master_index;
     if (target_index_ != client_.leader_index_) known_success_count_.reset();
   } else if (needs_leader_) {
     target_index_ = client_.runtime_.GetRandomBelow(client_.masters_.size());

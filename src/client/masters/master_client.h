@@ -70,7 +70,8 @@ class MasterClient {
     explicit Route(Runtime& runtime);
 
     // Returns true, and counts the probe, if another attempt may search for a working master.
-    bool AdmitProbe(Runtime& runtime, bool has_pending_attempt);
+    // `hedge_pause` is set if the probe passes over a silent master, and delays the next one.
+    bool AdmitProbe(Runtime& runtime, std::optional<Duration> hedge_pause);
     // A master has executed a call, or has refused it for a reason that no other master would lack.
     void RecordAnswer();
 
@@ -114,6 +115,9 @@ class MasterClient {
     Duration GetFailoverDelay() const;
     // True if the awaited master is probably busy and not lost, so that a copy would only add load.
     bool IsQueuedAtMaster(TimePoint now) const;
+    bool HasAttempted(size_t master_index) const;
+    // Returns the master to try if the current target stays silent.
+    size_t ChooseHedgeTarget() const;
     void ChooseNextTarget(size_t master_index, const absl::Status& error);
 
     MasterClient& client_;
@@ -129,6 +133,8 @@ class MasterClient {
     TimePoint attempt_time_;
     // The master whose reply is awaited until `attempt_time_`.
     std::optional<size_t> awaited_index_;
+    // The master whose hint named the target. It is asked again while the target is silent.
+    std::optional<size_t> referring_index_;
     // The start of the latest attempt on each master.
     absl::InlinedVector<TimePoint, 8> start_times_;
     // The masters that refused the key. The call fails once they are a majority.
