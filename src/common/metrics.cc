@@ -1,7 +1,13 @@
 #include "common/metrics.h"
 
+#include <map>
+#include <utility>
+#include <vector>
+
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
+
+#include "common/mutex.h"
 
 namespace rackfs {
 namespace {
@@ -9,6 +15,26 @@ namespace {
 prometheus::Registry& GetRegistry() {
   static auto* registry = new prometheus::Registry;
   return *registry;
+}
+
+struct GaugeSeriesTable {
+  struct Entry {
+    std::string help;
+    std::function<std::set<prometheus::Labels>()> list_labels;
+  };
+
+  std::map<std::string, Entry> CopyEntries() {
+    const MutexLock lock(mutex);
+    return entries_by_name;
+  }
+
+  Mutex mutex;
+  std::map<std::string, Entry> entries_by_name ABSL_GUARDED_BY(mutex);
+};
+
+GaugeSeriesTable& GetGaugeSeriesTable() {
+  static auto* table = new GaugeSeriesTable;
+  return *table;
 }
 
 }  // namespace
@@ -24,16 +50,10 @@ prometheus::Gauge& GetGauge(const std::string& name, const std::string& help,
 }
 
 void SetGaugeSeries(const std::string& name, const std::string& help,
-                    const std::set<prometheus::Labels>& label_sets) {
-  auto& family = prometheus::BuildGauge().Name(name).Help(help).Register(GetRegistry());
-  for (const prometheus::MetricFamily& collected_family : family.Collect()) {
-    for (const prometheus::ClientMetric& metric : collected_family.metric) {
-      prometheus::Labels labels;
-      for (const auto& label : metric.label) labels[label.name] = label.value;
-      if (!label_sets.contains(labels)) family.Remove(&family.Add(labels));
-    }
-  }
-  for (const prometheus::Labels& labels : label_sets) family.Add(labels, 1.0);
+                    std::function<std::set<prometheus::Labels>()> list_labels) {
+  GaugeSeriesTable& table = GetGaugeSeriesTable();
+  const MutexLock lock(table.mutex);
+  table.entries_by_name[name] = {help, std::move(list_labels)};
 }
 
 prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::string& help,
@@ -48,7 +68,14 @@ prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::s
 }
 
 std::string SerializeMetrics() {
-  return prometheus::TextSerializer().Serialize(GetRegistry().Collect());
+  std::vector<prometheus::MetricFamily> families = GetRegistry().Collect();
+  prometheus::Registry series;
+  for (const auto& [name, entry] : GetGaugeSeriesTable().CopyEntries()) {
+    auto& family = prometheus::BuildGauge().Name(name).Help(entry.help).Register(series);
+    for (const prometheus::Labels& labels : entry.list_labels()) family.Add(labels, 1.0);
+  }
+  for (prometheus::MetricFamily& family : series.Collect()) families.push_back(std::move(family));
+  return prometheus::TextSerializer().Serialize(families);
 }
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 
@@ -18,9 +19,10 @@ prometheus::Counter& GetCounter(const std::string& name, const std::string& help
 prometheus::Gauge& GetGauge(const std::string& name, const std::string& help,
                             const prometheus::Labels& labels = {});
 
-// Makes `label_sets` the only series of the gauge `name`, each with the value 1.
+// Makes the results of `list_labels` the only series of the gauge `name`, each with the value 1. It
+// runs in SerializeMetrics(), on any thread, so it must own its data.
 void SetGaugeSeries(const std::string& name, const std::string& help,
-                    const std::set<prometheus::Labels>& label_sets);
+                    std::function<std::set<prometheus::Labels>()> list_labels);
 
 // Observations are in seconds.
 prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::string& help,

@@ -69,7 +69,7 @@ void PublishMasterMetrics(const proto::ClusterStatus& status) {
     if (!IsVoting(master)) label_sets.insert(prometheus::Labels{{"master", master.name()}});
   }
   SetGaugeSeries("rackfs_cluster_nonvoting_master", "1 for each unreachable or recovering master",
-                 label_sets);
+                 [label_sets] { return label_sets; });
 }
 
 }  // namespace

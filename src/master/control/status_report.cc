@@ -139,13 +139,16 @@ void FillBackupAge(const LeaderContext& context, proto::ClusterStatus& status) {
 }
 
 void PublishFaultMetrics(const proto::ClusterStatus& status) {
-  std::set<prometheus::Labels> label_sets;
-  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
-    label_sets.insert(prometheus::Labels{
-        {"server", fault.server()}, {"disk", fault.disk_path()}, {"state", fault.state()}});
-  }
+  auto list_labels = [faults = status.faults()] {
+    std::set<prometheus::Labels> label_sets;
+    for (const proto::ClusterStatus::Fault& fault : faults) {
+      label_sets.insert(prometheus::Labels{
+          {"server", fault.server()}, {"disk", fault.disk_path()}, {"state", fault.state()}});
+    }
+    return label_sets;
+  };
   SetGaugeSeries("rackfs_cluster_fault", "1 for each suspect or dead server and each faulty disk",
-                 label_sets);
+                 std::move(list_labels));
 }
 
 }  // namespace
