@@ -17,15 +17,18 @@ class BackgroundQueue {
   BackgroundQueue(Runtime& runtime, TaskGroup& tasks, Duration time_per_turn)
       : runtime_(runtime), tasks_(tasks), time_per_turn_(time_per_turn), step_start_(runtime) {}
 
-  // Calls return in order. The caller's step lasts until it next suspends.
-  Task<> WaitForTurn();
+  // Calls return in order, continuations first, so that work which has started is not delayed by
+  // the whole queue again. The caller's step lasts until it next suspends.
+  Task<> WaitForTurn(bool is_continuation = false);
 
  private:
+  bool HasWaiters() const { return !continuations_.empty() || !waiters_.empty(); }
   Task<> DispatchSteps();
 
   Runtime& runtime_;
   TaskGroup& tasks_;
   Duration time_per_turn_;
+  Waiter::List continuations_;
   Waiter::List waiters_;
   ConditionVariable step_start_;
   // Set by the first step of a turn.

@@ -23,12 +23,12 @@ Task<bool> LeaderContext::Sleep(Duration duration) {
 
 Task<bool> LeaderContext::EndSlice() {
   co_await runtime.Sleep(kMinSlicePause);
-  co_return co_await EndStep();
+  co_return co_await WaitForTurn(/*is_continuation=*/false);
 }
 
-Task<bool> LeaderContext::EndStep() {
+Task<bool> LeaderContext::WaitForTurn(bool is_continuation) {
   // The caller may be the last owner of an ended term, which the task of the queue would outlive.
-  if (IsActive()) co_await background_queue_.WaitForTurn();
+  if (IsActive()) co_await background_queue_.WaitForTurn(is_continuation);
   co_return IsActive();
 }
 

@@ -81,9 +81,9 @@ class LeaderContext : public ControlEnvironment {
 
   // Separates two steps of a long computation, and returns IsActive(). A request waits for one step
   // in each of its several turns of the loop, so a step should take about 0.1 ms.
-  Task<bool> EndStep();
+  Task<bool> EndStep() { return WaitForTurn(/*is_continuation=*/true); }
 
-  // Like EndStep(), but also pauses, which bounds the computation's share of the loop.
+  // Like EndStep(), but also pauses and lets other background tasks run. Required every few steps.
   Task<bool> EndSlice();
 
   Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
@@ -101,7 +101,7 @@ class LeaderContext : public ControlEnvironment {
                                            {.deadline = GetTime() + timeout}));
     while (true) {
       auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
-      if (reply) co_await EndStep();
+      if (reply) co_await WaitForTurn(/*is_continuation=*/false);
       CO_RETURN_IF_ERROR(CheckActive());
       if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
       if (!reply) continue;
@@ -140,6 +140,7 @@ class LeaderContext : public ControlEnvironment {
                          google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
  private:
+  Task<bool> WaitForTurn(bool is_continuation);
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
   proto::LeaderStamp CreateStamp() const;
