@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxRecordBytes = 16 * kMiB;
-constexpr size_t kPieceBytes = 4 * kMiB;
+constexpr size_t kPieceBytes = 1 * kMiB;
 constexpr size_t kMaxPiecePartCount = 512;
 
 enum FrameType : uint8_t { kHeaderFrame = 'H', kRecordFrame = 'R', kFooterFrame = 'F' };

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kReadBytes = 4 * kMiB;
 
 // Bounds the dirty pages behind which a sync of the log can queue.
-constexpr uint64_t kSyncIntervalBytes = 8 * kMiB;
+constexpr uint64_t kSyncIntervalBytes = 1 * kMiB;
 
 // Returns the result of `work`, which runs on a worker thread and must own its data.
 template <typename Work>
