@@ -1,6 +1,9 @@
 #include "master/control/liveness/unreachable_disks.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -15,7 +18,12 @@ constexpr Duration kLateHeartbeatAge = 550ms;
 
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count) {
   const ServerTable& servers = context.GetServers();
-  absl::btree_map<DiskId, absl::btree_set<RackIndex>> reporting_racks;
+  const DiskCatalog& catalog = context.GetCatalog();
+  const auto is_writable = [&](DiskIndex disk) {
+    return disk < catalog.GetDiskCount() && catalog.GetDisk(disk).IsWritable();
+  };
+  std::vector<std::pair<ServerIndex, DiskIndex>> reports;
+  absl::btree_map<DiskIndex, absl::btree_set<RackIndex>> reporting_racks;
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const auto heartbeat = context.liveness.GetHeartbeat(index);
     if (heartbeat == nullptr ||
@@ -23,17 +31,23 @@ DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_co
       continue;
     }
     for (const DiskId disk_id : heartbeat->unreachable_disk_ids()) {
-      reporting_racks[disk_id].insert(servers.GetServer(index).rack_index);
+      const std::optional<DiskIndex> disk = servers.FindDisk(disk_id);
+      if (!disk || !is_writable(*disk)) continue;
+      reports.emplace_back(index, *disk);
+      reporting_racks[*disk].insert(servers.GetServer(index).rack_index);
     }
   }
-  const DiskCatalog& catalog = context.GetCatalog();
-  DiskList disks;
-  for (const auto& [disk_id, racks] : reporting_racks) {
-    const std::optional<DiskIndex> disk = servers.FindDisk(disk_id);
-    if (racks.size() > 1 && disks.size() < max_count && disk && *disk < catalog.GetDiskCount() &&
-        catalog.GetDisk(*disk).IsWritable()) {
-      disks.push_back(*disk);
+  // A report that no other rack confirms also counts against its sender.
+  auto failing_racks = reporting_racks;
+  for (const auto& [sender, reported_disk] : reports) {
+    if (reporting_racks[reported_disk].size() > 1) continue;
+    for (const DiskIndex disk : servers.GetServer(sender).disks) {
+      failing_racks[disk].insert(catalog.GetDisk(reported_disk).rack);
     }
+  }
+  DiskList disks;
+  for (const auto& [disk, racks] : failing_racks) {
+    if (racks.size() > 1 && disks.size() < max_count && is_writable(disk)) disks.push_back(disk);
   }
   return disks;
 }

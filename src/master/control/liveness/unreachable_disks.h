@@ -4,8 +4,8 @@
 
 namespace rackfs {
 
-// Returns up to `max_count` writable disks that live chunkservers in two racks cannot reach.
-// Reports from one rack can be that rack's own fault.
+// Returns up to `max_count` writable disks that live chunkservers in two racks cannot reach, or
+// whose own server cannot reach two racks. Failures with one rack can be that rack's own fault.
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count);
 
 // Returns the writable disks whose servers have missed two heartbeats but are not suspect yet.
