@@ -34,10 +34,13 @@ bool BacklogLimiter::AdmitOperation() {
 
 double BacklogLimiter::ComputeLimit(TimePoint now) const {
   const uint64_t credit_count = credits_ == nullptr ? 0 : credits_->GetCreditCount(now);
-  const bool is_retrying = now < retry_budget_.GetShortageTime() + options_.refusal_duration;
-  return (is_retrying ? options_.reduced_base_count : options_.base_count) +
-         options_.count_per_credit * static_cast<double>(credit_count) +
-         recent_successes_.GetValue(now) * ToSeconds(options_.target_delay);
+  const double backlog_count = options_.count_per_credit * static_cast<double>(credit_count) +
+                               recent_successes_.GetValue(now) * ToSeconds(options_.target_delay);
+  if (now >= retry_budget_.GetShortageTime() + options_.refusal_duration)
+    return options_.base_count + backlog_count;
+  // Servers can hold less than `backlog_count`. The limit falls until successes pay for the
+  // retries.
+  return options_.reduced_base_count + backlog_count * retry_budget_.GetRemainingFraction();
 }
 
 bool BacklogLimiter::IsExcessAllowed(TimePoint now, double limit) const {

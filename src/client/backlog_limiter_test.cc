@@ -45,8 +45,15 @@ class BacklogLimiterTest : public ::testing::TestWithParam<bool> {
   }
 
   Task<absl::StatusOr<bool>> CallServer() {
+    while (idle_time_ - runtime_.GetTime() > max_queue_delay_) {
+      if (!retries_refusals_ || !budget_.TryConsumeToken()) {
+        ++server_refusal_count_;
+        co_return MakeOverloadedError("server", 0s);
+      }
+      co_await runtime_.Sleep(runtime_.AddJitter(200ms));
+    }
+    if (retries_refusals_) budget_.RecordSuccess();
     const TimePoint now = runtime_.GetTime();
-    if (idle_time_ - now > max_queue_delay_) co_return MakeOverloadedError("server", 0s);
     idle_time_ = std::max(idle_time_, now) + service_time_;
     co_await runtime_.SleepUntil(idle_time_ + batch_interval_ -
                                  idle_time_.time_since_epoch() % batch_interval_);
@@ -91,7 +98,7 @@ class BacklogLimiterTest : public ::testing::TestWithParam<bool> {
   SimulatedWorld world_;
   SimulatedProcess& process_ = world_.StartProcess("client");
   Runtime& runtime_ = process_.GetRuntime();
-  RequestBudget budget_{runtime_, {.capacity = 1024}};
+  RequestBudget budget_{runtime_, {.capacity = 1024, .tokens_per_success = 0.5}};
   CreditAllocator& allocator_ =
       process_.CreateComponent<CreditAllocator>(runtime_, CreditAllocator::Options());
   uint64_t client_count_ = 0;
@@ -101,6 +108,9 @@ class BacklogLimiterTest : public ::testing::TestWithParam<bool> {
   Duration service_time_ = Duration(1ms) / kCapacityPerMs;
   Duration batch_interval_ = 1ms;
   Duration max_queue_delay_ = 1h;
+  bool retries_refusals_ = false;
+  // The refusals by the server that were not retried.
+  int server_refusal_count_ = 0;
 };
 
 TEST_P(BacklogLimiterTest, FloodKeepsGoodputWithAShortQueue) { ExpectGoodputWithShortQueue(200ms); }
@@ -114,6 +124,17 @@ TEST_P(BacklogLimiterTest, FloodIsLimitedWhenRepliesArriveInLargeBatches) {
 TEST_P(BacklogLimiterTest, FloodKeepsGoodputWhenTheServerRefuses) {
   max_queue_delay_ = 30ms;
   ExpectGoodputWithShortQueue(40ms);
+}
+
+TEST_P(BacklogLimiterTest, ServerWithAShortQueueDoesNotExhaustTheRetries) {
+  service_time_ = 1ms;
+  max_queue_delay_ = 10ms;
+  retries_refusals_ = true;
+  OfferLoad(30s, 10, 0);
+  first_.success_count = server_refusal_count_ = 0;
+  OfferLoad(5s, 10, 0);
+  EXPECT_EQ(server_refusal_count_, 0);
+  EXPECT_GT(first_.success_count, 4500);
 }
 
 TEST_P(BacklogLimiterTest, ClientBelowItsShareIsNotRefusedBesideAFlood) {

@@ -24,6 +24,7 @@ class RequestBudget {
 
   // The latest request for a token that found the budget draining.
   TimePoint GetShortageTime() const { return shortage_time_; }
+  double GetRemainingFraction() const { return token_count_ / limits_.capacity; }
 
  private:
   void AddTokens(double count);
