@@ -6,6 +6,7 @@ namespace rackfs {
 
 void CreditWindow::Releaser::operator()(CreditWindow* window) const {
   window->used_count_ -= count;
+  window->completion_rate_.AddAmount(window->runtime_.GetTime(), static_cast<double>(count));
   window->change_.NotifyOne();
 }
 
@@ -24,9 +25,15 @@ CreditWindow::Permit CreditWindow::TakeCredits(uint64_t count) {
 }
 
 void CreditWindow::RecordGrant(size_t master_index, uint64_t count) {
-  if (count == 0) return;
+  const TimePoint now = runtime_.GetTime();
+  if (count == 0) {
+    fallback_count_ =
+        options_.default_count +
+        static_cast<uint64_t>(completion_rate_.GetValue(now) * ToSeconds(options_.default_delay));
+    return;
+  }
   if (master_index >= grants_.size()) grants_.resize(master_index + 1);
-  grants_[master_index] = {count, runtime_.GetTime() + options_.grant_lifetime};
+  grants_[master_index] = {count, now + options_.grant_lifetime};
   fallback_count_ = std::min(count, options_.default_count);
   change_.NotifyOne();
 }

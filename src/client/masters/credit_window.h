@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/decaying_sum.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -22,9 +23,12 @@ class CreditWindow {
 
  public:
   struct Options {
-    // The most credits without a valid grant. Masters of release 0.1.0 send none.
+    // The most credits without a valid grant.
     uint64_t default_count = 256;
     Duration grant_lifetime = 1s;
+    // A master that sends no grants (release 0.1.0) gets `default_count` operations plus those that
+    // complete within this time.
+    Duration default_delay = 150ms;
   };
 
   // Returns its credits on destruction.
@@ -38,7 +42,7 @@ class CreditWindow {
   Task<> WaitForCredit(TimePoint deadline);
   Permit TakeCredits(uint64_t count);
 
-  // Replaces the previous grant of that master. Ignores a `count` of zero.
+  // Replaces the previous grant of that master. A `count` of zero stands for a reply without one.
   void RecordGrant(size_t master_index, uint64_t count);
 
   // Lets `count` operations be pending even if the grants are smaller.
@@ -66,6 +70,7 @@ class CreditWindow {
   uint64_t fallback_count_ = options_.default_count;
   uint64_t min_pending_count_ = 0;
   uint64_t used_count_ = 0;
+  DecayingSum completion_rate_;
   // From then on one call needs no credit, so that calls that wait for a lease at a master do not
   // block the others.
   TimePoint probe_time_;

@@ -30,9 +30,10 @@ class CreditWindowTest : public ::testing::Test {
       runtime_, CreditWindow::Options{.default_count = 10, .grant_lifetime = 1s});
 };
 
-TEST_F(CreditWindowTest, ReplyWithoutAGrantLeavesTheDefault) {
+TEST_F(CreditWindowTest, ReplyWithoutAGrantAddsRecentCompletionsToTheDefault) {
+  window_.TakeCredits(1000).reset();
   window_.RecordGrant(0, 0);
-  EXPECT_EQ(GetCreditCount(), 10u);
+  EXPECT_EQ(GetCreditCount(), 160u);
 }
 
 TEST_F(CreditWindowTest, LatestGrantsOfAllMastersAddUpUntilTheyExpire) {
