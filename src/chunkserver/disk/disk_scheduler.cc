@@ -71,17 +71,18 @@ DiskScheduler::Decision DiskScheduler::StartNextEntry(TimePoint now) {
   const TimePoint repair_time = GetRepairStartTime();
   const TimePoint sync_time = GetSyncStartTime();
   const TimePoint scrub_time = std::max(GetScrubStartTime(), hold_end_);
+  const TimePoint bulk_time = GetBulkStartTime(now);
   Entry* entry = nullptr;
   // The pieces of one read share a seek only if nothing starts between them.
   if (IsSpinning() && run_end_ - run_start_ < kMaxFrameBytes) entry = FindRunContinuation();
   if (entry == nullptr && repair_time <= now) entry = &repairs_.front();
   if (entry == nullptr && scrub_time <= now) entry = &scrubs_.front();
   // Transfers precede syncs, so that they get a turn between any two holds.
-  if (entry == nullptr) entry = ChooseClientEntry(/*may_start_bulk=*/hold_end_ <= now);
+  if (entry == nullptr) entry = ChooseClientEntry(/*may_start_bulk=*/bulk_time <= now);
   if (entry == nullptr && sync_time <= now) entry = &syncs_.front();
   if (entry == nullptr) {
     return {.wakeup_time = std::min(
-                {repair_time, sync_time, scrub_time, hold_end_ > now ? hold_end_ : kNoDeadline})};
+                {repair_time, sync_time, scrub_time, bulk_time > now ? bulk_time : kNoDeadline})};
   }
   return {.entry = entry, .grant = StartEntry(now, *entry)};
 }
@@ -143,6 +144,12 @@ TimePoint DiskScheduler::GetSyncStartTime() const {
   if (running_write_count_ == 0) return TimePoint::min();
   // A running write is worth waiting for as long as its own sync would take.
   return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSyncSeekTime());
+}
+
+TimePoint DiskScheduler::GetBulkStartTime(TimePoint now) const {
+  if (!IsSpinning() || now >= short_backlog_end_) return hold_end_;
+  return std::max(hold_end_,
+                  backlog_end_ - options_.short_backlog_factor * model_.GetSyncSeekTime());
 }
 
 TimePoint DiskScheduler::GetScrubStartTime() const {
@@ -219,6 +226,7 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
     if (request.operation == IoOperation::kWrite) {
       ++running_write_count_;
       last_write_time_ = now;
+      if (IsSmall(request)) short_backlog_end_ = now + options_.small_write_interval;
     }
     ChargeTeam(entry, grant.cost);
   } else if (request.operation == IoOperation::kSync) {

@@ -57,6 +57,11 @@ struct DiskSchedulerOptions {
   int team_lead_factor = 16;
   // A write, which still needs its sync on three disks, counts as this many seek times older.
   int write_lead_factor = 32;
+  // For `small_write_interval` after a small write, bulk transfers start only while the backlog of
+  // the drive is below this many seek times, so that the next one does not wait for a full write
+  // cache. It is not permanent because it limits writes to the configured bandwidth.
+  int short_backlog_factor = 4;
+  Duration small_write_interval = 20s;
   // What a drive is assumed to acknowledge before it has stored it.
   uint64_t write_cache_bytes = 64 * kMiB;
 
@@ -163,6 +168,9 @@ class DiskScheduler {
   TimePoint GetSyncStartTime() const;
   TimePoint GetScrubStartTime() const;
 
+  // The earliest time for the next bulk transfer of a client.
+  TimePoint GetBulkStartTime(TimePoint now) const;
+
   // Returns null if no client transfer may start.
   Entry* ChooseClientEntry(bool may_start_bulk);
   Entry* FindRunContinuation();
@@ -215,6 +223,7 @@ class DiskScheduler {
   TimePoint hold_end_ = TimePoint::min();
   uint32_t running_write_count_ = 0;
   TimePoint last_write_time_;
+  TimePoint short_backlog_end_ = TimePoint::min();
 
   EntryList repairs_;
   Load repair_load_;

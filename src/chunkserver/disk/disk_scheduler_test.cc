@@ -237,6 +237,22 @@ TEST_F(DiskSchedulerTest, WriteOvertakesOnlyRecentReads) {
   EXPECT_THAT(GetStartedOffsets(), ElementsAre(0, 0, 1, 3, 2));
 }
 
+TEST_F(DiskSchedulerTest, BulkWritesFillTheCacheOnlyWithoutRecentSmallWrites) {
+  const auto count_cached_writes = [this] {
+    size_t write_count = 0;
+    for (auto grants = StartRequests(); !grants.empty(); grants = StartRequests()) {
+      write_count += grants.size();
+      for (const DiskScheduler::Grant& grant : grants) scheduler_.CompleteRequest(now_, grant);
+    }
+    return write_count;
+  };
+  AddRequests({.operation = IoOperation::kWrite, .length = kBlockBytes});
+  AddRequests({.operation = IoOperation::kWrite, .length = 8 * kMiB}, 5);
+  EXPECT_EQ(count_cached_writes(), 2);
+  now_ += DiskSchedulerOptions().small_write_interval;
+  EXPECT_EQ(count_cached_writes(), 4);
+}
+
 TEST_F(DiskSchedulerTest, SyncHoldsNothingOnFlash) {
   seek_time_ = 50us;
   AddRequests({.operation = IoOperation::kSync});
