@@ -81,7 +81,8 @@ Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, ui
     slot = co_await queue_.AcquireSlot(request, context.deadline);
     if (!slot) {
       co_return MakeOverloadedError(
-          absl::StrFormat("read expired in the disk queue: queue_length=%d", GetQueueLength()),
+          absl::StrFormat("read expired in the disk queue: queue_length=%d",
+                          queue_.GetScheduler().GetWaitingCount()),
           GetLongestDelay());
     }
   }
@@ -175,10 +176,6 @@ Duration Device::GetLongestDelay() const {
 Duration Device::GetExpectedWait() const {
   // The cost model does not cover a disk that is stalled or slower than configured.
   return std::max(queue_.GetScheduler().GetExpectedWait(runtime_.GetTime()), GetLongestDelay());
-}
-
-uint32_t Device::GetQueueLength() const {
-  return static_cast<uint32_t>(start_times_.size()) + queue_.GetScheduler().GetWaitingCount();
 }
 
 absl::Status Device::HandleError(const absl::Status& error) {

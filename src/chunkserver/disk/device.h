@@ -112,7 +112,6 @@ class Device {
 
   // The age of the oldest pending operation.
   Duration GetLongestDelay() const;
-  uint32_t GetQueueLength() const;
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:

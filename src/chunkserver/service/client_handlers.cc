@@ -151,7 +151,6 @@ Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId 
   reply.header.set_prefers_large_reads(model.GetAmortizingBytes(model.GetSeekTime()) > kMiB &&
                                        disk.device.GetExpectedWait() >
                                            model.GetTransferTime(2 * kMaxFrameBytes));
-  reply.header.set_disk_queue_length(disk.device.GetQueueLength());
   return reply;
 }
 
