@@ -133,6 +133,7 @@ TimePoint DiskScheduler::GetRepairStartTime() const {
 
 TimePoint DiskScheduler::GetSyncStartTime() const {
   if (syncs_.empty()) return kNoDeadline;
+  if (IsSpinning() && backlog_end_ >= sync_deadline_) return TimePoint::min();
   if (!bulk_lane_.flows.empty() || !HasCapacity(bulk_lane_.load) || sync_load_.count > 0) {
     return sync_deadline_;
   }

@@ -45,8 +45,9 @@ struct DiskSchedulerOptions {
   double repair_share = 0;
   // A scrub read waits for an idle disk for at most this multiple of its cost.
   int scrub_delay_factor = 4;
-  // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times.
-  int sync_delay_factor = 32;
+  // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times,
+  // including its wait in the device.
+  int sync_delay_factor = 40;
   // From this seek time on, a disk is spinning.
   Duration min_spinning_seek_time = 2ms;
   // Syncs have a spinning disk to themselves for at most this many seek times after its backlog.

@@ -180,7 +180,9 @@ TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
   }
   AddRequests({.operation = IoOperation::kSync, .length = kBlockBytes});
   RunFor(1ms);
-  EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, 1256ms, 1256ms, 1256ms, 1300ms));
+  // The ninth read is the first that ends after the deadline, and starts when the seventh ends.
+  const Duration round_time = 1s + 7 * GetServiceTime({.length = kBulkBytes});
+  EXPECT_THAT(GetSyncTimes(), ElementsAre(0s, round_time, round_time, round_time, 1300ms));
 }
 
 TEST_F(DiskSchedulerTest, SyncHoldsBulkTransfersAndScrubButNotRepairOrSmallTransfers) {
