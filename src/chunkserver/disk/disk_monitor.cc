@@ -56,9 +56,13 @@ Task<> DiskMonitor::RunChecks() {
     if (is_quarantined_ && !is_quarantine_durable_) {
       is_quarantine_durable_ = (co_await PersistQuarantine()).ok();
     }
+    // The fence of a busy server changes every second, which is too often for the seeks of a probe.
+    absl::Status fence_status;
+    if (IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
+      fence_status = co_await fence_file_.PersistState();
+    }
     if (runtime_.GetTime() >= next_probe_time_ || first_probe_failure_time_ ||
-        device_.GetErrorCount() != probed_error_count_ ||
-        IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
+        device_.GetErrorCount() != probed_error_count_ || !fence_status.ok()) {
       co_await ProbeDisk();
       next_probe_time_ = runtime_.GetTime() + kProbeIntervalFactor * settings_.stall_timeout;
     }
