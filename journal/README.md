@@ -61,6 +61,8 @@ current product.
 - [Many streams on a spinning disk](spinning-disks.md)
 - [One scheduler for a disk](disk-scheduler.md)
 - [Few seeks for an append](few-seeks.md)
+- [Group commit in rounds](group-commit.md)
+- [Scrubbing beside a repair, and its emulation in the benchmark](scrub-pacing.md)
 - [Background transfers that amortize a seek](background-transfers.md)
 
 ## Flow control
