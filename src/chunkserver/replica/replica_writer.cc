@@ -281,7 +281,10 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   File& file = *replica_->file;
   Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
                                          : file.Write(file_offset, std::move(parts));
-  CO_RETURN_IF_ERROR(co_await device_.Run(std::move(write)));
+  if (should_sync) is_syncing_ = true;
+  const absl::Status status = co_await device_.Run(std::move(write));
+  if (should_sync) is_syncing_ = false;
+  CO_RETURN_IF_ERROR(status);
   written_length_ = last_record.GetChunkEnd();
   if (should_sync) {
     synced_length_ = written_length_;

@@ -1,6 +1,14 @@
+#include "chunkserver/replica/replica_writer.h"
+
+#include <memory>
+#include <utility>
 #include <vector>
 
+#include <gmock/gmock.h>
+
+#include "chunkserver/disk/disk_identity.h"
 #include "chunkserver/testing.h"
+#include "protocol/block_checksums.h"
 
 namespace rackfs {
 namespace {
@@ -56,6 +64,88 @@ TEST_F(SpinningDiskTest, PreallocatesNothingOnANearlyFullDiskOrOnFlash) {
   EXPECT_EQ(first_.disk->GetPreallocatedBytes(), 0);
   EXPECT_EQ(second_.disk->GetPreallocatedBytes(), 0);
   EXPECT_GT(third_.disk->GetPreallocatedBytes(), 0);
+}
+
+// Its first sync fails after 1 s. As in Linux, concurrent and later syncs do not see that error.
+class FailingSyncFile : public File {
+ public:
+  explicit FailingSyncFile(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<absl::Status> Write(uint64_t /*offset*/, std::vector<Buffer> /*parts*/) override {
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> Sync() override {
+    if (std::exchange(has_started_sync_, true)) co_return absl::OkStatus();
+    co_await runtime_.Sleep(1s);
+    co_return absl::InternalError("EIO");
+  }
+
+  Task<absl::Status> Preallocate(uint64_t /*offset*/, uint64_t /*length*/) override {
+    co_await runtime_.Sleep(2s);
+    co_return absl::OkStatus();
+  }
+
+  MOCK_METHOD(Task<absl::StatusOr<Buffer>>, Read, (uint64_t, size_t), (override));
+  MOCK_METHOD(Task<absl::Status>, Truncate, (uint64_t), (override));
+  MOCK_METHOD(Task<absl::StatusOr<uint64_t>>, GetSize, (), (override));
+
+ private:
+  Runtime& runtime_;
+  bool has_started_sync_ = false;
+};
+
+// A replica with kBlockBytes durable bytes and kWrittenBytes written ones, whose next sync fails.
+class FailedSyncTest : public ::testing::Test {
+ protected:
+  // Two more blocks make the file large enough for a preallocation.
+  static constexpr uint64_t kWrittenBytes = 2 * kMiB - kBlockBytes;
+
+  void SetUp() override {
+    simulated_disk_.GetConditions().sync_latency = 10ms;
+    ASSERT_OK(world_.RunTask(process_, FormatDisk(process_.GetRuntime(), *disk_, "test")));
+    AppendZeros(kBlockBytes);
+    ASSERT_OK(world_.RunTask(process_, writer_->WaitUntilDurable(kBlockBytes, kNoDeadline)));
+    replica_->file = std::make_shared<FailingSyncFile>(process_.GetRuntime());
+    AppendZeros(kWrittenBytes - kBlockBytes);
+    ASSERT_OK(world_.RunTask(process_, writer_->WaitUntilWritten(kWrittenBytes, kNoDeadline)));
+  }
+
+  void AppendZeros(uint64_t length) {
+    const Buffer data = Buffer::AllocateZeroed(length);
+    const uint64_t offset = replica_->index.GetChunkEnd();
+    ASSERT_OK(writer_->Append(offset, data, ComputeBlockChecksums(offset, data.GetView()), {}));
+  }
+
+  SimulatedWorld world_;
+  SimulatedDisk& simulated_disk_ = world_.AddHost("host").AddDisk("/data");
+  SimulatedProcess& process_ = world_.StartProcess("host");
+  const std::shared_ptr<Disk> disk_ = process_.GetRuntime().OpenDisk("/data").value();
+  // With this seek time, the writer preallocates space, and syncs a small batch with its write.
+  Device device_{process_.GetRuntime(), *disk_, {.max_seek_time = 1500us}};
+  const std::shared_ptr<ReplicaFile> replica_ = std::make_shared<ReplicaFile>(device_, ChunkId{1});
+  const std::shared_ptr<ReplicaWriter> writer_ = std::make_shared<ReplicaWriter>(replica_);
+};
+
+TEST_F(FailedSyncTest, WriteThatWasPreallocatingDoesNotPublishTheLostBytes) {
+  Task<absl::Status> sync = writer_->WaitUntilDurable(kWrittenBytes, kNoDeadline);
+  world_.RunFor(500ms);
+  AppendZeros(2 * kBlockBytes);
+
+  EXPECT_TRUE(absl::IsInternal(world_.RunTask(process_, std::move(sync))));
+  ASSERT_FALSE(writer_->IsIdle());
+  world_.RunTask(process_, writer_->WaitUntilIdle());
+  EXPECT_EQ(replica_->length, kBlockBytes);
+}
+
+TEST_F(FailedSyncTest, DeferredSyncDoesNotOverlapTheSyncOfASmallWrite) {
+  AppendZeros(kSectorBytes);
+  world_.RunFor(500ms);
+
+  EXPECT_TRUE(absl::IsInternal(
+      world_.RunTask(process_, writer_->WaitUntilDurable(kWrittenBytes, kNoDeadline))));
+  world_.RunTask(process_, writer_->WaitUntilIdle());
+  EXPECT_EQ(replica_->length, kBlockBytes);
 }
 
 }  // namespace
