@@ -11,16 +11,26 @@ namespace rackfs::metadata {
 void DirectoryHistory::AddChange(FileId tree_id, uint64_t version, Change change) {
   changes_[keys_by_age_.emplace_back(tree_id, version)] = change;
   if (keys_by_age_.size() <= kMaxChangeCount) return;
-  start_version_ = keys_by_age_.front().second;
-  changes_.erase(keys_by_age_.front());
+  const Key& key = keys_by_age_.front();
+  for (const TeamId team_id : {changes_.at(key).team_id, kAdministratorTeamId}) {
+    evicted_versions_[team_id] = key.second;
+  }
+  changes_.erase(key);
   keys_by_age_.pop_front();
 }
 
 proto::DirectoryChanges DirectoryHistory::ListChanges(
-    std::span<const FileId> tree_ids, const proto::ListDirectoryChanges& request) const {
+    std::span<const FileId> tree_ids, std::span<const TeamId> team_ids,
+    const proto::ListDirectoryChanges& request) const {
+  uint64_t start_version = start_version_;
+  for (const TeamId team_id : team_ids) {
+    const auto evicted = evicted_versions_.find(team_id);
+    if (evicted != evicted_versions_.end())
+      start_version = std::max(start_version, evicted->second);
+  }
   proto::DirectoryChanges result;
-  result.set_is_incomplete(request.after_version() < start_version_);
-  result.set_tree_version(start_version_);
+  result.set_is_incomplete(request.after_version() < start_version);
+  result.set_tree_version(start_version);
   size_t visited_count = 0;
   for (const FileId tree_id : tree_ids) {
     for (auto entry = std::reverse_iterator(changes_.lower_bound({tree_id + 1, 0}));
@@ -53,7 +63,7 @@ void Mutation::RecordDirectoryChange(const ResolvedPath& path) {
   for (const FileId tree_id : tree_ids) {
     response_.add_changed_tree_ids(tree_id);
     tables_.directory_history.AddChange(tree_id, response_.tree_version(),
-                                        {inodes.GetFileId(path.slot), session_id_});
+                                        {inodes.GetFileId(path.slot), session_id_, path.team_id});
   }
 }
 

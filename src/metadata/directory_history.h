@@ -29,6 +29,8 @@ class DirectoryHistory {
   struct Change {
     FileId directory_id = 0;
     SessionId session_id = 0;
+    // The owner of the directory before the change.
+    TeamId team_id = kAdministratorTeamId;
   };
 
   static constexpr size_t kMaxChangeCount = 262'144;
@@ -41,7 +43,10 @@ class DirectoryHistory {
   // `version` must not decrease.
   void AddChange(FileId tree_id, uint64_t version, Change change);
 
+  // Only an evicted change of one of `team_ids` makes the result incomplete, so a busy team does
+  // not cause full checks in the mounts of others. kAdministratorTeamId stands for every team.
   proto::DirectoryChanges ListChanges(std::span<const FileId> tree_ids,
+                                      std::span<const TeamId> team_ids,
                                       const proto::ListDirectoryChanges& request) const;
 
  private:
@@ -50,6 +55,8 @@ class DirectoryHistory {
 
   absl::btree_map<Key, Change> changes_;
   std::deque<Key> keys_by_age_;
+  // The version of the last evicted change, by team.
+  absl::btree_map<TeamId, uint64_t> evicted_versions_;
   uint64_t start_version_ = 1;
 };
 

@@ -56,18 +56,39 @@ TEST_F(DirectoryChangeTest, RootShowsOnlyTheChangesOfReadableTeams) {
   EXPECT_THAT(ListChanges("/").directory_ids(), ElementsAre(directory_id));
 }
 
+TEST_F(DirectoryChangeTest, EvictionAffectsOnlyTheReadersOfTheChangedTeam) {
+  AddTeam("a");
+  AddTeam("b");
+  SelectClient("a");
+  std::string path = "/a";
+  for (size_t depth = 1; depth < kMaxPathDepth; ++depth) CreateDirectory(path += "/d");
+  for (size_t count = 0; count <= DirectoryHistory::kMaxChangeCount; count += kMaxPathDepth) {
+    ASSERT_OK(Mutate(StrFormat("remove {path: '%s' purge: true}", path)));
+    CreateDirectory(path);
+  }
+  EXPECT_TRUE(ListChanges("/a").is_incomplete());
+  SelectClient("b");
+  EXPECT_FALSE(ListChanges("/").is_incomplete());
+  EXPECT_FALSE(ListChanges("/b").is_incomplete());
+  SelectClient("a");
+  ASSERT_OK(Mutate("set_grant {team: 'a' grantee: 'b' level: ACCESS_LEVEL_READ}"));
+  SelectClient("b");
+  EXPECT_TRUE(ListChanges("/").is_incomplete());
+}
+
 TEST(DirectoryHistoryTest, ForgottenChangeStillAdvancesTheTreeVersion) {
   DirectoryHistory history;
   const std::vector<FileId> tree_ids = {1};
+  const std::vector<TeamId> team_ids = {kAdministratorTeamId};
   history.AddChange(tree_ids[0], /*version=*/5, {.directory_id = 7, .session_id = 1});
   proto::ListDirectoryChanges request;
   request.set_after_version(4);
-  EXPECT_FALSE(history.ListChanges(tree_ids, request).is_incomplete());
+  EXPECT_FALSE(history.ListChanges(tree_ids, team_ids, request).is_incomplete());
   for (size_t index = 0; index < DirectoryHistory::kMaxChangeCount; ++index) {
     history.AddChange(/*tree_id=*/2, 6 + index, {});
   }
-  EXPECT_TRUE(history.ListChanges(tree_ids, request).is_incomplete());
-  EXPECT_EQ(history.ListChanges(tree_ids, request).tree_version(), 5U);
+  EXPECT_TRUE(history.ListChanges(tree_ids, team_ids, request).is_incomplete());
+  EXPECT_EQ(history.ListChanges(tree_ids, team_ids, request).tree_version(), 5U);
 }
 
 }  // namespace

@@ -63,13 +63,15 @@ class Query {
   absl::Status ListDirectoryChanges(const proto::ListDirectoryChanges& request) {
     RETURN_IF_ERROR(ResolveId(request.directory_id()).status());
     std::vector<FileId> tree_ids = {GetTreeId(request.directory_id(), caller_)};
-    if (IsRootId(request.directory_id())) {
-      for (const TeamId team_id : tables_.teams.GetGrantors(caller_)) {
+    std::vector<TeamId> team_ids = {caller_};
+    for (const TeamId team_id : tables_.teams.GetGrantors(caller_)) {
+      team_ids.push_back(team_id);
+      if (IsRootId(request.directory_id())) {
         tree_ids.push_back(GetTreeId(request.directory_id(), team_id));
       }
     }
     proto::DirectoryChanges& changes = *response_.mutable_directory_changes();
-    changes = tables_.directory_history.ListChanges(tree_ids, request);
+    changes = tables_.directory_history.ListChanges(tree_ids, team_ids, request);
     changes.set_current_version(tables_.last_sequence);
     return absl::OkStatus();
   }
