@@ -10,22 +10,25 @@
 namespace rackfs {
 namespace {
 
-// A slice takes this long at the guaranteed rate. The queueing delay is about the same.
-constexpr Duration kSliceDuration = 8ms;
+// A window takes this long at the guaranteed rate. The queueing delay is about the same.
+constexpr Duration kWindowDuration = 8ms;
+// A slice is a window if the streams take turns, and otherwise this fraction of one.
+constexpr uint64_t kConcurrentSliceDivisor = 2;
 constexpr uint64_t kMinSliceBytes = 8 * kKiB;
 // The kernel has no notification for acknowledgements.
 constexpr Duration kPollInterval = 1ms;
 // Smaller transfers are requests and acknowledgements, which are never delayed.
 constexpr uint64_t kMinLimitedBytes = 4 * kKiB;
-// While the limiter is enabled but not active, a write checks for loss after this many slices.
-constexpr uint64_t kSlicesPerUnlimitedWrite = 16;
+// While the limiter is enabled but not active, a write checks for loss after this many windows.
+constexpr uint64_t kWindowsPerUnlimitedWrite = 16;
 
 // A peer may delay its acknowledgement of this many segments.
 constexpr uint64_t kDelayedSegmentCount = 2;
 constexpr uint64_t kMinWindowSegmentCount = 4;
 
-// TCP's probing for bandwidth causes occasional loss, which does not slow repair. The limiter
-// starts when lost bytes overflow a bucket that drains at this fraction of the guaranteed rate.
+// Loss is at least this many retransmissions between two samples. A tail loss probe is one.
+constexpr uint64_t kMinLostSegmentCount = 3;
+// Heavy loss overflows a bucket that drains at this fraction of the guaranteed rate.
 constexpr double kToleratedLossFraction = 0.02;
 constexpr Duration kLossBucketDuration = 2s;
 constexpr Duration kMinSampleInterval = 50ms;
@@ -94,13 +97,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   void LimitReceiveWindow(uint64_t byte_count) override { stream_->LimitReceiveWindow(byte_count); }
   const std::string& GetIdentity() const override { return stream_->GetIdentity(); }
 
-  uint64_t GetBytesInFlight() const {
-    const TransportState state = GetTransportState();
-    const uint64_t segment_count = state.unacknowledged_segment_count;
-    return writing_bytes_ + state.unsent_bytes +
-           (segment_count > kDelayedSegmentCount ? segment_count * state.segment_bytes : 0);
-  }
-
   // Adds the bytes retransmitted since the last call to `byte_count`. Returns true if no more can
   // follow before the next write.
   bool CollectRetransmittedBytes(uint64_t& byte_count) {
@@ -118,9 +114,10 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   Task<absl::StatusOr<size_t>> ReadWithinWindow(Buffer destination, size_t minimum_bytes) {
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     has_window_limit_ = true;
-    stream_->LimitReceiveWindow(
-        std::max(2 * limiter_.GetSliceBytes() / ++limiter_.receiver_count_,
-                 kMinWindowSegmentCount * GetTransportState().segment_bytes));
+    ++limiter_.receiver_count_;
+    stream_->LimitReceiveWindow(std::max(
+        2 * limiter_.GetWindowBytes() / (limiter_.IsOverloaded() ? limiter_.receiver_count_ : 1),
+        kMinWindowSegmentCount * GetTransportState().segment_bytes));
     absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
     --limiter_.receiver_count_;
     co_return result;
@@ -130,31 +127,75 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     std::deque<Buffer> remaining_parts(parts.begin(), parts.end());
     for (uint64_t remaining_bytes = CountBytes(parts); remaining_bytes > 0; DetectLoss()) {
-      const uint64_t slice_bytes = limiter_.GetSliceBytes();
-      uint64_t byte_count = std::min(remaining_bytes, kSlicesPerUnlimitedWrite * slice_bytes);
-      if (IsLimited()) {
-        // The frame header of a payload of whole slices does not get a slice of its own.
-        if (remaining_bytes >= slice_bytes + kMinLimitedBytes) byte_count = slice_bytes;
-        // A stream that cannot send now would waste the time of its slice.
-        while (IsLimited() && GetTransportState().unsent_bytes >= slice_bytes) {
-          co_await limiter_.runtime_.Sleep(kSliceDuration / 2);
-        }
-        co_await limiter_.AdmitSlice(self, byte_count);
-      }
-      writing_bytes_ = byte_count;
-      const absl::Status status = co_await stream_->Write(TakePrefix(remaining_parts, byte_count));
-      writing_bytes_ = 0;
-      CO_RETURN_IF_ERROR(status);
+      const uint64_t slice_bytes = GetSliceBytes();
+      // The frame header of a payload of whole slices does not get a slice of its own.
+      const uint64_t byte_count =
+          remaining_bytes >= slice_bytes + kMinLimitedBytes ? slice_bytes : remaining_bytes;
+      std::vector<Buffer> slice = TakePrefix(remaining_parts, byte_count);
+      auto write = IsLimited() ? WriteSlice(std::move(slice)) : stream_->Write(std::move(slice));
+      CO_RETURN_IF_ERROR(co_await write);
       remaining_bytes -= byte_count;
     }
     co_return absl::OkStatus();
+  }
+
+  uint64_t GetSliceBytes() const {
+    const uint64_t window_bytes = limiter_.GetWindowBytes();
+    if (!IsLimited()) return kWindowsPerUnlimitedWrite * window_bytes;
+    return limiter_.IsOverloaded()
+               ? window_bytes
+               : std::max(kMinSliceBytes, window_bytes / kConcurrentSliceDivisor);
+  }
+
+  Task<absl::Status> WriteSlice(std::vector<Buffer> slice) {
+    Runtime& runtime = limiter_.runtime_;
+    const uint64_t slice_bytes = GetSliceBytes();
+    // A whole slice gets the time of a window.
+    const Duration timeout =
+        FromSeconds(static_cast<double>(CountBytes(slice) * limiter_.GetWindowBytes()) /
+                    static_cast<double>(slice_bytes) /
+                    static_cast<double>(limiter_.guaranteed_bytes_per_second_));
+    Semaphore::Permit stream_lock = co_await slice_mutex_.Acquire();
+    // A stream that cannot send now would waste its turn.
+    while (IsLimited() && GetTransportState().unsent_bytes >= slice_bytes) {
+      co_await runtime.Sleep(kWindowDuration / 2);
+    }
+    Semaphore::Permit server_lock;
+    if (limiter_.IsOverloaded()) server_lock = co_await limiter_.slice_mutex_.Acquire();
+    runtime.Spawn(HoldLocksUntilAcknowledged(shared_from_this(), std::move(stream_lock),
+                                             std::move(server_lock), slice_bytes / 2,
+                                             runtime.GetTime() + timeout));
+    is_writing_ = true;
+    const absl::Status status = co_await stream_->Write(std::move(slice));
+    is_writing_ = false;
+    co_return status;
+  }
+
+  // Runs beside the write of a slice, which can block beyond `deadline`.
+  Task<> HoldLocksUntilAcknowledged([[maybe_unused]] std::shared_ptr<LimitedStream> self,
+                                    [[maybe_unused]] Semaphore::Permit stream_lock,
+                                    [[maybe_unused]] Semaphore::Permit server_lock,
+                                    uint64_t max_bytes_in_flight, TimePoint deadline) {
+    Runtime& runtime = limiter_.runtime_;
+    while (runtime.GetTime() < deadline &&
+           (is_writing_ || GetBytesInFlight() > max_bytes_in_flight)) {
+      co_await runtime.SleepUntil(std::min(deadline, runtime.GetTime() + kPollInterval));
+    }
+  }
+
+  uint64_t GetBytesInFlight() const {
+    const TransportState state = GetTransportState();
+    const uint64_t segment_count = state.unacknowledged_segment_count;
+    return state.unsent_bytes +
+           (segment_count > kDelayedSegmentCount ? segment_count * state.segment_bytes : 0);
   }
 
   void DetectLoss() {
     const TimePoint now = limiter_.runtime_.GetTime();
     if (now < sample_time_ + kMinSampleInterval) return;
     const TransportState state = GetTransportState();
-    if (now < sample_time_ + kMaxSampleInterval && state.lost_segment_count > lost_segment_count_) {
+    if (now < sample_time_ + kMaxSampleInterval &&
+        state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
       limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes);
     }
     sample_time_ = now;
@@ -164,7 +205,8 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   ClientTrafficLimiter& limiter_;
   const std::shared_ptr<Stream> stream_;
   bool is_assured_ = false;
-  uint64_t writing_bytes_ = 0;
+  Semaphore slice_mutex_{limiter_.runtime_, 1};
+  bool is_writing_ = false;
   bool has_window_limit_ = false;
   TimePoint sample_time_ = TimePoint::min();
   uint64_t lost_segment_count_ = 0;
@@ -189,7 +231,7 @@ bool ClientTrafficLimiter::IsActive() const {
 Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices() {
   if (probe_count_ >= kMaxProbeCount) {
     co_return MakeOverloadedError(
-        absl::StrFormat("too many pending link probes: limit=%d", kMaxProbeCount), kSliceDuration);
+        absl::StrFormat("too many pending link probes: limit=%d", kMaxProbeCount), kWindowDuration);
   }
   ++probe_count_;
   co_await slice_mutex_.Acquire();
@@ -209,37 +251,22 @@ uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
 void ClientTrafficLimiter::RecordLoss(uint64_t byte_count) {
   if (guaranteed_bytes_per_second_ == 0) return;
   const TimePoint now = runtime_.GetTime();
+  active_until_ = now + kActiveDuration;
   loss_drain_time_ = std::max(loss_drain_time_, now) +
                      FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
                                  static_cast<double>(guaranteed_bytes_per_second_));
   if (loss_drain_time_ <= now + kLossBucketDuration) return;
   loss_drain_time_ = now + kLossBucketDuration;
-  active_until_ = now + kActiveDuration;
+  overloaded_until_ = active_until_;
 }
 
-uint64_t ClientTrafficLimiter::GetSliceBytes() const {
-  const uint64_t byte_count = guaranteed_bytes_per_second_ / (1s / kSliceDuration);
+bool ClientTrafficLimiter::IsOverloaded() const {
+  return IsActive() && runtime_.GetTime() < overloaded_until_;
+}
+
+uint64_t ClientTrafficLimiter::GetWindowBytes() const {
+  const uint64_t byte_count = guaranteed_bytes_per_second_ / (1s / kWindowDuration);
   return std::max<uint64_t>(byte_count / kMinSliceBytes, 1) * kMinSliceBytes;
-}
-
-uint64_t ClientTrafficLimiter::GetBytesInFlight() const {
-  const std::shared_ptr<LimitedStream> first = last_senders_.front().lock();
-  const std::shared_ptr<LimitedStream> second = last_senders_.back().lock();
-  return (first && first != second ? first->GetBytesInFlight() : 0) +
-         (second ? second->GetBytesInFlight() : 0);
-}
-
-Task<> ClientTrafficLimiter::AdmitSlice(std::shared_ptr<LimitedStream> stream,
-                                        uint64_t byte_count) {
-  const Semaphore::Permit lock = co_await slice_mutex_.Acquire();
-  while (runtime_.GetTime() < slice_end_time_ && GetBytesInFlight() > GetSliceBytes() / 2) {
-    co_await runtime_.SleepUntil(std::min(slice_end_time_, runtime_.GetTime() + kPollInterval));
-  }
-  if (!IsActive()) co_return;
-  last_senders_ = {last_senders_.back(), stream};
-  slice_end_time_ =
-      runtime_.GetTime() + FromSeconds(static_cast<double>(byte_count) /
-                                       static_cast<double>(guaranteed_bytes_per_second_));
 }
 
 }  // namespace rackfs

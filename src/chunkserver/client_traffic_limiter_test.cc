@@ -65,27 +65,35 @@ class ClientTrafficLimiterTest : public ::testing::Test {
 };
 
 TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
-  LoseSegments(50);
+  LoseSegments(10);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
   limiter_.SetGuaranteedRate(kGuaranteedRate);
   LoseSegments(1);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  LoseSegments(50);
+  LoseSegments(10);
   EXPECT_GT(MeasureWriteMs(*stream_), 0);
   world_.RunFor(30s);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  LoseSegments(50);
+  LoseSegments(10);
   limiter_.SetGuaranteedRate(0);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
-TEST_F(ClientTrafficLimiterTest, SustainedLossActivatesItOnlyAboveTwoPercentOfTheRate) {
+TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfTheRate) {
   limiter_.SetGuaranteedRate(kGuaranteedRate);
+  const auto local_fake = std::make_shared<FakeStream>();
+  local_fake->state.unacknowledged_segment_count = 0;
+  const std::shared_ptr<Stream> local_stream = limiter_.WrapStream(local_fake);
   // Each call takes 200 ms, in which the rate is 210 segments.
   for (int count = 0; count < 100; ++count) LoseSegments(4);
-  EXPECT_FALSE(limiter_.IsActive());
+  const auto result = StartTask(process_.GetRuntime(), stream_->Write({payload_}));
+  EXPECT_EQ(MeasureWriteMs(*local_stream), 0);
+  EXPECT_FALSE(result.IsSet());
+  ASSERT_TRUE(world_.RunUntil([&] { return result.IsSet(); }, 2s));
+
   for (int count = 0; count < 25; ++count) LoseSegments(6);
-  EXPECT_TRUE(limiter_.IsActive());
+  StartTask(process_.GetRuntime(), stream_->Write({payload_}));
+  EXPECT_NEAR(MeasureWriteMs(*local_stream), 1000, 20);
 }
 
 TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
@@ -93,6 +101,7 @@ TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowle
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
   EXPECT_TRUE(fake_->written_bytes == payload_.GetView());
   fake_->state.unacknowledged_segment_count = 4;
+  world_.RunFor(1ms);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
