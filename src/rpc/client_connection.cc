@@ -91,15 +91,20 @@ void ClientConnection::SampleProgress() {
   sample_time_ = now;
   const TransportState previous = sampled_state_;
   if (stream_) sampled_state_ = stream_->GetTransportState();
+  if (sampled_state_.acknowledged_bytes != previous.acknowledged_bytes) {
+    silence_detector_->SetRoundTripTime(sampled_state_.round_trip_time);
+  }
   // The ping may wait behind requests that the server is still receiving. Other acknowledgements
   // prove nothing, because the kernel of a stopped process sends them too.
   const bool is_draining = is_ping_pending_ && previous.unsent_bytes > 0 &&
                            sampled_state_.acknowledged_bytes != previous.acknowledged_bytes;
-  const bool has_received = sampled_state_.received_bytes != previous.received_bytes;
+  // The first sample of a stall also sees the replies that preceded it.
+  const bool has_received =
+      sampled_state_.received_bytes != previous.received_bytes &&
+      (is_ping_pending_ || IsReceivingPayloads() || !HasStalledFor(kSampleInterval / 2));
   if (has_received || is_draining) {
     // Without a pending ping, the bytes can be older than the probes of another connection.
     if (is_ping_pending_) silence_detector_->RecordSignOfLife();
-    silence_detector_->SetRoundTripTime(sampled_state_.round_trip_time);
     is_ping_pending_ = !has_received;
     if (stall_start_) stall_start_ = now;
   } else if (stream_ && !std::exchange(is_ping_pending_, true)) {
