@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/constants.h"
+#include "common/server_identity.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -12,8 +13,8 @@ namespace {
 
 // A window takes this long at the guaranteed rate. The queueing delay is about the same.
 constexpr Duration kWindowDuration = 8ms;
-// A slice is a window if the streams take turns, and otherwise this fraction of one.
-constexpr uint64_t kConcurrentSliceDivisor = 2;
+// A read crosses at most one uplink and an append two, so a read gets this fraction of a window.
+constexpr uint64_t kReadSliceDivisor = 2;
 constexpr uint64_t kMinSliceBytes = 8 * kKiB;
 // The kernel has no notification for acknowledgements.
 constexpr Duration kPollInterval = 1ms;
@@ -142,9 +143,9 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   uint64_t GetSliceBytes() const {
     const uint64_t window_bytes = limiter_.GetWindowBytes();
     if (!IsLimited()) return kWindowsPerUnlimitedWrite * window_bytes;
-    return limiter_.IsOverloaded()
-               ? window_bytes
-               : std::max(kMinSliceBytes, window_bytes / kConcurrentSliceDivisor);
+    const bool is_forwarding = GetIdentity().starts_with(kServerIdentityPrefix);
+    if (is_forwarding || limiter_.IsOverloaded()) return window_bytes;
+    return std::max(kMinSliceBytes, window_bytes / kReadSliceDivisor);
   }
 
   Task<absl::Status> WriteSlice(std::vector<Buffer> slice) {

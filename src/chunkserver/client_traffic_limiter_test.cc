@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/constants.h"
+#include "common/server_identity.h"
 #include "common/testing.h"
 #include "runtime/simulated/simulated_world.h"
 
@@ -94,6 +95,15 @@ TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfThe
   for (int count = 0; count < 25; ++count) LoseSegments(6);
   StartTask(process_.GetRuntime(), stream_->Write({payload_}));
   EXPECT_NEAR(MeasureWriteMs(*local_stream), 1000, 20);
+}
+
+TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLightLoss) {
+  limiter_.SetGuaranteedRate(4 * kGuaranteedRate);
+  fake_->state.unacknowledged_segment_count = 64;
+  LoseSegments(10);
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 500, 20);
+  fake_->identity = kServerIdentityPrefix;
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 250, 20);
 }
 
 TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
