@@ -63,10 +63,13 @@ void UpdateNetworkLimits(ServerContext& server) {
   server.ingress_cap.SetLimit(host_cap);
   server.egress_cap.SetLimit(host_cap);
 
-  server.uplink_share = bandwidth.rack_bandwidth / view.rack_server_count;
+  const uint64_t rack_share = bandwidth.rack_bandwidth / view.rack_server_count;
+  // The time on this server's share of the uplink, weighted by the uplink's oversubscription.
+  const auto uplink_rate = static_cast<double>(rack_share + 1);
+  server.uplink_cost =
+      FromSeconds(kMiB / uplink_rate * static_cast<double>(host_share) / uplink_rate);
   server.client_traffic_limiter.SetGuaranteedRate(
-      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, server.uplink_share))
-                            : 0);
+      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
 }
 
 Task<> RunPeriodicWork(ServerContext& server) {

@@ -59,7 +59,7 @@ struct ServerContext {
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
   // As in ProbeLinkResponse.
-  uint64_t uplink_share = 0;
+  Duration uplink_cost{};
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;

@@ -117,7 +117,7 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
     Message<proto::ProbeLinkRequest> request) {
   CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
   Message<proto::ProbeLinkResponse> reply;
-  reply.header.set_uplink_share(server.uplink_share);
+  reply.header.set_uplink_cost_us(server.uplink_cost / 1us);
   if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
     const Device& device = (*disk)->device;
     const uint64_t queued_bytes =

@@ -15,7 +15,7 @@ constexpr Duration kChoiceTimeout = 100ms;
 constexpr Duration kMinLead = 1ms;
 
 // Returns the time for which a read would wait for the links and the disk of `replica`. A read from
-// another rack is also charged its time on the server's share of the uplink, which appends need.
+// another rack is also charged for the uplink, which appends need.
 Task<absl::StatusOr<Duration>> MeasureReadCost(ClientContext& context,
                                                proto::ReplicaLocation replica, uint64_t length) {
   const TimePoint start_time = context.runtime.GetTime();
@@ -26,10 +26,8 @@ Task<absl::StatusOr<Duration>> MeasureReadCost(ClientContext& context,
                                 {.deadline = start_time + kCallTimeout, .lane = kLargeReadLane});
   if (!reply.ok()) co_return reply.status();
   Duration cost = context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
-  if (const uint64_t rate = reply->header.uplink_share();
-      rate > 0 && replica.rack() != context.config.rack) {
-    cost += FromSeconds(static_cast<double>(length) / static_cast<double>(rate));
-  }
+  if (replica.rack() != context.config.rack)
+    cost += reply->header.uplink_cost_us() * length / kMiB * 1us;
   co_return cost;
 }
 

@@ -3,13 +3,13 @@
 namespace rackfs {
 namespace {
 
-// A server's share of the uplink needs 34 ms for 1 MiB.
+// A MiB takes 17 ms on a server's share of the uplink, which is oversubscribed twice.
 class LoadProbeTest : public ClientCoreTest {
  protected:
-  LoadProbeTest() : ClientCoreTest({.bandwidth = {.rack_bandwidth = 62'500'000}}) {}
+  LoadProbeTest() : ClientCoreTest({.bandwidth = {.rack_bandwidth = 125'000'000}}) {}
 };
 
-TEST_F(LoadProbeTest, ReadLeavesTheRackOnlyIfTheLocalDelayExceedsItsTimeOnTheUplink) {
+TEST_F(LoadProbeTest, ReadLeavesTheRackOnlyIfTheLocalDelayExceedsTheCostOfTheUplink) {
   WriteRandomFile("/file", kMiB);
   const ReplicaInfo local_replica = LocateExtents("/file").at(0).replicas.at(0);
   const ClientNode client = cluster_.StartClientInRack("reader", local_replica.rack);
