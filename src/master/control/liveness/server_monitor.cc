@@ -11,6 +11,8 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kRefreshInterval = 100ms;
+// For each refresh. It gives the 3 s by which the mean wait of a disk lags.
+constexpr double kRecentChunkDecay = 0.97;
 constexpr Duration kTrafficInterval = 1s;
 constexpr size_t kServersPerStep = 32;
 constexpr size_t kServersPerSlice = 8 * kServersPerStep;
@@ -227,6 +229,9 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
     view.open_chunk_count = open_chunk_count;
+    if (const DiskCatalog& catalog = context_.GetCatalog(); disk_index < catalog.GetDiskCount()) {
+      view.recent_chunk_count = kRecentChunkDecay * catalog.GetDisk(disk_index).recent_chunk_count;
+    }
     view.mean_wait = health->mean_wait_us() * 1us;
   }
   if (health != nullptr && health->bandwidth() != 0) {

@@ -47,6 +47,8 @@ struct DiskView {
   // The sealed replicas in the chunk table. The file system may hold other data as well.
   uint64_t stored_bytes = 0;
   uint32_t open_chunk_count = 0;
+  // The placements of the last few seconds, including those that are not committed yet.
+  double recent_chunk_count = 0;
   // Of client requests.
   Duration mean_wait{};
   // Absent before the first heartbeat, and for release 0.1.0.
@@ -85,6 +87,7 @@ class DiskCatalog {
   void AddLoad(DiskIndex index) {
     DiskView& disk = disks_[index];
     disk.mean_wait += disk.mean_wait / ++disk.open_chunk_count;
+    ++disk.recent_chunk_count;
   }
 
   size_t GetDiskCount() const { return disks_.size(); }

@@ -231,9 +231,10 @@ double PlacementPolicy::GetLoad(const DiskList& disks) const {
   for (const DiskIndex disk : disks) {
     const DiskView& view = catalog_.GetDisk(disk);
     // Disks of unequal capacity must fill at equal rates.
-    const double chunk_count = view.open_chunk_count *
-                               static_cast<double>(catalog_.GetReferenceCapacity() + 1) /
-                               static_cast<double>(view.capacity_bytes + 1);
+    const double chunk_count =
+        (view.open_chunk_count + options_.recent_chunk_weight * view.recent_chunk_count) *
+        static_cast<double>(catalog_.GetReferenceCapacity() + 1) /
+        static_cast<double>(view.capacity_bytes + 1);
     const double queued_bytes = ToSeconds(view.mean_wait) *
                                 static_cast<double>(catalog_.GetBandwidths(disk).disk_bandwidth);
     const double load = (1 + chunk_count) * (options_.base_queue_bytes + queued_bytes);

@@ -32,10 +32,12 @@ class PlacementPolicy {
     // While the chosen copyset has a disk with an open chunk or a mean wait above
     // `acceptable_wait`, the choice is repeated, up to this many times in all, and the least load
     // wins. See journal/load-aware-choice.md and journal/write-credits.md.
-    size_t max_round_count = 16;
+    size_t max_round_count = 32;
     Duration acceptable_wait = 10ms;
     // A wait for the transfer of this many bytes doubles the load of a disk.
     double base_queue_bytes = 15e6;
+    // A new chunk is about to be written, whereas an older open one may be idle.
+    double recent_chunk_weight = 3;
     // A disk in the writer's rack is preferred until its used fraction exceeds those of the rest
     // of its copyset by this much.
     double max_local_excess = 0.01;

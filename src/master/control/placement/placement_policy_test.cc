@@ -173,9 +173,11 @@ TEST(PlacementPolicyTest, SpreadsABurstOfChunksEvenly) {
   for (int count = 0; count < 160; ++count) {
     ASSERT_OK_AND_ASSIGN(const auto placement, model.GetPlacement().ChoosePlacement({}));
     for (const DiskIndex disk : placement) model.GetCatalog().AddLoad(disk);
+    // A refresh does not count the allocations that are not committed yet.
+    ChangeDisk(model, count % 40, [](DiskView& view) { view.open_chunk_count = 0; });
   }
   // The mean is 12.
-  for (const DiskView& disk : model.GetCatalog().GetDisks()) EXPECT_LE(disk.open_chunk_count, 14);
+  for (const DiskView& disk : model.GetCatalog().GetDisks()) EXPECT_LE(disk.recent_chunk_count, 14);
 }
 
 TEST(PlacementPolicyTest, BoundsCopysetsAcrossLeadersAndAfterGrowth) {
