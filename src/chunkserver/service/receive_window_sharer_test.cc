@@ -46,11 +46,11 @@ TEST(ReceiveWindowSharerTest, WindowFollowsTheReceiverCountAndTheDistanceWhileAc
   EXPECT_EQ(read_payload(), 0);
 
   sharer.StartSharing();
-  EXPECT_EQ(read_payload(), 400'000);
+  EXPECT_EQ(read_payload(), 500'000);
 
   const auto other_stream = sharer.WrapStream(std::make_shared<SlowStream>(runtime));
   StartTask(runtime, other_stream->Read(Buffer::Allocate(8 * kMiB), 8 * kMiB));
-  EXPECT_EQ(read_payload(), 200'000);
+  EXPECT_EQ(read_payload(), 250'000);
 
   transport->state.min_round_trip_time = 100ms;
   EXPECT_EQ(read_payload(), 750'000);

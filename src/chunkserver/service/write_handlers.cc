@@ -19,8 +19,9 @@ using WriteResult = absl::StatusOr<Message<proto::WriteChunkResponse>>;
 using CreditResult = absl::StatusOr<Message<proto::AcquireCreditResponse>>;
 
 // The connections to each downstream server. The frames of one chunk share one, to stay in order.
+// Frames with a credit have a second set, so that appends do not wait behind bursts.
 constexpr uint32_t kForwardingLaneCount = 4;
-constexpr uint32_t kCreditLane = kForwardingLaneCount;
+constexpr uint32_t kCreditLane = 2 * kForwardingLaneCount;
 
 // Each replica keeps back this fraction of the remaining time, so that the error that names a
 // disk reaches the client before the client's deadline.
@@ -173,14 +174,16 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
                       writer->get(), offset + length);
   std::optional<Promise<WriteResult>> downstream;
   if (!position.IsLast() && !request.header.is_fan_out()) {
-    downstream = StartTask(
-        server.runtime,
-        ForwardRequest(server, kWriteChunkMethod, position.grant.replicas(position.index + 1),
-                       std::move(request.header),
-                       {.deadline = position.deadline,
-                        .lane = static_cast<uint32_t>(chunk_id % kForwardingLaneCount),
-                        .payload = std::move(request.payload),
-                        .team_id = context.team_id}));
+    const auto lane = static_cast<uint32_t>(
+        chunk_id % kForwardingLaneCount + (request.header.has_credit() ? kForwardingLaneCount : 0));
+    downstream =
+        StartTask(server.runtime, ForwardRequest(server, kWriteChunkMethod,
+                                                 position.grant.replicas(position.index + 1),
+                                                 std::move(request.header),
+                                                 {.deadline = position.deadline,
+                                                  .lane = lane,
+                                                  .payload = std::move(request.payload),
+                                                  .team_id = context.team_id}));
   }
   CO_RETURN_IF_ERROR(WithFailedDisk(co_await WaitUnlessStalled(position, wait_until), disk_id));
 

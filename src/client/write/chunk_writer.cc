@@ -20,11 +20,6 @@ constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 // For a frame without a credit, whose servers may be too old to report a stalled disk.
 constexpr Duration kWriteCallTimeout = 30s;
 
-// The pipeline's timeout, which any progress restarts, ends the wait first.
-Duration GetQueueTimeout(const ClientContext& context) {
-  return std::max<Duration>(kWriteCallTimeout, 2 * context.config.timeout);
-}
-
 }  // namespace
 
 ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
@@ -138,15 +133,17 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
   request.set_is_continuation(is_continuation_ || acknowledged_length_ > durable_length_);
   // As a task, the request follows the preceding burst on the connection, so a credit is not held
   // while that burst waits for the client's link.
-  const auto call = StartTask(
-      context_.runtime,
-      context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(), std::move(request),
-                        MakeCallOptions(GetQueueTimeout(context_), {})));
+  const auto call =
+      StartTask(context_.runtime,
+                context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(),
+                                  std::move(request), MakeCallOptions(/*is_stream=*/true, {})));
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
   const auto reply = *co_await call.TakeValue();
   has_credit_ = reply.ok();
   bursts_per_sync_ =
-      reply.ok() && reply->header.has_slow_syncs() ? context_.write_tuning.bursts_per_sync : 1;
+      reply.ok() && (reply->header.has_slow_syncs() || reply->header.length() < byte_count)
+          ? context_.write_tuning.bursts_per_sync
+          : 1;
   is_congested_ = reply.ok() && reply->header.is_congested();
   if (observer_ != nullptr) observer_->NotifyAll();
   if (reply.ok()) co_return std::clamp<uint64_t>(reply->header.length(), 1, byte_count);
@@ -177,9 +174,13 @@ void ChunkWriter::ComputeChecksums(ChunkFrame& frame) {
   frame.chunk_crc32c = crc32c_ = CombineCrc32c(crc32c_, frame.crc32c, frame.data.size());
 }
 
-CallOptions ChunkWriter::MakeCallOptions(Duration timeout, Buffer payload) const {
+CallOptions ChunkWriter::MakeCallOptions(bool is_stream, Buffer payload) const {
+  // For a stream, the pipeline's timeout, which any progress restarts, ends the wait first.
+  const Duration timeout =
+      std::max<Duration>(kWriteCallTimeout, is_stream ? 2 * context_.config.timeout : 0s);
+  const uint32_t first_lane = kFirstWriteLane + (is_stream ? kWriteLaneCount : 0);
   return {.deadline = context_.runtime.GetTime() + timeout,
-          .lane = static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount),
+          .lane = static_cast<uint32_t>(first_lane + chunk_.chunk_id() % kWriteLaneCount),
           .payload = std::move(payload),
           .silence_timeout = kDefaultSilenceTimeout};
 }
@@ -192,12 +193,11 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   request.set_offset(frame->offset);
   request.mutable_block_crc32cs()->Add(frame->block_crc32cs.begin(), frame->block_crc32cs.end());
   request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
-  const Duration timeout = request.has_credit() ? GetQueueTimeout(context_) : kWriteCallTimeout;
+  CallOptions options = MakeCallOptions(request.has_credit(), frame->data);
   const bool is_synced = !request.defers_sync();
   const TimePoint send_time = context_.runtime.GetTime();
-  const auto reply =
-      co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(), std::move(request),
-                            MakeCallOptions(timeout, frame->data));
+  const auto reply = co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(),
+                                           std::move(request), std::move(options));
   --context_.pending_frame_count;
   --pending_call_count_;
   if (reply.ok()) context_.retry_budget.RecordSuccess();

@@ -74,7 +74,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   Task<uint64_t> AcquireCredit(uint64_t byte_count);
   bool ShouldFanOut(const ChunkFrame& frame) const;
   void ComputeChecksums(ChunkFrame& frame);
-  CallOptions MakeCallOptions(Duration timeout, Buffer payload) const;
+  CallOptions MakeCallOptions(bool is_stream, Buffer payload) const;
   // `bytes_in_flight` is the result of SendWindow::AcquireBytes(), or zero for an exempt frame.
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, std::shared_ptr<ChunkFrame> frame,
                    proto::WriteChunkRequest request, uint64_t bytes_in_flight);
