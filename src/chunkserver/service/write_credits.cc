@@ -158,12 +158,7 @@ std::shared_ptr<WriteCredits::Credit> WriteCredits::ChooseRequest() const {
     if (options_.has_several_disks && disk_bytes[credit->burst.disk_id] >= free_bytes) continue;
     if (!next || get_rank(*credit) < get_rank(*next)) next = credit;
   }
-  if (!next || granted_.empty()) return next;
-  // A team above the mean leaves one burst free, so that a team with one stream need not wait at
-  // each server of its chain.
-  const bool is_above_mean =
-      team_bytes[next->burst.team_id] * team_bytes.size() > capacity_bytes_ - free_bytes;
-  return next->burst.length + (is_above_mean ? burst_bytes_ : 0) <= free_bytes ? next : nullptr;
+  return next && (next->burst.length <= free_bytes || granted_.empty()) ? next : nullptr;
 }
 
 void WriteCredits::GrantCredits() {
