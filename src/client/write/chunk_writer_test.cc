@@ -82,6 +82,24 @@ TEST_F(BusyDiskTest, SmallWriteDoesNotWaitForTheMemoryOfStreams) {
   EXPECT_LT(GetSecondsSince(start_time), 1);
 }
 
+TEST_F(BusyDiskTest, CommittedBytesSurviveAPowerCutBetweenSyncs) {
+  const Buffer data = GenerateData(24 * kMiB);
+  ASSERT_OK_AND_ASSIGN(const auto writer, RunTask(core_.OpenAppender("/log")));
+  ASSERT_OK(RunTask(writer->Write(data)));
+  while (!RunTask(core_.GetFileInfo("/log")).ok()) world_.RunFor(5ms);
+
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (node.is_master) continue;
+    node.disks.front()->GetConditions().survival_probability = 0;
+    node.host->CutPower();
+    cluster_.StartNode(node);
+  }
+
+  ASSERT_OK_AND_ASSIGN(const Buffer content, RunTask(core_.ReadFile("/log")));
+  EXPECT_FALSE(content.empty());
+  EXPECT_TRUE(data.GetView().starts_with(content.GetView()));
+}
+
 TEST_F(BusyDiskTest, ReadStreamsThatHaveBegunAreNotRefused) {
   ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, data_)));
   std::vector<std::shared_ptr<StreamReader>> readers;
