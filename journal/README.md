@@ -107,6 +107,7 @@ current product.
 ## Operations
 
 - [Deployment](deployment.md)
+- [Running the manual](manual-commands.md)
 - [Raising the feature level](upgrade.md)
 - [Local cluster launcher](local-cluster-launcher.md)
 - [Metrics endpoint and dashboard](dashboard.md)

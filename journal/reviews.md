@@ -344,13 +344,13 @@ Judged and left; all but the first come from reading:
 
 - **A blank disk that is read-only at start-up is not formatted later.** It needs a restart, which the simulated operator does not
   perform, so seeds 50838 and 51501 reported a replica that remained after a purge.
-- **Under a 0.1.0 leader,** a crafted request with an old and a new operation can still make mixed masters diverge. The digests detect it.
+- **Under a 0.1.0 leader,** a crafted request with an old and a new operation can still make mixed masters diverge. The digests detect it. [Fixed later](upgrade.md).
 - **A team with read access** can delay a file's writers by one recall at a time, take exclusive advisory locks, and use up the file's
   limits on delegations and locks.
 - **`ReplicaDeleter::IsChunkAtRisk` indexes the catalog without a bounds check.** That matters only if `gc.deletion_delay` is near zero and
   a term's first refresh takes over 100 ms.
 - **A failed partial copy does not record its destination,** so it might choose the same one again. Several attempts did not reproduce it.
-- **A disk that is unmounted and mounted again gets a new id,** and its replicas are copied again.
+- **A disk that is unmounted and mounted again gets a new id,** and its replicas are copied again. [Fixed later](disk-health.md).
 
 Every test that was changed or deleted since `fcf4325` was compared with its old version.
 
@@ -380,7 +380,7 @@ cost model, `Device`, preallocation and its release, repair's prefetch and batch
   batch syncs again and publishes a durable length that includes the bytes of the failed sync. No write is acknowledged, because the
   waiting callers have already received the error and `Append` refuses retries.
 - **After a slow failure, `Device::ReadSectors` reads sector by sector up to the bad one.** For a transfer of 8 MiB that is up to
-  2,048 reads, which hold one scheduler slot and are charged as one transfer.
+  2,048 reads, which hold one scheduler slot and are charged as one transfer. [Fixed later](disk-health.md).
 
 Every change to a test or harness since `051d229` was compared with its old version. The three changed unit test files only gain tests.
 
