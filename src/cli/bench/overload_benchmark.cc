@@ -231,7 +231,9 @@ absl::Status RunOverloadPhases(const OverloadTeams& teams, const OverloadTeams& 
   // The two clusters can share a machine, so the reference cluster is busy in every measurement.
   auto reference_warm_up = std::async(std::launch::async, MeasureCapacity,
                                       std::cref(reference_teams), operation, duration / 3);
-  ASSIGN_OR_RETURN(const double rate, MeasureCapacity(teams, operation, duration / 3));
+  // Without a reference cluster this is the only baseline, so it lasts as long as the flood.
+  const Duration baseline_duration = reference_teams.front().empty() ? duration : duration / 3;
+  ASSIGN_OR_RETURN(const double rate, MeasureCapacity(teams, operation, baseline_duration));
   RETURN_IF_ERROR(reference_warm_up.get().status());
   report["capacity_per_second"] = std::round(rate);
   if (rate == 0 || kFloodLoad * rate * ToSeconds(duration) > kMaxFloodOperationCount) {
