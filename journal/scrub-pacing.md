@@ -19,6 +19,8 @@ copying. A pass is paced by the fraction of the inventory, so its rate also grew
 The benchmark thus has the slack of the 400-rack cluster, whose repair takes under an hour. Five racks of full disks would repair for
 two days, and scrub again after 11 hours.
 
+The rate was first 17 MB/s, which understated the load: passes take 80% of the period, so a full disk is read at 21 MB/s.
+
 ## Faults that this exposed
 
 | Fault | Evidence | Fix |

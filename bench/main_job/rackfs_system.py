@@ -12,6 +12,9 @@ from shaped_network import ShapedNetwork
 from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
 from topology import Host
 
+# Passes take this fraction of the period and follow each other at once, as in scrubber.cc.
+SCRUB_PASS_FRACTION = 0.8
+
 
 def compile_rackfs_load(checkout: Path) -> Path:
     build_directory = checkout / "build/release"
@@ -62,7 +65,8 @@ class RackfsSystem(StorageSystem):
 
         Release 0.1.0 can only shorten the period. See journal/scrub-pacing.md."""
         if b"scrub.min_rate" in self.cluster.run_command("settings"):
-            return {"scrub.min_rate": f"{self.hardware.get_scrub_rate():.0f}B/s"}
+            rate = self.hardware.get_scrub_rate() / SCRUB_PASS_FRACTION
+            return {"scrub.min_rate": f"{rate:.0f}B/s"}
         return {"scrub.period": f"{scrub_period_seconds:.0f}s"}
 
     def list_client_configs(self, host: Host) -> list[Path]:
