@@ -141,6 +141,19 @@ Scenario DrawRollbackScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawStreamScenario(uint64_t seed) {
+  SeededRandom random(seed);
+  Scenario scenario = DrawScenario(seed);
+  scenario.audits_every_commit = true;
+  scenario.cluster.write_tuning = DrawWriteTuning(random);
+  scenario.cluster.write_tuning.window_bytes = 4 * kMiB;
+  scenario.cluster.extra_chunkserver_sync_latency = random.GetDuration(0s, 100ms);
+  scenario.cluster.master.chunk_bytes = 4 * kMiB;
+  scenario.max_data_bytes = 2'500'000;
+  scenario.append_weight = 4;
+  return scenario;
+}
+
 std::string FormatScenario(const Scenario& scenario) {
   SimulatedClusterOptions cluster = scenario.cluster;
   std::string text = absl::StrFormat(

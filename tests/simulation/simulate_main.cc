@@ -25,7 +25,8 @@ constexpr unsigned kSeedTimeoutSeconds = 600;
 const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
     {"default", DrawScenario},
     {"three-masters", DrawThreeMasterScenario},
-    {"rollback", DrawRollbackScenario}};
+    {"rollback", DrawRollbackScenario},
+    {"streams", DrawStreamScenario}};
 
 struct Arguments {
   uint64_t first_seed = 0;

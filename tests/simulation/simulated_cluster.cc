@@ -132,7 +132,8 @@ ServerNode& SimulatedCluster::AddNode(const std::string& name, const std::string
     node.disks.push_back(&node.host->AddDisk(node.disk_directories.back()));
     node.disks.back()->GetConditions() = {
         .bytes_per_second = bandwidths.disk_bandwidth,
-        .sync_latency = world_.GetRandom().GetDuration(100us, options_.max_sync_latency)};
+        .sync_latency = world_.GetRandom().GetDuration(100us, options_.max_sync_latency) +
+                        (is_master ? 0s : options_.extra_chunkserver_sync_latency)};
   }
   return node;
 }

@@ -26,6 +26,7 @@ struct SimulatedClusterOptions {
   NetworkConditions network;
   // Each disk draws its sync latency, so that replicas finish at different times.
   Duration max_sync_latency = 2ms;
+  Duration extra_chunkserver_sync_latency{};
   MasterSettings master = {.chunk_bytes = kMinChunkBytes,
                            .chunk_idle_timeout = 10s,
                            .session_timeout = 20s,

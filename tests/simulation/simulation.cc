@@ -22,6 +22,8 @@ constexpr Duration kRecoveryTimeout = 3min;
 constexpr Duration kLoadTimeout = 1h;
 // A durability audit reads whole chunks, so only some acknowledgements trigger one.
 constexpr uint64_t kMinAcknowledgementsPerAudit = 5;
+// Shorter than most syncs.
+constexpr Duration kCommitAuditInterval = 1ms;
 
 class Simulation {
  public:
@@ -91,6 +93,7 @@ class Simulation {
     if (scenario_.ends_with_rollback) ScheduleSavingOfMasterDisks();
     const TimePoint end_time = world_.GetTime() + scenario_.duration;
     const auto is_complete = [&] {
+      if (scenario_.audits_every_commit) AuditCommits();
       return world_.GetTime() >= end_time &&
              context_.GetCounts().acknowledged >= scenario_.min_acknowledged_count;
     };
@@ -262,6 +265,12 @@ class Simulation {
     context_.ReportViolation(checker_.CheckNewCommitsAreDurable());
   }
 
+  void AuditCommits() {
+    if (world_.GetTime() < next_commit_audit_time_) return;
+    next_commit_audit_time_ = world_.GetTime() + kCommitAuditInterval;
+    context_.ReportViolation(checker_.CheckNewCommitsAreDurable());
+  }
+
   void ScheduleMasterCheck() {
     world_.GetEvents().ScheduleAfter(kCheckInterval, [this] {
       if (is_history_replaced_) return;
@@ -314,6 +323,7 @@ class Simulation {
   bool is_load_running_ = false;
   size_t running_worker_count_ = 0;
   uint64_t next_audit_count_ = 0;
+  TimePoint next_commit_audit_time_;
 };
 
 }  // namespace
