@@ -100,7 +100,7 @@ TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfThe
 TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLightLoss) {
   limiter_.SetGuaranteedRate(4 * kGuaranteedRate);
   fake_->state.unacknowledged_segment_count = 64;
-  LoseSegments(10);
+  LoseSegments(40);
   EXPECT_NEAR(MeasureWriteMs(*stream_), 500, 20);
   fake_->identity = kServerIdentityPrefix;
   EXPECT_NEAR(MeasureWriteMs(*stream_), 250, 20);
