@@ -3,7 +3,8 @@
 Repair is recognized without help from the product. Between two chunkservers, a write chain sends
 its data from the connecting side to the listening side, and only a repair fetches data the other
 way. So a connection between chunkservers counts as repair, in both directions, from the first
-full-sized segment that its listening side sends.
+full-sized segment that its listening side sends. A batch of errors can fill such a segment too, so
+the full-sized segments of a connecting side that was already sending them remain write traffic.
 """
 
 import bisect
@@ -89,14 +90,18 @@ def format_ruleset(links: list[str], hooks: list[str],
     return [
         "table ip traffic {",
         *(f"counter {kind}_{link} {{}}" for kind in ("total", "repair") for link in links),
-        "set repair_connections { type ipv4_addr . inet_service . ipv4_addr . inet_service;"
-        " size 1000000; flags dynamic; }",
+        *(f"set {kind}_connections {{ type ipv4_addr . inet_service . ipv4_addr . inet_service;"
+          " size 1000000; flags dynamic; }" for kind in ("repair", "write")),
         "chain repair {", *format_counting_rules("repair"), "}",
         "chain total {", *format_counting_rules("total"),
         f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp sport {CHUNKSERVER_PORTS} "
         f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @repair_connections {{ {source_first} }}",
         f"{source_first} @repair_connections goto repair",
-        f"{destination_first} @repair_connections goto repair", "}",
+        f"meta length >= {SEGMENT_PAYLOAD_BYTES} {destination_first} @write_connections accept",
+        f"{destination_first} @repair_connections goto repair",
+        f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp dport {CHUNKSERVER_PORTS} "
+        f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @write_connections {{ {destination_first} }}",
+        "}",
         *(f"chain {hook} {{ type filter hook {hook} priority 1; goto total; }}" for hook in hooks),
         "}"]
 
