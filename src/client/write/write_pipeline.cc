@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kMinUncopiedBytes = 256 * kKiB;
 
 // A replica forwards only whole frames, so an atomic write needs several to overlap its hops.
-constexpr uint64_t kMinFrameCount = 4;
+constexpr uint64_t kMinFrameCount = 16;
 
 // Failures without progress in between that are retried without a delay.
 constexpr int kImmediateRetryCount = 3;
