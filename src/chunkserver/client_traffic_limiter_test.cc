@@ -127,6 +127,22 @@ TEST_F(ClientTrafficLimiterTest, StreamsShareTheRateExceptWithOneWhosePeerDoesNo
   EXPECT_TRUE(world_.RunUntil([&] { return result.IsSet(); }, 20ms));
 }
 
+TEST_F(ClientTrafficLimiterTest, RefusesProbesBeyondTheLimitUntilTheWaitingOnesComplete) {
+  ActivateLimiter();
+  Runtime& runtime = process_.GetRuntime();
+  StartTask(runtime, stream_->Write({payload_}));
+  world_.RunFor(1ms);
+  for (uint64_t count = 1; count < ClientTrafficLimiter::kMaxProbeCount; ++count) {
+    StartTask(runtime, limiter_.WaitForQueuedSlices());
+  }
+  const auto last_probe = StartTask(runtime, limiter_.WaitForQueuedSlices());
+  EXPECT_EQ(GetReason(world_.RunTask(process_, limiter_.WaitForQueuedSlices())),
+            ErrorReason::kOverloaded);
+  EXPECT_FALSE(last_probe.IsSet());
+  EXPECT_TRUE(world_.RunUntil([&] { return last_probe.IsSet(); }, 20ms));
+  EXPECT_OK(world_.RunTask(process_, limiter_.WaitForQueuedSlices()));
+}
+
 TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {
   ActivateLimiter();
   EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());

@@ -126,8 +126,6 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
     reply.header.set_expected_wait_us(
         (device.GetExpectedWait() + device.GetCostModel().GetTransferTime(queued_bytes)) / 1us);
   }
-  reply.header.set_expected_wait_us(reply.header.expected_wait_us() +
-                                    server.client_traffic_limiter.GetQueueDelay() / 1us);
   co_return reply;
 }
 
