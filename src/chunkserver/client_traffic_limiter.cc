@@ -126,7 +126,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
 
   Task<absl::Status> WriteSlices(std::vector<Buffer> parts) {
     const std::shared_ptr<LimitedStream> self = shared_from_this();
-    if (limiter_.runtime_.GetTime() > busy_end_ + 2ms) busy_start_ = limiter_.runtime_.GetTime();
     std::deque<Buffer> remaining_parts(parts.begin(), parts.end());
     for (uint64_t remaining_bytes = CountBytes(parts); remaining_bytes > 0; DetectLoss()) {
       const uint64_t slice_bytes = GetSliceBytes();
@@ -137,7 +136,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
       auto write = IsLimited() ? WriteSlice(std::move(slice)) : stream_->Write(std::move(slice));
       CO_RETURN_IF_ERROR(co_await write);
       remaining_bytes -= byte_count;
-      busy_end_ = limiter_.runtime_.GetTime();
     }
     co_return absl::OkStatus();
   }
@@ -145,10 +143,9 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   uint64_t GetSliceBytes() const {
     const uint64_t window_bytes = limiter_.GetWindowBytes();
     if (!IsLimited()) return kWindowsPerUnlimitedWrite * window_bytes;
-    if (limiter_.IsOverloaded()) return window_bytes;
-    const int64_t percent =
-        std::min<int64_t>(400, 100 + ToMilliseconds(limiter_.runtime_.GetTime() - busy_start_));
-    return std::max(kMinSliceBytes, window_bytes * percent / 100 / kReadSliceDivisor);
+    const bool is_forwarding = GetIdentity().starts_with(kServerIdentityPrefix);
+    if (is_forwarding || limiter_.IsOverloaded()) return window_bytes;
+    return std::max(kMinSliceBytes, window_bytes / kReadSliceDivisor);
   }
 
   Task<absl::Status> WriteSlice(std::vector<Buffer> slice) {
@@ -209,8 +206,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   const std::shared_ptr<Stream> stream_;
   bool is_assured_ = false;
   Semaphore slice_mutex_{limiter_.runtime_, 1};
-  TimePoint busy_start_;
-  TimePoint busy_end_;
   bool is_writing_ = false;
   bool has_window_limit_ = false;
   TimePoint sample_time_ = TimePoint::min();

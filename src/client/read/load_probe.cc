@@ -25,8 +25,7 @@ Task<absl::StatusOr<Duration>> MeasureReadCost(ClientContext& context,
       co_await context.rpc.Call(kProbeLinkMethod, replica.address(), std::move(request),
                                 {.deadline = start_time + kCallTimeout, .lane = kLargeReadLane});
   if (!reply.ok()) co_return reply.status();
-  Duration cost =
-      32 * (context.runtime.GetTime() - start_time) + reply->header.expected_wait_us() * 1us;
+  Duration cost = context.runtime.GetTime() - start_time + reply->header.expected_wait_us() * 1us;
   if (replica.rack() != context.config.rack)
     cost += reply->header.uplink_cost_us() * length / kMiB * 1us;
   co_return cost;
