@@ -10,9 +10,8 @@ namespace {
 // The batch doubles while allocations follow each other within the interval.
 constexpr Duration kBatchGrowthInterval = 250ms;
 constexpr uint64_t kMaxBatchSize = 128;
-// Limits the space that prefetched chunks reserve, but not below kMinBatchSizeLimit chunks.
+// Limits the space that prefetched chunks reserve. Placement counts them as load, too.
 constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
-constexpr uint64_t kMinBatchSizeLimit = 2;
 
 // An older chunk may have been sealed for idleness, and its placement is based on stale load.
 constexpr Duration kMaxIdleTime = 20s;
@@ -124,8 +123,7 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
 void ChunkPool::UpdateBatchSize() {
   const TimePoint now = context_.runtime.GetTime();
   const bool is_frequent = std::exchange(allocation_time_, now) > now - kBatchGrowthInterval;
-  const uint64_t limit =
-      std::clamp(kMaxBatchBytes / chunk_capacity_, kMinBatchSizeLimit, kMaxBatchSize);
+  const uint64_t limit = std::clamp<uint64_t>(kMaxBatchBytes / chunk_capacity_, 1, kMaxBatchSize);
   batch_size_ = std::clamp<uint64_t>(is_frequent ? 2 * batch_size_ : batch_size_ / 2, 1, limit);
 }
 
