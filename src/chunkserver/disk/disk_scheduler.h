@@ -51,7 +51,7 @@ struct DiskSchedulerOptions {
   // From this seek time on, a disk is spinning.
   Duration min_spinning_seek_time = 2ms;
   // Syncs have a spinning disk to themselves for at most this many seek times after its backlog.
-  int sync_hold_factor = 8;
+  int sync_hold_factor = 24;
   // On a spinning disk, the oldest bulk transfer starts unless its team is ahead of another by more
   // than this many seek times. Strict turns would give the busiest team the whole tail of the
   // waits.
