@@ -17,7 +17,7 @@ copying. A pass is paced by the fraction of the inventory, so its rate also grew
 | **A setting `scrub.min_rate`, under the real period** | Chosen. It changes only the length of a pass. Yielding is the same code with or without it |
 
 The benchmark thus has the slack of the 400-rack cluster, whose repair takes under an hour. Five racks of full disks would repair for
-two days, and scrub again after 11 hours.
+two days, and scrub again after 12 hours.
 
 The rate was first 17 MB/s, which understated the load: passes take 80% of the period, so a full disk is read at 21 MB/s.
 
@@ -25,7 +25,7 @@ The rate was first 17 MB/s, which understated the load: passes take 80% of the p
 
 | Fault | Evidence | Fix |
 |---|---|---|
-| A pass could lag by half of its slack, and a repair that outlasts it delays the next pass too | A simulated seven-day period reported an age of 7.1 days | A third of the slack |
+| A pass could lag by half of its slack, and a repair that outlasts it delays the next pass too | A simulated seven-day period reported an age of 7.1 days | 3/8 of the slack |
 | A poll between two tasks of a disk started 20 s of catching up | 7.2 and 7.5 MB/s per disk over a whole repair, where the 25 s before it explain 2.5 | Yield until four polls have found no task |
 | A running batch overlapped the start of the repair | 7.4 MiB/s in its first 30 s, and a p99 of 2.4 s at 520 MB/s | Shorter batches, and none while a rack is silent |
 

@@ -18,7 +18,7 @@ constexpr double kPassFraction = 0.8;
 
 // The fraction of that slack by which a pass may fall behind. A repair that outlasts the pass
 // delays the next one too, so a replica can wait for twice this fraction.
-constexpr double kMaxLagFraction = 1.0 / 3;
+constexpr double kMaxLagFraction = 0.375;
 
 // A pass yields until this many polls have found no task. Otherwise it would start to catch up
 // between two tasks, and continue beside the second.

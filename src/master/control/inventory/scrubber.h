@@ -14,7 +14,7 @@ namespace rackfs {
 
 // Walks the inventory of every disk with VerifyReplicas. A pass is spread evenly over at most 80%
 // of the scrub period from its logged start, so a pass that has fallen behind catches up. While a
-// disk copies replicas or a rack is silent, its pass may fall behind by a third of its slack.
+// disk copies replicas or a rack is silent, its pass may fall behind by 3/8 of its slack.
 class Scrubber {
  public:
   Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget);
