@@ -32,11 +32,12 @@ ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
       window_bytes_(context.write_tuning.chain_window_bytes),
       progress_time_(context.runtime.GetTime()) {}
 
-std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation) {
+std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation,
+                                                           bool may_defer_sync) {
   if (frames_.empty()) progress_time_ = context_.runtime.GetTime();
   is_continuation_ = is_continuation;
-  frames_.push_back(
-      std::make_shared<ChunkFrame>(ChunkFrame{.data = std::move(data), .offset = length_}));
+  frames_.push_back(std::make_shared<ChunkFrame>(
+      ChunkFrame{.data = std::move(data), .offset = length_, .may_defer_sync = may_defer_sync}));
   length_ = frames_.back()->GetEnd();
   needs_credit_ |= GetPendingBytes() >= context_.write_tuning.burst_bytes;
   if (!std::exchange(is_sender_running_, true)) {
@@ -113,7 +114,7 @@ Task<> ChunkWriter::SendBurst() {
     request.set_has_credit(has_credit_);
     request.set_has_more_frames(sent_length_ < burst_end);
     if (!request.has_more_frames()) ++unsynced_burst_count_;
-    request.set_defers_sync(sent_length_ < GetSendEnd() &&
+    request.set_defers_sync(frame->may_defer_sync && sent_length_ < GetSendEnd() &&
                             unsynced_burst_count_ < bursts_per_sync_);
     if (!request.defers_sync()) unsynced_burst_count_ = 0;
     ++pending_call_count_;

@@ -26,6 +26,7 @@ struct ChunkFrame {
 
   Buffer data;
   uint64_t offset = 0;
+  bool may_defer_sync = true;
   std::vector<uint32_t> block_crc32cs;
   uint32_t crc32c = 0;
   // Of the chunk up to the end of this frame.
@@ -44,7 +45,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
 
   // Requires CanAppend(data.size()). An overload refusal makes the chunk fail with that refusal if
   // the retry budget is empty, unless `is_continuation` is set.
-  std::shared_ptr<const ChunkFrame> AppendFrame(Buffer data, bool is_continuation);
+  std::shared_ptr<const ChunkFrame> AppendFrame(Buffer data, bool is_continuation,
+                                                bool may_defer_sync);
 
   // False also if a replica has failed elsewhere since the allocation.
   bool CanAppend(uint64_t byte_count) const;

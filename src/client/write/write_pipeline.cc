@@ -131,6 +131,7 @@ absl::Status WritePipeline::ReclaimFailedFrames() {
   for (Frame& frame : frames_) {
     if (!frame.lease || frame.lease->writer->GetStatus().ok() || frame.IsDurable()) continue;
     cause = frame.lease->writer->GetStatus();
+    if (frame.IsAcknowledged()) frame.may_defer_sync = false;
     frame.lease.reset();
     frame.placement.reset();
   }
@@ -148,7 +149,8 @@ const WritePipeline::Frame* WritePipeline::PlaceFrames() {
     stripe_bytes_ += frame.data.size();
     frame.lease->last_sequence = frame.sequence;
     const bool is_continuation = committed_bytes_ > 0 || frames_.front().IsDurable();
-    frame.placement = frame.lease->writer->AppendFrame(frame.data, is_continuation);
+    frame.placement =
+        frame.lease->writer->AppendFrame(frame.data, is_continuation, frame.may_defer_sync);
   }
   return nullptr;
 }
@@ -187,10 +189,7 @@ std::optional<std::shared_ptr<ChunkLease>> WritePipeline::ChooseChunk(const Fram
 uint64_t WritePipeline::GetAcknowledgedBytes() const {
   uint64_t byte_count = committed_bytes_;
   for (const Frame& frame : frames_) {
-    if (frame.placement &&
-        frame.placement->GetEnd() <= frame.lease->writer->GetAcknowledgedLength()) {
-      byte_count += frame.data.size();
-    }
+    if (frame.IsAcknowledged()) byte_count += frame.data.size();
   }
   return byte_count;
 }

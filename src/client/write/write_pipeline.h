@@ -52,6 +52,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
  private:
   struct Frame {
+    bool IsAcknowledged() const {
+      return placement && placement->GetEnd() <= lease->writer->GetAcknowledgedLength();
+    }
     bool IsDurable() const {
       return placement && placement->GetEnd() <= lease->writer->GetDurableLength();
     }
@@ -61,6 +64,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
     // Both are null while the frame has no chunk.
     std::shared_ptr<ChunkLease> lease;
     std::shared_ptr<const ChunkFrame> placement;
+    // False once a chunk has failed between the frame's write and its sync. Otherwise, frequent
+    // failures would prevent all progress, and each repeated write would restart the timeout.
+    bool may_defer_sync = true;
   };
 
   void AddFrame(Buffer data);

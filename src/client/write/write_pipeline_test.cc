@@ -119,6 +119,19 @@ TEST_F(WritePipelineTest, ChunkSealedForIdlenessIsReplaced) {
   EXPECT_EQ(LocateExtents("/log").size(), 2);
 }
 
+TEST_F(LargeChunkTest, StreamCompletesIfItsChainsFailMoreOftenThanItSyncs) {
+  GetClientInterface().egress.bytes_per_second = 1'000'000;
+  const Buffer data = GenerateData(16 * kMiB);
+  const auto result = StartInBackground(core_.WriteFile({.path = "/file"}, data));
+  for (int reset_count = 0; reset_count < 40 && !result.IsSet(); ++reset_count) {
+    world_.RunFor(3s);
+    world_.GetHost("client").ResetConnections();
+  }
+  ASSERT_TRUE(result.IsSet());
+  ASSERT_OK(WaitForResult(result));
+  ExpectContent("/file", data.GetView());
+}
+
 // Its bursts are shorter than its commits.
 class ShortBurstTest : public WritePipelineTest {
  protected:
