@@ -97,6 +97,14 @@ class MixedCluster(DeployedCluster):
         for name in self.masters:
             assert not re.findall(r".*(?:state differs|digests=conflicting).*", self.read_log(name))
 
+    def verify_streams(self):
+        """Writes files that are long enough for credits and deferred syncs, on several chains."""
+        for index, (writer, reader) in enumerate(3 * [self.clients, self.clients[::-1]]):
+            content = generate_bytes(20 * MIB, seed=index)
+            writer.write_file("/stream", content)
+            assert reader.read_file("/stream") == content
+            writer.run_command("rm", "--purge", "/stream")
+
     def verify_repair(self):
         """Loses and repairs one chunkserver of each version."""
         for rack in "rack1", "rack5":
@@ -144,6 +152,7 @@ def test_versions_agree_and_can_return_to_the_previous_release(mixed_cluster):
             cluster.install_binary(BINARY, upgraded_racks)
             wait_until(lambda: cluster.binaries[cluster.get_leader().name] == leader_binary
                        or cluster.elect_leader(leader_binary))
+            cluster.verify_streams()
             cluster.verify_repair()
             cluster.verify_digests()
         cluster.install_binary(BINARY, racks[3:])
