@@ -5,14 +5,16 @@
 #include <optional>
 
 #include "common/constants.h"
+#include "common/server_identity.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
 
-// The send window takes this long at the guaranteed rate. The queueing delay is about the same.
+// A window takes this long at the guaranteed rate. The queueing delay is about the same.
 constexpr Duration kWindowDuration = 8ms;
-constexpr uint64_t kWindowUnitCount = 1024;
+// A read crosses at most one uplink and an append two, so a read gets this fraction of a window.
+constexpr uint64_t kReadSliceDivisor = 2;
 constexpr uint64_t kMinSliceBytes = 8 * kKiB;
 // The kernel has no notification for acknowledgements.
 constexpr Duration kPollInterval = 1ms;
@@ -25,8 +27,11 @@ constexpr uint64_t kWindowsPerUnlimitedWrite = 16;
 constexpr uint64_t kDelayedSegmentCount = 2;
 constexpr uint64_t kMinWindowSegmentCount = 4;
 
-// Loss is at least this many retransmissions between two samples. A tail loss probe is one.
-constexpr uint64_t kMinLostSegmentCount = 3;
+// Lost bytes fill a bucket that drains at this fraction of the guaranteed rate. Loss is light or
+// heavy if draining it takes longer than these times.
+constexpr double kToleratedLossFraction = 0.02;
+constexpr Duration kLightLossDrainTime = 150ms;
+constexpr Duration kHeavyLossDrainTime = 2s;
 constexpr Duration kMinSampleInterval = 50ms;
 constexpr Duration kMaxSampleInterval = 1s;
 // The limit prevents the loss that activates it, so it must last much longer than its reaction
@@ -110,9 +115,10 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   Task<absl::StatusOr<size_t>> ReadWithinWindow(Buffer destination, size_t minimum_bytes) {
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     has_window_limit_ = true;
-    stream_->LimitReceiveWindow(
-        std::max(2 * limiter_.GetWindowBytes() / ++limiter_.receiver_count_,
-                 kMinWindowSegmentCount * GetTransportState().segment_bytes));
+    ++limiter_.receiver_count_;
+    stream_->LimitReceiveWindow(std::max(
+        2 * limiter_.GetWindowBytes() / (limiter_.IsOverloaded() ? limiter_.receiver_count_ : 1),
+        kMinWindowSegmentCount * GetTransportState().segment_bytes));
     absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
     --limiter_.receiver_count_;
     co_return result;
@@ -122,47 +128,60 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     std::deque<Buffer> remaining_parts(parts.begin(), parts.end());
     for (uint64_t remaining_bytes = CountBytes(parts); remaining_bytes > 0; DetectLoss()) {
-      uint64_t byte_count =
-          std::min(remaining_bytes, kWindowsPerUnlimitedWrite * limiter_.GetWindowBytes());
-      std::optional<Promise<bool>> release;
-      if (IsLimited()) {
-        const uint64_t window_bytes = limiter_.GetWindowBytes();
-        // A stream that cannot send now would waste its share.
-        while (IsLimited() && GetTransportState().unsent_bytes >= window_bytes) {
-          co_await limiter_.runtime_.Sleep(kWindowDuration / 2);
-        }
-        const uint64_t share_count =
-            std::min(++limiter_.sender_count_, window_bytes / kMinSliceBytes);
-        const uint64_t slice_bytes = window_bytes / share_count;
-        // The frame header of a payload of whole slices does not get a slice of its own.
-        byte_count =
-            remaining_bytes >= slice_bytes + kMinLimitedBytes ? slice_bytes : remaining_bytes;
-        Semaphore::Permit share =
-            co_await limiter_.send_window_.Acquire(kWindowUnitCount / share_count);
-        release = StartTask(limiter_.runtime_, HoldShare(std::move(share), slice_bytes));
-      }
-      is_writing_ = true;
-      const absl::Status status = co_await stream_->Write(TakePrefix(remaining_parts, byte_count));
-      is_writing_ = false;
-      if (release) {
-        co_await release->TakeValue();
-        --limiter_.sender_count_;
-      }
-      CO_RETURN_IF_ERROR(status);
+      const uint64_t slice_bytes = GetSliceBytes();
+      // The frame header of a payload of whole slices does not get a slice of its own.
+      const uint64_t byte_count =
+          remaining_bytes >= slice_bytes + kMinLimitedBytes ? slice_bytes : remaining_bytes;
+      std::vector<Buffer> slice = TakePrefix(remaining_parts, byte_count);
+      auto write = IsLimited() ? WriteSlice(std::move(slice)) : stream_->Write(std::move(slice));
+      CO_RETURN_IF_ERROR(co_await write);
       remaining_bytes -= byte_count;
     }
     co_return absl::OkStatus();
   }
 
-  // Runs beside the write of a slice, which can block for longer. Returns false at the timeout.
-  Task<bool> HoldShare(Semaphore::Permit share, uint64_t slice_bytes) {
+  uint64_t GetSliceBytes() const {
+    const uint64_t window_bytes = limiter_.GetWindowBytes();
+    if (!IsLimited()) return kWindowsPerUnlimitedWrite * window_bytes;
+    const bool is_forwarding = GetIdentity().starts_with(kServerIdentityPrefix);
+    if (is_forwarding || limiter_.IsOverloaded()) return window_bytes;
+    return std::max(kMinSliceBytes, window_bytes / kReadSliceDivisor);
+  }
+
+  Task<absl::Status> WriteSlice(std::vector<Buffer> slice) {
     Runtime& runtime = limiter_.runtime_;
-    const TimePoint deadline = runtime.GetTime() + kWindowDuration;
-    while (runtime.GetTime() < deadline && (is_writing_ || GetBytesInFlight() > slice_bytes / 2)) {
+    const uint64_t slice_bytes = GetSliceBytes();
+    // A whole slice gets the time of a window.
+    const Duration timeout =
+        FromSeconds(static_cast<double>(CountBytes(slice) * limiter_.GetWindowBytes()) /
+                    static_cast<double>(slice_bytes) /
+                    static_cast<double>(limiter_.guaranteed_bytes_per_second_));
+    Semaphore::Permit stream_lock = co_await slice_mutex_.Acquire();
+    // A stream that cannot send now would waste its turn.
+    while (IsLimited() && GetTransportState().unsent_bytes >= slice_bytes) {
+      co_await runtime.Sleep(kWindowDuration / 2);
+    }
+    Semaphore::Permit server_lock;
+    if (limiter_.IsOverloaded()) server_lock = co_await limiter_.slice_mutex_.Acquire();
+    runtime.Spawn(HoldLocksUntilAcknowledged(shared_from_this(), std::move(stream_lock),
+                                             std::move(server_lock), slice_bytes / 2,
+                                             runtime.GetTime() + timeout));
+    is_writing_ = true;
+    const absl::Status status = co_await stream_->Write(std::move(slice));
+    is_writing_ = false;
+    co_return status;
+  }
+
+  // Runs beside the write of a slice, which can block beyond `deadline`.
+  Task<> HoldLocksUntilAcknowledged([[maybe_unused]] std::shared_ptr<LimitedStream> self,
+                                    [[maybe_unused]] Semaphore::Permit stream_lock,
+                                    [[maybe_unused]] Semaphore::Permit server_lock,
+                                    uint64_t max_bytes_in_flight, TimePoint deadline) {
+    Runtime& runtime = limiter_.runtime_;
+    while (runtime.GetTime() < deadline &&
+           (is_writing_ || GetBytesInFlight() > max_bytes_in_flight)) {
       co_await runtime.SleepUntil(std::min(deadline, runtime.GetTime() + kPollInterval));
     }
-    share.reset();
-    co_return runtime.GetTime() < deadline;
   }
 
   uint64_t GetBytesInFlight() const {
@@ -176,9 +195,8 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const TimePoint now = limiter_.runtime_.GetTime();
     if (now < sample_time_ + kMinSampleInterval) return;
     const TransportState state = GetTransportState();
-    if (now < sample_time_ + kMaxSampleInterval &&
-        state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
-      limiter_.active_until_ = now + kActiveDuration;
+    if (now < sample_time_ + kMaxSampleInterval && state.lost_segment_count > lost_segment_count_) {
+      limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes);
     }
     sample_time_ = now;
     lost_segment_count_ = state.lost_segment_count;
@@ -187,6 +205,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   ClientTrafficLimiter& limiter_;
   const std::shared_ptr<Stream> stream_;
   bool is_assured_ = false;
+  Semaphore slice_mutex_{limiter_.runtime_, 1};
   bool is_writing_ = false;
   bool has_window_limit_ = false;
   TimePoint sample_time_ = TimePoint::min();
@@ -194,10 +213,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   // Set while the stream is in `assured_senders_`.
   std::optional<uint64_t> retransmitted_bytes_;
 };
-
-ClientTrafficLimiter::ClientTrafficLimiter(Runtime& runtime)
-    : runtime_(runtime),
-      send_window_(runtime, kWindowUnitCount, QueueWaitMetric("client_bandwidth")) {}
 
 void ClientTrafficLimiter::SetGuaranteedRate(uint64_t guaranteed_bytes_per_second) {
   guaranteed_bytes_per_second_ = guaranteed_bytes_per_second;
@@ -213,7 +228,16 @@ bool ClientTrafficLimiter::IsActive() const {
   return guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
 }
 
-Duration ClientTrafficLimiter::GetQueueDelay() const { return kWindowDuration * sender_count_; }
+Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices() {
+  if (probe_count_ >= kMaxProbeCount) {
+    co_return MakeOverloadedError(
+        absl::StrFormat("too many pending link probes: limit=%d", kMaxProbeCount), kWindowDuration);
+  }
+  ++probe_count_;
+  co_await slice_mutex_.Acquire();
+  --probe_count_;
+  co_return absl::OkStatus();
+}
 
 uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
   uint64_t byte_count = 0;
@@ -222,6 +246,22 @@ uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
     return !stream || stream->CollectRetransmittedBytes(byte_count);
   });
   return byte_count;
+}
+
+void ClientTrafficLimiter::RecordLoss(uint64_t byte_count) {
+  if (guaranteed_bytes_per_second_ == 0) return;
+  const TimePoint now = runtime_.GetTime();
+  loss_drain_time_ = std::max(loss_drain_time_, now) +
+                     FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
+                                 static_cast<double>(guaranteed_bytes_per_second_));
+  if (loss_drain_time_ > now + kLightLossDrainTime) active_until_ = now + kActiveDuration;
+  if (loss_drain_time_ <= now + kHeavyLossDrainTime) return;
+  loss_drain_time_ = now + kHeavyLossDrainTime;
+  overloaded_until_ = active_until_;
+}
+
+bool ClientTrafficLimiter::IsOverloaded() const {
+  return IsActive() && runtime_.GetTime() < overloaded_until_;
 }
 
 uint64_t ClientTrafficLimiter::GetWindowBytes() const {

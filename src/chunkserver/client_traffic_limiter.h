@@ -11,19 +11,20 @@
 namespace rackfs {
 
 // Keeps the client traffic of a chunkserver from overflowing the FIFO queues that it shares with
-// repair. It is active only while repair runs and a stream of this server has recently lost
-// packets.
+// repair. It is active only while repair runs and this server has recently lost packets.
 //
-// While it is active, the streams that are not assured share one send window. Each sends a slice of
-// its share, and the next one when that is mostly acknowledged or has had its time at the
-// guaranteed rate. So a server uses any idle bandwidth but adds little to a queue, and a stream
-// within the rack does not wait for those on a full uplink. The receive windows of those streams
-// share two such windows. journal/repair-on-fifo-links.md has the measurements.
+// While it is active, the streams that are not assured send in slices. A stream's next slice starts
+// when at most half of the last one is unacknowledged, or after a timeout that guarantees a rate.
+// So it uses any idle bandwidth but adds little to a queue. After heavy loss, the streams also take
+// turns, and share their receive windows. journal/repair-on-fifo-links.md has the measurements.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {
  public:
-  explicit ClientTrafficLimiter(Runtime& runtime);
+  static constexpr uint64_t kMaxProbeCount = 1024;
+
+  explicit ClientTrafficLimiter(Runtime& runtime)
+      : runtime_(runtime), slice_mutex_(runtime, 1, QueueWaitMetric("client_bandwidth")) {}
 
   // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
   void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);
@@ -33,8 +34,9 @@ class ClientTrafficLimiter {
 
   bool IsActive() const;
 
-  // Returns the time by which the current senders can delay each window of another one.
-  Duration GetQueueDelay() const;
+  // Waits as long as a new slice would wait behind the others. Returns an error with kOverloaded
+  // if kMaxProbeCount calls are waiting.
+  Task<absl::Status> WaitForQueuedSlices();
 
   // Returns the bytes that assured streams have retransmitted during repair since the last call.
   uint64_t TakeAssuredRetransmittedBytes();
@@ -42,15 +44,19 @@ class ClientTrafficLimiter {
  private:
   class LimitedStream;
 
+  void RecordLoss(uint64_t byte_count);
+  bool IsOverloaded() const;
   uint64_t GetWindowBytes() const;
 
   Runtime& runtime_;
   uint64_t guaranteed_bytes_per_second_ = 0;
+  // When the bucket of lost bytes will be empty.
+  TimePoint loss_drain_time_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();
-  // In fixed units, because its bytes follow the guaranteed rate.
-  Semaphore send_window_;
-  // The streams that are sending a slice or waiting to.
-  uint64_t sender_count_ = 0;
+  TimePoint overloaded_until_ = TimePoint::min();
+  Semaphore slice_mutex_;
+  // The pending calls of WaitForQueuedSlices().
+  uint64_t probe_count_ = 0;
   // The streams that are waiting for the rest of a payload.
   uint64_t receiver_count_ = 0;
   // The assured streams that may have unacknowledged payload.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/constants.h"
+#include "common/server_identity.h"
 #include "common/testing.h"
 #include "runtime/simulated/simulated_world.h"
 
@@ -51,7 +52,7 @@ class ClientTrafficLimiterTest : public ::testing::Test {
 
   void ActivateLimiter() {
     limiter_.SetGuaranteedRate(kGuaranteedRate);
-    LoseSegments(10);
+    LoseSegments(50);
     ASSERT_TRUE(limiter_.IsActive());
   }
 
@@ -79,11 +80,38 @@ TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
+TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfTheRate) {
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  const auto local_fake = std::make_shared<FakeStream>();
+  local_fake->state.unacknowledged_segment_count = 0;
+  const std::shared_ptr<Stream> local_stream = limiter_.WrapStream(local_fake);
+  // Each call takes 200 ms, in which the rate is 210 segments.
+  for (int count = 0; count < 100; ++count) LoseSegments(4);
+  const auto result = StartTask(process_.GetRuntime(), stream_->Write({payload_}));
+  EXPECT_EQ(MeasureWriteMs(*local_stream), 0);
+  EXPECT_FALSE(result.IsSet());
+  ASSERT_TRUE(world_.RunUntil([&] { return result.IsSet(); }, 2s));
+
+  for (int count = 0; count < 25; ++count) LoseSegments(6);
+  StartTask(process_.GetRuntime(), stream_->Write({payload_}));
+  EXPECT_NEAR(MeasureWriteMs(*local_stream), 1000, 20);
+}
+
+TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLightLoss) {
+  limiter_.SetGuaranteedRate(4 * kGuaranteedRate);
+  fake_->state.unacknowledged_segment_count = 64;
+  LoseSegments(40);
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 500, 20);
+  fake_->identity = kServerIdentityPrefix;
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 250, 20);
+}
+
 TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
   ActivateLimiter();
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
   EXPECT_TRUE(fake_->written_bytes == payload_.GetView());
   fake_->state.unacknowledged_segment_count = 4;
+  world_.RunFor(1ms);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
@@ -97,6 +125,22 @@ TEST_F(ClientTrafficLimiterTest, StreamsShareTheRateExceptWithOneWhosePeerDoesNo
   second_fake->state.unsent_bytes = 0;
   EXPECT_NEAR(MeasureWriteMs(*stream_), 2000, 40);
   EXPECT_TRUE(world_.RunUntil([&] { return result.IsSet(); }, 20ms));
+}
+
+TEST_F(ClientTrafficLimiterTest, RefusesProbesBeyondTheLimitUntilTheWaitingOnesComplete) {
+  ActivateLimiter();
+  Runtime& runtime = process_.GetRuntime();
+  StartTask(runtime, stream_->Write({payload_}));
+  world_.RunFor(1ms);
+  for (uint64_t count = 1; count < ClientTrafficLimiter::kMaxProbeCount; ++count) {
+    StartTask(runtime, limiter_.WaitForQueuedSlices());
+  }
+  const auto last_probe = StartTask(runtime, limiter_.WaitForQueuedSlices());
+  EXPECT_EQ(GetReason(world_.RunTask(process_, limiter_.WaitForQueuedSlices())),
+            ErrorReason::kOverloaded);
+  EXPECT_FALSE(last_probe.IsSet());
+  EXPECT_TRUE(world_.RunUntil([&] { return last_probe.IsSet(); }, 20ms));
+  EXPECT_OK(world_.RunTask(process_, limiter_.WaitForQueuedSlices()));
 }
 
 TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {

@@ -115,6 +115,7 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
     ServerContext& server, RpcServer& rpc_server, RequestContext /*context*/,
     Message<proto::ProbeLinkRequest> request) {
+  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
   Message<proto::ProbeLinkResponse> reply;
   reply.header.set_uplink_cost_us(server.uplink_cost / 1us);
   if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
@@ -125,8 +126,6 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
     reply.header.set_expected_wait_us(
         (device.GetExpectedWait() + device.GetCostModel().GetTransferTime(queued_bytes)) / 1us);
   }
-  reply.header.set_expected_wait_us(reply.header.expected_wait_us() +
-                                    server.client_traffic_limiter.GetQueueDelay() / 1us);
   co_return reply;
 }
 
