@@ -50,6 +50,7 @@ current product.
 - [Pacing repairs at the chunkserver](repair-pacing.md)
 - [Repair on links that clients saturate](repair-on-congested-links.md)
 - [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
+- [The main job on oversubscribed uplinks](oversubscribed-uplinks.md)
 - [Salvaging intact data](salvage.md)
 
 ## Chunkservers and disks

@@ -14,7 +14,7 @@ compared two copysets by one sample of the queue lengths, mixed with their fulln
 | Put it in the reply of `ProbeLink`, which slow reads already send (chosen) | One round trip, and only when reads take 20 ms or more |
 | Compare more than two copysets by the existing cost | Not built: an empty disk would get that many times its share |
 | Repeat the choice of two, up to four times, only while the winner has a disk with a mean wait above 10 ms (chosen) | An idle cluster places as before |
-| Prefer copysets with a disk in the writer's rack | Not built: one busy client rack would fill first. A chain is only rotated to start there |
+| Prefer copysets with a disk in the writer's rack | One busy client rack would fill first. [Built later](oversubscribed-uplinks.md), with a limit of 1% on that excess |
 
 A remote read is charged twice the difference between the client's mean remote and local latencies. That is about zero while disks
 limit, and grows when uplinks do.

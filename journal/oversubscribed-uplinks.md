@@ -1,0 +1,32 @@
+# The main job on oversubscribed uplinks
+
+## Problem
+
+In topology B, commit 07e3ada had a p99 of 1,447 ms at 210 MB/s during a repair, and collapsed at 300 MB/s (p99 32 s, 142 refusals).
+The roofline is 359 MB/s. Its bytes crossed about 1.15 uplinks each, where 0.88 suffice.
+
+Unless stated, all runs had the whole emulated cluster on one 8-core virtual machine, at -O1 and 55 to 90% CPU. Comparisons are
+steps of 20 s within one repair, switched at run time, with at most three steps for a variant. Differences below 150 ms in a p99 are noise.
+
+## Options
+
+| Change | Load in MB/s | p99 in ms without; with | Verdict |
+|---|---|---|---|
+| No [client traffic limit](repair-on-fifo-links.md) | 260 | 1,221; 719 | It was the bottleneck. But without it repair fell from 115 to 86–112 MB/s |
+| One send window that a server's streams share (9060a26) | 305 | 940, 974 without a limit; 878 to 2,944 in five variants | Rejected |
+| A bound for each stream: half a window | 305 | 975, 1,120 without a limit; 1,219, 996 | Repair at 110 to 112 MB/s |
+| And a whole window for forwarded frames | 305 | 1,219, 996; 1,120, 925 | Chosen. Streams take turns only above 2% loss |
+| Chains start in the writer's rack | 305 | 1,565, 1,022; 1,422, 939 | Chosen. Measured by repeating the placement until it had that rack |
+| A remote read of 4 MiB costs 100 ms more | 305 | 1,422, 939; 1,477, 952 | Too little |
+| It costs 400 ms instead of 100 | 305 | 1,214, 917, 1,017; 1,055, 797, 888 | Chosen, as 300 ms here and 3 ms in topology A |
+| 16 frames for an append instead of 4 | 305 | 1,208, 979, 1,066; 1,214, 917, 1,017 | Chosen: the median append gains 36 to 71 ms |
+| A probe's round trip counts 32 times (5bee56e) | 305 | 1,219, 996; 1,208, 1,148 | Rejected |
+| Slices grow with a transfer's age (5bee56e) | 305 | 1,214, 917, 1,017; 1,262, 1,026, 919 | Rejected |
+| No early hedges | 305 | 1,214, 917, 1,017; 1,248, 1,002, 977 | Not adopted |
+
+I expected TCP loss to be the limit, but the uplinks dropped less than 0.1%. Three retransmissions were enough to start the client traffic
+limit, which gives each server an equal share of the uplink. Skewed teams load a few servers far more, and rack-local reads waited in
+the same line. My shared window fixed only the second cause.
+
+With 16 frames the benchmark reported a repair share of 39%, beginning before any repair. The errors for the frames on a silent chain
+filled one segment, by which the meter recognizes a repair connection. The meter now excludes the frames of such a connection.
