@@ -170,14 +170,18 @@ TEST(PlacementPolicyTest, PrefersLightlyLoadedDisks) {
 
 TEST(PlacementPolicyTest, SpreadsABurstOfChunksEvenly) {
   ClusterModel model({.rack_sizes = std::vector<size_t>(10, 4)});
+  std::vector<int> chunk_counts(40);
   for (int count = 0; count < 160; ++count) {
     ASSERT_OK_AND_ASSIGN(const auto placement, model.GetPlacement().ChoosePlacement({}));
-    for (const DiskIndex disk : placement) model.GetCatalog().AddLoad(disk);
+    for (const DiskIndex disk : placement) {
+      model.GetCatalog().AddLoad(disk);
+      ++chunk_counts[disk];
+    }
     // A refresh does not count the allocations that are not committed yet.
     ChangeDisk(model, count % 40, [](DiskView& view) { view.open_chunk_count = 0; });
   }
   // The mean is 12.
-  for (const DiskView& disk : model.GetCatalog().GetDisks()) EXPECT_LE(disk.recent_chunk_count, 14);
+  EXPECT_LE(std::ranges::max(chunk_counts), 14);
 }
 
 TEST(PlacementPolicyTest, BoundsCopysetsAcrossLeadersAndAfterGrowth) {
