@@ -388,3 +388,60 @@ Every change to a test or harness since `051d229` was compared with its old vers
 |---|---|
 | The simulated operator restarts a corrupting disk's server only once (`6775df9`) | The harness was wrong, and is now at least as strict: no checker, timeout or seed changed, and repeated restarts can no longer hide a disk that stays unhealthy. In seed 200568 it took stalls for corruption and killed the server nine times, every 20 s, while classifying a sector that fails after 7 s takes three reads, or 21 s. A stall can still trigger the one restart, which could hide a hang of that server |
 | The repair benchmark checks its number of chunks | Stricter. The measured interval is unchanged |
+
+## Ninth review: credits, deferred syncs and directory delegations
+
+Model-reviewed from `07e3ada` on, by a model that wrote none of the reviewed code. Each test failed before its fix.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A stream whose chains failed more often than it synced rewrote the same frames for ever, and each rewrite restarted its timeout | A frame that was lost once no longer defers its sync | `StreamCompletesIfItsChainsFailMoreOftenThanItSyncs` |
+| The sync for a repeated deferred frame could overlap that of a small write, miss its error and acknowledge lost bytes. No client was found to send that order | Both hold `is_syncing_` | `FailedSyncTest`, which also covers `32ddda7` |
+| About 2,000 removals of a deep directory by one team made every team's mounts query all of their directories | Eviction from the history is recorded by team | `EvictionAffectsOnlyTheReadersOfTheChangedTeam` |
+
+Reading found no bug in sync rounds, scrub pacing, silence probes, level-1 parsing and publication, the masters' credits, overlapping
+quorum checks, placement, quarantine or the backup's history check. The mount's assumptions about the kernel were not checked. No
+write of the upgrade test was long enough for a credit; streams of both clients now pass on mixed chains.
+
+Judged and left:
+
+- **A mount with a read grant can delay each directory rename of the owner by 1.8 s,** if it renews without confirming. So can an
+  administrator's mount of `/`. A team without a grant cannot.
+- **Idle mounts load the leader.** By calculation, 12,000 send 36,000 polls a second, and each rename in a tree that all have mounted
+  costs as many messages. Only 32 mounts were measured.
+- **A 0.1.0 client** gets no disk latencies, queue lengths or pauses from new chunkservers, so it avoids a slow disk later.
+
+### Planted bugs
+
+| Bug | Failed default seeds, of 100 | Failed `streams` seeds, of 20 |
+|---|---|---|
+| A stream commits without any sync | 36 | Not run |
+| A spinning disk skips the syncs of a round | 74 | Not run |
+| A sync publishes bytes that were written during it | 4 | 3 |
+| The reply to a deferred frame counts as durable | **0** | 4 |
+| The same, only at the end of a burst | **0** | 2 |
+
+Auditing every commit did not find the last two either: the replicas' syncs completed before the commit. The new variant `streams`
+also slows those syncs. Without a planted bug, its seeds 1 to 400 passed.
+
+### Changed checks and methods
+
+| Change | Verdict |
+|---|---|
+| Main job: `scrub.min_rate` replaces a short period | **It flattered rackfs:** 17 MB/s, where a full disk is read at 21. Restored. Pausing during a repair is the product's real behavior, but 0.1.0 keeps the harsher short period, so their ratio is partly method. The run on separate machines has no scrub load |
+| Main job: `steady_mb_per_second` and the team rates (new) | Count written bytes when the client accepts them, up to 112 MiB early for each client. Only `goodput_mb_per_second` counts acknowledged bytes |
+| `test_overload.py`: `stat` needs 90% over three floods and 80% in each, instead of 90% in one | Easier for one bad flood, stricter for a steady shortfall and for every other limit. Accepted, given its author's figure of 12% between two equal clusters, which was not measured again |
+| The same: polling is off; the chunkservers' baseline lasts longer; the masters' cases are in CI | Justified: the setting is documented for a CPU quota, and the short baseline exceeded the disks' limit. The default polling under a quota is no longer tested |
+| The traffic meter excludes forwarded frames after a batch of errors | The meter was wrong. Every byte that a repair's source sends still counts |
+| Simulated downloads scale to the stored file | The workload was wrong. No check, timeout or seed changed |
+| The simulated operator restarts a server only for a quarantine file | Stricter: a stall no longer causes a restart. It may now act on each disk that carries the file |
+| Scenarios draw three more write options | More coverage, but a pinned seed with those draws has another schedule |
+| The mount's differential test; `..` after a remote move | Stricter: the right answer replaces `ESTALE`, and a rename's error may differ only for a removed target, where `ESTALE` is newly allowed |
+| `JobsThatShareLittleMemory...` has twice the memory limit | As strict: its buffers are still 12 MiB |
+| `BurstIsOneWrite...` has a seek time; `DurableBytesAreRewritten...` has short bursts; `RarelyUsesASlowDisk` sets a wait | Same assertions; each change restores the test's precondition |
+| `SyncsWaitForEachOther...`; the traffic limiter's tests | Exact expectations for the new behavior |
+| The silence detector's tests | Stricter, except that a stalled connection to a live server may last 11 s instead of 6 s |
+| Tests of the pacer, of pauses and of disk latencies | Deleted with their features. Those of credits cover the same fairness and input checks |
+| `degraded_goodput.py` and the peers' repair benchmark are deleted | The main job covers them, except for a throttled disk, which only simulation now covers |
+| The backlog limiter's and the hostile team's tests | Stricter |
+| A scrub pass may lag by 3/8 of its slack (`0ed78be`) | No test changed. The worst age is 95% of the period |
