@@ -68,6 +68,7 @@ void UpdateNetworkLimits(ServerContext& server) {
   const auto uplink_rate = static_cast<double>(rack_share + 1);
   server.uplink_cost =
       FromSeconds(kMiB / uplink_rate * static_cast<double>(host_share) / uplink_rate);
+  server.client_traffic_limiter.SetUplinkOversubscribed(rack_share < host_share);
   server.client_traffic_limiter.SetGuaranteedRate(
       view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
 }

@@ -27,10 +27,11 @@ constexpr uint64_t kWindowsPerUnlimitedWrite = 16;
 constexpr uint64_t kDelayedSegmentCount = 2;
 constexpr uint64_t kMinWindowSegmentCount = 4;
 
-// Lost bytes fill a bucket that drains at this fraction of the guaranteed rate. Loss is light or
-// heavy if draining it takes longer than these times.
+// Loss is at least this many retransmissions between two samples. A tail loss probe is one.
+constexpr uint64_t kMinLostSegmentCount = 3;
+// Lost bytes fill a bucket that drains at this fraction of the guaranteed rate. Loss is heavy if
+// draining it takes longer than this time.
 constexpr double kToleratedLossFraction = 0.02;
-constexpr Duration kLightLossDrainTime = 150ms;
 constexpr Duration kHeavyLossDrainTime = 2s;
 constexpr Duration kMinSampleInterval = 50ms;
 constexpr Duration kMaxSampleInterval = 1s;
@@ -195,7 +196,8 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const TimePoint now = limiter_.runtime_.GetTime();
     if (now < sample_time_ + kMinSampleInterval) return;
     const TransportState state = GetTransportState();
-    if (now < sample_time_ + kMaxSampleInterval && state.lost_segment_count > lost_segment_count_) {
+    if (now < sample_time_ + kMaxSampleInterval &&
+        state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
       limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes);
     }
     sample_time_ = now;
@@ -254,10 +256,10 @@ void ClientTrafficLimiter::RecordLoss(uint64_t byte_count) {
   loss_drain_time_ = std::max(loss_drain_time_, now) +
                      FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
                                  static_cast<double>(guaranteed_bytes_per_second_));
-  if (loss_drain_time_ > now + kLightLossDrainTime) active_until_ = now + kActiveDuration;
+  if (is_uplink_oversubscribed_) active_until_ = now + kActiveDuration;
   if (loss_drain_time_ <= now + kHeavyLossDrainTime) return;
   loss_drain_time_ = now + kHeavyLossDrainTime;
-  overloaded_until_ = active_until_;
+  overloaded_until_ = active_until_ = now + kActiveDuration;
 }
 
 bool ClientTrafficLimiter::IsOverloaded() const {

@@ -16,7 +16,7 @@ namespace rackfs {
 // While it is active, the streams that are not assured send in slices. A stream's next slice starts
 // when at most half of the last one is unacknowledged, or after a timeout that guarantees a rate.
 // So it uses any idle bandwidth but adds little to a queue. After heavy loss, the streams also take
-// turns, and share their receive windows. journal/repair-on-fifo-links.md has the measurements.
+// turns, and share their receive windows. journal/oversubscribed-uplinks.md has the measurements.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {
@@ -28,6 +28,11 @@ class ClientTrafficLimiter {
 
   // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
   void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);
+
+  // Unless the uplink is oversubscribed, only heavy loss activates the limiter.
+  void SetUplinkOversubscribed(bool is_oversubscribed) {
+    is_uplink_oversubscribed_ = is_oversubscribed;
+  }
 
   // Returns a stream that is subject to the limit until Stream::MarkAsAssured().
   std::shared_ptr<Stream> WrapStream(std::shared_ptr<Stream> stream);
@@ -50,6 +55,7 @@ class ClientTrafficLimiter {
 
   Runtime& runtime_;
   uint64_t guaranteed_bytes_per_second_ = 0;
+  bool is_uplink_oversubscribed_ = true;
   // When the bucket of lost bytes will be empty.
   TimePoint loss_drain_time_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();

@@ -106,6 +106,15 @@ TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLight
   EXPECT_NEAR(MeasureWriteMs(*stream_), 250, 20);
 }
 
+TEST_F(ClientTrafficLimiterTest, OnlyHeavyLossActivatesItBehindAnUplinkWithSpareBandwidth) {
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  limiter_.SetUplinkOversubscribed(false);
+  LoseSegments(10);
+  EXPECT_FALSE(limiter_.IsActive());
+  LoseSegments(50);
+  EXPECT_TRUE(limiter_.IsActive());
+}
+
 TEST_F(ClientTrafficLimiterTest, SendsAtTheGuaranteedRateUnlessSlicesAreAcknowledgedSooner) {
   ActivateLimiter();
   EXPECT_NEAR(MeasureWriteMs(*stream_), 1000, 20);
