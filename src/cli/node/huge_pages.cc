@@ -50,11 +50,4 @@ void EnableHugePagesForLargeHeap() {
   }
 }
 
-// A new arena has the default hooks.
-void DisableHugePagesForThread() {
-  unsigned arena_index = 0;
-  if (default_hooks == nullptr || !ReadAllocatorValue("arenas.create", arena_index)) return;
-  mallctl("thread.arena", nullptr, nullptr, &arena_index, sizeof(arena_index));
-}
-
 }  // namespace rackfs

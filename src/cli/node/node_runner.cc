@@ -83,7 +83,6 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   std::optional<Server> server;
   absl::Status start_status;
   runtime.Post([&] {
-    DisableHugePagesForThread();
     server.emplace(runtime, heartbeat_thread.GetRuntime(), keys, options);
     runtime.Spawn(
         ReportStart(StartServices(*server, config, keys, http_server), config, start_status));
