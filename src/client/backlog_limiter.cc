@@ -1,6 +1,7 @@
 #include "client/backlog_limiter.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace rackfs {
 
@@ -51,7 +52,13 @@ bool BacklogLimiter::IsExcessAllowed(TimePoint now, double limit) const {
     // A stall explains the backlog that the earlier arrival rate would have caused.
     const double arrival_count = (IsInOutage(now) ? options_.first_refusal_factor : 1) *
                                  backlog_start_.arrivals_per_second * ToSeconds(age);
-    max_count += std::max(0.0, backlog_start_.pending_count + arrival_count -
+    // Poisson arrivals vary by more than a small limit, both in the stall and in the rate's
+    // estimate.
+    const bool has_stalled = backlog_start_.later_completion_count == 0 ||
+                             now < outage_end_time_ + options_.recovery_duration;
+    const double deviation = std::sqrt(arrival_count * (1 + ToSeconds(age) / 2));
+    const double margin = has_stalled ? options_.standard_deviation_count * deviation : 0;
+    max_count += std::max(0.0, backlog_start_.pending_count + arrival_count + margin -
                                    backlog_start_.later_completion_count - limit);
   }
   return static_cast<double>(pending_count_) < max_count;
@@ -88,6 +95,10 @@ void BacklogLimiter::RecordCompletion(const absl::Status& status) {
   ++backlog_start_.later_completion_count;
   if (credits_ != nullptr) DrainExcess(now);
   if (IsRetryable(status)) return;
+  if (last_success_time_ != TimePoint() && pending_count_ > 0 &&
+      now - last_success_time_ > options_.min_outage_duration) {
+    outage_end_time_ = now;
+  }
   last_success_time_ = now;
   recent_successes_.AddAmount(now, 1);
 }

@@ -40,6 +40,8 @@ class BacklogLimiter {
     Duration min_outage_duration = 500ms;
     // The time for the backlog of an outage or a burst to drain.
     Duration recovery_duration = 5s;
+    // The backlog of a stall may exceed its expected size by this many standard deviations.
+    double standard_deviation_count = 5;
   };
 
   static Options GetMetadataOptions() { return {.base_count = 8, .count_per_credit = 1.25}; }
@@ -95,6 +97,7 @@ class BacklogLimiter {
   DecayingSum recent_admissions_;
   DecayingSum recent_successes_;
   TimePoint last_success_time_;
+  TimePoint outage_end_time_ = TimePoint::min();
 };
 
 }  // namespace rackfs

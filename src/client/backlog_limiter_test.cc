@@ -219,6 +219,25 @@ TEST_P(BacklogLimiterTest, StallOfASlowServerCausesNoRefusal) {
   EXPECT_EQ(first_.refusal_count, 0);
 }
 
+TEST_P(BacklogLimiterTest, FailoverCausesNoRefusalOfRandomArrivalsUnderASmallLimit) {
+  constexpr uint64_t kMeanIntervalMs = 13;
+  std::deque<LoadClient> clients;
+  for (int index = 0; index < 100; ++index) {
+    clients.push_back({1, ++client_count_, first_.credits,
+                       process_.CreateComponent<BacklogLimiter>(
+                           runtime_, budget_, BacklogLimiter::GetMetadataOptions())});
+  }
+  service_time_ = 50us;
+  for (Duration elapsed = 0s; elapsed < 11s; elapsed += 1ms) {
+    if (elapsed == 5s) idle_time_ = runtime_.GetTime() + 2s;
+    for (LoadClient& client : clients) {
+      if (runtime_.GetRandomBelow(kMeanIntervalMs) == 0) runtime_.Spawn(RecordOperation(client));
+    }
+    world_.RunFor(1ms);
+  }
+  EXPECT_EQ(std::ranges::count(clients, 0, &LoadClient::refusal_count), std::ssize(clients));
+}
+
 TEST_P(BacklogLimiterTest, FailoverCausesNoRefusal) {
   OfferLoad(1s, 2, 0);
   idle_time_ = world_.GetTime() + 2s;
