@@ -119,16 +119,6 @@ bool WriteCredits::IsCongested(ChunkId chunk_id) const {
   return byte_count >= capacity_bytes_ / 2;
 }
 
-bool WriteCredits::IsBelowShare(TeamId team_id) const {
-  absl::flat_hash_map<TeamId, uint64_t> team_bytes = {{team_id, 0}};
-  for (const auto* credits : {&granted_, &waiting_}) {
-    for (const std::shared_ptr<Credit>& credit : *credits) {
-      team_bytes[credit->burst.team_id] += GetChargedBytes(*credit);
-    }
-  }
-  return team_bytes.at(team_id) < capacity_bytes_ / std::max<size_t>(team_bytes.size(), 2);
-}
-
 Duration WriteCredits::GetTransferTime(uint64_t byte_count) const {
   return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(options_.bandwidth));
 }

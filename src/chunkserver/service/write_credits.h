@@ -81,9 +81,6 @@ class WriteCredits {
   // Returns true if chunks other than `chunk_id` hold or request half of the space.
   bool IsCongested(ChunkId chunk_id) const;
 
-  // Returns true if `team_id` holds and requests less than an equal share, and less than half.
-  bool IsBelowShare(TeamId team_id) const;
-
  private:
   Duration GetTransferTime(uint64_t byte_count) const;
   void StartLifetime(Credit& credit) const;

@@ -84,13 +84,6 @@ TEST_F(WriteCreditsTest, TeamsConvergeToEqualSharesWhateverTheirRequestCounts) {
   EXPECT_EQ(CountGranted(other_team_credits), 4);
 }
 
-TEST_F(WriteCreditsTest, OnlyALightTeamIsBelowItsShare) {
-  RequestCredits(20, /*team_id=*/1);
-  RequestCredits(1, /*team_id=*/2);
-  EXPECT_FALSE(credits_->IsBelowShare(1));
-  EXPECT_TRUE(credits_->IsBelowShare(2));
-}
-
 TEST_F(WriteCreditsTest, RenewalOfAnExpiredCreditPrecedesNewRequests) {
   const Credits credits = RequestCredits(10);
   credits_->MarkProvisional(*credits[0]);

@@ -229,8 +229,7 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
     CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   }
   if (credits.IsCongested(position.grant.chunk_id())) {
-    // A team with few streams needs more chains to get its share.
-    if (!credits.IsBelowShare(position.team_id)) reply.header.set_is_congested(true);
+    reply.header.set_is_congested(true);
     server.receive_window_sharer.StartSharing();
   }
   if (position.disk->device.GetQueue().GetScheduler().IsSpinning()) {
