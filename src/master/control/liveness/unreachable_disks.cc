@@ -11,8 +11,9 @@
 namespace rackfs {
 namespace {
 
-// Shorter than a client's detection of a silent server, so that its next chunk avoids that rack.
-constexpr Duration kLateHeartbeatAge = 550ms;
+// With 200 ms for the refreshes of the silence and of the result, this is shorter than a client's
+// detection of a silent server, so that its next chunk avoids that rack.
+constexpr Duration kLateHeartbeatAge = 400ms;
 
 }  // namespace
 

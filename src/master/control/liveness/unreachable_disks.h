@@ -8,7 +8,7 @@ namespace rackfs {
 // whose own server cannot reach two racks. Failures with one rack can be that rack's own fault.
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count);
 
-// Returns the writable disks whose servers have missed two heartbeats but are not suspect yet.
+// Returns the writable disks whose servers have missed a heartbeat but are not suspect yet.
 // Returns none if they exceed `max_count` or a third of the disks, which suggests that the leader's
 // own link is at fault.
 DiskList FindDisksWithLateHeartbeats(const LeaderContext& context, size_t max_count);
