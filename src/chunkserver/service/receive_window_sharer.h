@@ -19,7 +19,7 @@ class ReceiveWindowSharer {
     uint64_t link_bytes_per_second = 0;
     // The windows together hold this much of the link's time, or more for a distant sender.
     Duration window_time = 50ms;
-    uint64_t min_segment_count = 2;
+    uint64_t min_segment_count = 4;
     Duration active_duration = 5s;
   };
 
