@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "chunkserver/chunkserver_options.h"
-#include "chunkserver/disk/rate_limiter.h"
 #include "chunkserver/replica/replica_cache.h"
+#include "runtime/rate_limiter.h"
 
 namespace rackfs {
 

@@ -5,9 +5,9 @@
 
 #include <absl/status/statusor.h>
 
-#include "chunkserver/disk/rate_limiter.h"
 #include "chunkserver/replica/disk_audit.h"
 #include "chunkserver/replica/replica.h"
+#include "runtime/rate_limiter.h"
 
 namespace rackfs {
 

@@ -1,4 +1,4 @@
-#include "chunkserver/disk/rate_limiter.h"
+#include "runtime/rate_limiter.h"
 
 #include <gtest/gtest.h>
 
