@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,9 @@ struct ClientConfig {
   std::string rack;
   // An operation fails after this long without progress.
   std::chrono::nanoseconds timeout = std::chrono::seconds(60);
+  // One limit for the file data of all reads and writes, except AppendRecord() and WriteAt(), which
+  // send theirs in one step. Zero is unlimited.
+  uint64_t max_bytes_per_second = 0;
 };
 
 // Reads a TOML file with the keys `masters`, `access_key`, `secret_key`, and optionally

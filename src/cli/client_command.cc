@@ -38,6 +38,18 @@ void SetClientAction(Command& command, std::function<absl::Status(Client&)> acti
   });
 }
 
+void SetTransferAction(Command& command, std::function<absl::Status(Client&, uint64_t)> action) {
+  const auto& rate = command.AddRateOption(
+      "--bwlimit", "Limit for all file data of the command, such as 50MB/s or 1Gbit");
+  SetClientConfigAction(
+      command, [&rate, action = std::move(action)](ClientConfig config) -> absl::Status {
+        if (rate == 0) return absl::InvalidArgumentError("--bwlimit must be at least 1B/s");
+        config.max_bytes_per_second = rate.value_or(0);
+        ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
+        return action(*client, config.max_bytes_per_second);
+      });
+}
+
 std::string FormatClientConfig(const ClientConfig& config) {
   return absl::StrFormat("masters = %s\naccess_key = %s\nsecret_key = %s\nencryption = %s\n",
                          FormatTomlArray(config.masters), QuoteTomlString(config.access_key),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -14,6 +15,10 @@ namespace rackfs {
 // call `action` with it, or with a client created from it.
 void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action);
 void SetClientAction(Command& command, std::function<absl::Status(Client&)> action);
+
+// Like SetClientAction(), with --bwlimit. `action` also receives that limit, or zero without one.
+void SetTransferAction(Command& command,
+                       std::function<absl::Status(Client&, uint64_t max_bytes_per_second)> action);
 
 // Returns the TOML text from which LoadClientConfig() reads `config`, except for its rack.
 std::string FormatClientConfig(const ClientConfig& config);

@@ -12,6 +12,7 @@
 #include "common/constants.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
+#include "runtime/rate_limiter.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -47,6 +48,17 @@ struct ClientContext {
   // The time at which an operation fails unless it makes progress from now on.
   TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
 
+  // Waits until `config.max_bytes_per_second` admits `byte_count` bytes. Call it before taking a
+  // deadline, so that the wait does not count as a lack of progress.
+  Task<> WaitForBandwidth(uint64_t byte_count) {
+    (co_await bandwidth_limiter.Acquire(byte_count, kNoDeadline)).IgnoreError();
+  }
+
+  // Returns the size of a stream's steps: `max_bytes`, or less under a low bandwidth limit.
+  uint64_t GetStepBytes(uint64_t max_bytes) const {
+    return bandwidth_limiter.GetTransferBytes(kBlockBytes, max_bytes, /*max_duration=*/250ms);
+  }
+
   Runtime& runtime;
   const ClientConfig config;
   // May be null.
@@ -61,6 +73,7 @@ struct ClientContext {
   BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::GetSmallWriteOptions()};
+  RateLimiter bandwidth_limiter{runtime, {.bytes_per_second = config.max_bytes_per_second}};
   MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};

@@ -91,6 +91,7 @@ std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint6
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {
   if (!data.empty() && data.size() <= kMaxSmallFileBytes) {
+    co_await context_->WaitForBandwidth(data.size());
     co_return co_await context_->small_write_limiter.RunOperation(
         small_file_writer_->WriteFile(std::move(target), std::move(data)));
   }

@@ -61,7 +61,10 @@ void AddAppendCommand(Command& root) {
   const auto& path = command.AddArgument("PATH", "File");
   const auto& is_record = command.AddFlag(
       "--record", "Append atomically, concurrently with other writers, and print the offset");
-  SetClientAction(command, [&](Client& client) -> absl::Status {
+  SetTransferAction(command, [&](Client& client, uint64_t max_bytes_per_second) -> absl::Status {
+    if (is_record && max_bytes_per_second > 0) {
+      return absl::InvalidArgumentError("a record is sent in one step; omit --bwlimit or --record");
+    }
     if (is_record) return AppendRecord(client, local, path);
     ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
     ASSIGN_OR_RETURN(const FileWriter writer, client.OpenAppender(path).Get());
@@ -77,10 +80,14 @@ void AddWriteCommand(Command& root) {
   command.RequireOption("--offset");
   const auto& is_non_atomic =
       command.AddFlag("--non-atomic", "Write in several steps, which allows more than 64MiB");
-  SetClientAction(command, [&](Client& client) -> absl::Status {
+  SetTransferAction(command, [&](Client& client, uint64_t max_bytes_per_second) -> absl::Status {
     if (is_non_atomic) {
       ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
       return StreamInput(client, input, client.OpenWriterAt(path, *offset));
+    }
+    if (max_bytes_per_second > 0) {
+      return absl::InvalidArgumentError(
+          "an atomic write is sent in one step; --bwlimit requires --non-atomic");
     }
     ASSIGN_OR_RETURN(const Buffer data, ReadAtomicInput(local));
     return client.WriteAt(path, *offset, data).Get().status();

@@ -126,7 +126,7 @@ void AddPutCommand(Command& root) {
   const auto& create_parents = command.AddFlag("-p,--parents", "Create missing directories");
   const auto& dereference =
       command.AddFlag("-L,--dereference", "With -r, store the files that symbolic links name");
-  SetClientAction(command, [&, flags](Client& client) {
+  SetTransferAction(command, [&, flags](Client& client, uint64_t /*max_bytes_per_second*/) {
     return RunPut(client, local, path, flags, create_parents, dereference);
   });
 }
@@ -136,8 +136,9 @@ void AddGetCommand(Command& root) {
   const auto& path = command.AddArgument("PATH", "File or directory");
   const auto& local = command.AddArgument("LOCAL", "Local path, or - for standard output");
   const CopyFlags flags(command);
-  SetClientAction(command,
-                  [&, flags](Client& client) { return RunGet(client, path, local, flags); });
+  SetTransferAction(command, [&, flags](Client& client, uint64_t /*max_bytes_per_second*/) {
+    return RunGet(client, path, local, flags);
+  });
 }
 
 void AddCatCommand(Command& root) {
@@ -145,7 +146,7 @@ void AddCatCommand(Command& root) {
   const auto& path = command.AddArgument("PATH", "File");
   const auto& offset = command.AddSizeOption("--offset", "First byte (default 0)");
   const auto& length = command.AddSizeOption("--length", "Maximum number of bytes");
-  SetClientAction(command, [&](Client& client) {
+  SetTransferAction(command, [&](Client& client, uint64_t /*max_bytes_per_second*/) {
     return DownloadToDescriptor(client, path, STDOUT_FILENO,
                                 {offset.value_or(0), length.value_or(kToEndOfFile)});
   });

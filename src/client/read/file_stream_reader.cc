@@ -86,8 +86,9 @@ class FileStreamReader : public StreamReader {
   };
 
   uint64_t GetWindowBytes() const {
-    return std::min(window_bytes_,
-                    MemoryBudget::kReadAheadBytes / context_.memory.read_stream_count);
+    // Pieces hold their memory while they wait for bandwidth.
+    return std::min({window_bytes_, 2 * context_.GetStepBytes(window_bytes_),
+                     MemoryBudget::kReadAheadBytes / context_.memory.read_stream_count});
   }
 
   // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
@@ -97,14 +98,14 @@ class FileStreamReader : public StreamReader {
         kMaxLargePieceBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
     const bool is_seek_bound =
         read_offset_ > start_offset_ && context_.read_health.PrefersLargeReads();
-    const uint64_t max_length =
+    const uint64_t max_length = context_.GetStepBytes(
         is_slow && (is_seek_bound || GetWindowBytes() >= kMinLargePieceWindowBytes) ? kMaxFrameBytes
-                                                                                    : kFrameBytes;
+                                                                                    : kFrameBytes);
     const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
     if (remaining_bytes <= max_length) return remaining_bytes;
     const uint64_t chunk_offset =
         extent.extent().chunk_offset() + fetch_offset_ - extent.file_offset();
-    return max_length - chunk_offset % kFrameBytes;
+    return max_length - chunk_offset % std::min(max_length, kFrameBytes);
   }
 
   void ReadAhead() {
@@ -136,16 +137,18 @@ class FileStreamReader : public StreamReader {
 
   void StartPiece(ExtentPointer extent, uint64_t length, Semaphore::Permit permit) {
     auto memory = std::make_shared<Semaphore::Permit>(std::move(permit));
-    auto result = StartTask(context_.runtime, FetchPiece(replicas_, memory, fetch_offset_, length));
+    const bool is_hole = extent->extent().chunk_id() == 0;
+    auto result = StartTask(context_.runtime, FetchPiece(context_, replicas_, memory,
+                                                         {fetch_offset_, length}, is_hole));
     pieces_.push_back({std::move(extent), length, std::move(memory), std::move(result)});
     fetch_offset_ += length;
   }
 
   static Task<ExtentReader::Result> FetchPiece(
-      std::shared_ptr<ExtentReader> replicas,
-      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, uint64_t offset,
-      uint64_t length) {
-    co_return co_await replicas->ReadRange(offset, length);
+      ClientContext& context, std::shared_ptr<ExtentReader> replicas,
+      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, FileRange range, bool is_hole) {
+    if (!is_hole) co_await context.WaitForBandwidth(range.length);
+    co_return co_await replicas->ReadRange(range.offset, range.length);
   }
 
   // Compares the bytes of an extent that is read whole with the CRC that its writer committed.

@@ -38,8 +38,10 @@ class FileStreamWriter : public StreamWriter,
 
   Task<absl::Status> Write(Buffer data) override {
     const Semaphore::Permit turn = co_await call_order_.Acquire();
-    for (uint64_t offset = 0; offset < data.size() && status_.ok(); offset += kFrameBytes) {
-      const Buffer slice = data.Slice(offset, std::min(kFrameBytes, data.size() - offset));
+    const uint64_t step_bytes = context_.GetStepBytes(kFrameBytes);
+    for (uint64_t offset = 0; offset < data.size() && status_.ok(); offset += step_bytes) {
+      const Buffer slice = data.Slice(offset, std::min(step_bytes, data.size() - offset));
+      co_await context_.WaitForBandwidth(slice.size());
       std::shared_ptr<Semaphore::Permit> reservation = co_await UseReservation(slice.size());
       Semaphore::Permit permit = co_await ReserveMemory(slice.size() + kBufferOverheadBytes);
       if (!status_.ok()) break;
