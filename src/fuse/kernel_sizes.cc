@@ -134,12 +134,13 @@ void KernelSizes::RecordSubmission(uint64_t file_id) {
   });
 }
 
-void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state) {
+void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
+                                 uint64_t pending_end) {
   const MutexLock lock(mutex_);
   const uint64_t old_sequence = sequence_;
   UpdateFile(file_id, [&](File& file) {
     file.Observe(state);
-    file.pending_end = 0;
+    file.pending_end = pending_end;
     file.unsubmitted_append_bytes = 0;
   });
   // A write has failed, or an append has followed that of another client.

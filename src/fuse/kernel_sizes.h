@@ -57,7 +57,8 @@ class KernelSizes {
   // The progress of the WriteQueue. An append has no `offset`.
   void AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset, uint64_t length);
   void RecordSubmission(uint64_t file_id);
-  void CompleteWrites(uint64_t file_id, const ContentState& state);
+  // `pending_end` is the end of the writes that remain unacknowledged, or zero.
+  void CompleteWrites(uint64_t file_id, const ContentState& state, uint64_t pending_end);
 
   bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
   // Waits until each open node of the file has had a size that was current after the call began.

@@ -1,5 +1,8 @@
 #include "fuse/write_queue.h"
 
+#include <algorithm>
+#include <utility>
+
 #include <spdlog/spdlog.h>
 
 #include "common/constants.h"
@@ -9,12 +12,33 @@
 namespace rackfs {
 namespace {
 
-// A record append waits for its acknowledgement, so it is batched more than a pipelined write.
 constexpr size_t kSequentialBatchBytes = 1 * kMiB;
-constexpr size_t kAppendBatchBytes = 4 * kMiB;
+// For all runs together. A record append waits for its acknowledgement, so its batch has this size.
+constexpr size_t kMaxBufferedBytes = 4 * kMiB;
 constexpr size_t kMaxBufferedWriteCount = 4096;
+// Each run can occupy an open chunk.
+constexpr size_t kMaxRunCount = 32;
 
 }  // namespace
+
+bool WriteQueue::Run::IsContinuedBy(std::optional<uint64_t> offset,
+                                    WriteAtOptions write_options) const {
+  if (!writer) return !offset;
+  return offset == end_offset && write_options.expects_no_data == options.expects_no_data;
+}
+
+bool WriteQueue::Run::HasConflict(std::optional<uint64_t> offset, uint64_t length,
+                                  WriteAtOptions write_options) const {
+  if (!writer || !offset) return true;
+  // `expects_no_data` checks the file size, which adjacent and higher ranges can change.
+  return (options.expects_no_data || *offset <= end_offset) &&
+         (write_options.expects_no_data || start_offset <= *offset + length);
+}
+
+Buffer WriteQueue::Run::TakeBuffer() {
+  buffered_bytes = 0;
+  return Buffer::Concatenate(std::exchange(buffered_writes, {}));
+}
 
 FileReference WriteQueue::GetReference() const {
   FileReference reference = file_;
@@ -25,22 +49,8 @@ FileReference WriteQueue::GetReference() const {
 absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> offset,
                                WriteAtOptions options, std::string_view bytes) {
   const BlockingLock lock(mutex_);
-  if (offset != next_offset_ || options.expects_no_data != run_options_.expects_no_data)
-    DrainLocked();
   RETURN_IF_ERROR(GetFailureSince(failure_count));
-  has_run_ = has_recent_write_ = true;
-  run_options_ = options;
-  sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
-  if (offset) {
-    if (!writer_) writer_ = client_.OpenWriterAt(GetReference(), *offset, options);
-    next_offset_ = *offset + bytes.size();
-  }
-  buffered_writes_.push_back(Buffer::CopyFrom(bytes));
-  buffered_bytes_ += bytes.size();
-  if (buffered_bytes_ >= (offset ? kSequentialBatchBytes : kAppendBatchBytes) ||
-      buffered_writes_.size() >= kMaxBufferedWriteCount) {
-    SubmitBuffer();
-  }
+  RecordResult(AddWrite(offset, options, bytes));
   return GetFailureSince(failure_count);
 }
 
@@ -57,44 +67,80 @@ void WriteQueue::Drain() {
 
 void WriteQueue::WriteBack() {
   const BlockingLock lock(mutex_);
-  if (std::exchange(has_recent_write_, false)) {
-    SubmitBuffer();
-  } else {
-    DrainLocked();
-  }
+  RecordResult(CompleteRuns([](const Run& run) { return !run.has_recent_write; }));
+  RecordResult(SubmitBuffers());
+  for (Run& run : runs_) run.has_recent_write = false;
 }
 
 void WriteQueue::DrainLocked() {
-  SubmitBuffer();
-  // Close() also returns the error of `pending_write_`.
-  if (writer_) RecordResult(WaitForResult(writer_->Close()).status());
-  EndRun();
+  RecordResult(CompleteRuns([](const Run& /*run*/) { return true; }));
 }
 
-void WriteQueue::EndRun() {
-  writer_.reset();
-  pending_write_.reset();
-  next_offset_.reset();
-  if (!std::exchange(has_run_, false)) return;
-  sizes_.CompleteWrites(
-      file_.file_id,
-      delegation_ != nullptr
-          ? delegation_->GetLatestState()
-          : GetContentState(WaitForResult(client_.GetFileInfo(file_)).value_or(FileInfo())));
-}
-
-void WriteQueue::SubmitBuffer() {
-  if (buffered_bytes_ == 0) return;
-  Buffer data = Buffer::Concatenate(buffered_writes_);
-  buffered_writes_.clear();
-  buffered_bytes_ = 0;
-  if (!writer_) {
-    sizes_.RecordSubmission(file_.file_id);
-    RecordResult(WaitForResult(client_.AppendRecord(GetReference(), std::move(data))).status());
-    EndRun();
-  } else if (auto previous_write = std::exchange(pending_write_, writer_->Write(std::move(data)))) {
-    RecordResult(WaitForResult(*std::move(previous_write)));
+absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
+                                  std::string_view bytes) {
+  const auto is_continued = [&](const Run& run) { return run.IsContinuedBy(offset, options); };
+  RETURN_IF_ERROR(CompleteRuns([&](const Run& run) {
+    return !is_continued(run) && run.HasConflict(offset, bytes.size(), options);
+  }));
+  if (const auto position = std::ranges::find_if(runs_, is_continued); position != runs_.end()) {
+    runs_.splice(runs_.end(), runs_, position);
+  } else {
+    if (runs_.size() == kMaxRunCount) {
+      const Run* const oldest = &runs_.front();
+      RETURN_IF_ERROR(CompleteRuns([oldest](const Run& run) { return &run == oldest; }));
+    }
+    runs_.push_back({.start_offset = offset.value_or(0), .options = options});
+    if (offset) runs_.back().writer = client_.OpenWriterAt(GetReference(), *offset, options);
   }
+
+  Run& run = runs_.back();
+  sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
+  if (offset) run.end_offset = *offset + bytes.size();
+  run.has_recent_write = true;
+  run.buffered_writes.push_back(Buffer::CopyFrom(bytes));
+  run.buffered_bytes += bytes.size();
+  if (run.writer && run.buffered_bytes >= kSequentialBatchBytes) return SubmitBuffer(run);
+
+  size_t byte_count = 0;
+  size_t write_count = 0;
+  for (const Run& buffered_run : runs_) {
+    byte_count += buffered_run.buffered_bytes;
+    write_count += buffered_run.buffered_writes.size();
+  }
+  const bool is_full = byte_count >= kMaxBufferedBytes || write_count >= kMaxBufferedWriteCount;
+  return is_full ? SubmitBuffers() : absl::OkStatus();
+}
+
+// One run at a time, so that small runs reuse one chunk.
+absl::Status WriteQueue::CompleteRuns(absl::FunctionRef<bool(const Run&)> is_selected) {
+  for (auto position = runs_.begin(); position != runs_.end();) {
+    Run& run = *position;
+    if (!is_selected(run)) {
+      ++position;
+      continue;
+    }
+    RETURN_IF_ERROR(SubmitBuffer(run));
+    // Close() also returns the error of `pending_write`.
+    if (run.writer) RETURN_IF_ERROR(WaitForResult(run.writer->Close()).status());
+    position = runs_.erase(position);
+    ReportCompletion();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status WriteQueue::SubmitBuffers() {
+  for (Run& run : runs_) RETURN_IF_ERROR(SubmitBuffer(run));
+  return CompleteRuns([](const Run& run) { return !run.writer; });
+}
+
+absl::Status WriteQueue::SubmitBuffer(Run& run) {
+  if (run.buffered_bytes == 0) return absl::OkStatus();
+  if (!run.writer) {
+    sizes_.RecordSubmission(file_.file_id);
+    return WaitForResult(client_.AppendRecord(GetReference(), run.TakeBuffer())).status();
+  }
+  auto previous_write = std::exchange(run.pending_write, run.writer->Write(run.TakeBuffer()));
+  return previous_write ? WaitForResult(*std::move(previous_write)) : absl::OkStatus();
 }
 
 void WriteQueue::RecordResult(const absl::Status& status) {
@@ -102,7 +148,24 @@ void WriteQueue::RecordResult(const absl::Status& status) {
   spdlog::error("write failed: file_id={} error={}", file_.file_id, status.ToString());
   ++failure_count_;
   last_failure_ = status;
-  EndRun();
+  // A commit that stayed in flight could replace the bytes of a later write.
+  std::vector<Future<absl::StatusOr<FileInfo>>> results;
+  for (const Run& run : runs_) {
+    if (run.writer && run.pending_write) results.push_back(run.writer->Close());
+  }
+  for (auto& result : results) WaitForResult(std::move(result)).IgnoreError();
+  runs_.clear();
+  ReportCompletion();
+}
+
+void WriteQueue::ReportCompletion() {
+  uint64_t pending_end = 0;
+  for (const Run& run : runs_) pending_end = std::max(pending_end, run.end_offset);
+  const ContentState state =
+      delegation_ != nullptr
+          ? delegation_->GetLatestState()
+          : GetContentState(WaitForResult(client_.GetFileInfo(file_)).value_or(FileInfo()));
+  sizes_.CompleteWrites(file_.file_id, state, pending_end);
 }
 
 absl::Status WriteQueue::GetFailureSince(uint64_t failure_count) const {

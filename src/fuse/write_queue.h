@@ -2,9 +2,12 @@
 
 #include <atomic>
 #include <cstdint>
+#include <list>
 #include <optional>
 #include <string_view>
 #include <vector>
+
+#include <absl/functional/function_ref.h>
 
 #include "fuse/kernel_sizes.h"
 #include "fuse/request_loop.h"
@@ -12,8 +15,9 @@
 
 namespace rackfs {
 
-// The unacknowledged writes to one file from all descriptors of this mount, in order. A run of
-// sequential writes is one FileWriter, and a run of O_APPEND writes is one record append.
+// The unacknowledged writes to one file from all descriptors of this mount. A run of
+// sequential writes is one FileWriter, and a run of O_APPEND writes is one record append. Runs
+// in disjoint ranges proceed concurrently; a write first completes each run that it conflicts with.
 //
 // A failure can concern bytes of any descriptor, so it is reported to every descriptor that was
 // open at the time: each keeps the `failure_count` from its opening and passes it to the calls.
@@ -42,15 +46,42 @@ class WriteQueue {
   // Completes the pending writes, so that a read or stat sees them. Only records a failure.
   void Drain();
 
-  // Call this periodically. Sends the buffered bytes, and ends a run without a write since the last
-  // call.
+  // Call this periodically. Sends the buffered bytes, and ends each run without a write since the
+  // last call.
   void WriteBack();
 
  private:
-  void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void EndRun() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void SubmitBuffer() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  struct Run {
+    bool IsContinuedBy(std::optional<uint64_t> offset, WriteAtOptions write_options) const;
+    // Returns true if the result can depend on whether this run or the write is committed first.
+    bool HasConflict(std::optional<uint64_t> offset, uint64_t length,
+                     WriteAtOptions write_options) const;
+    Buffer TakeBuffer();
+
+    // A run of O_APPEND writes has no writer, and its offsets are zero.
+    std::optional<FileWriter> writer;
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    WriteAtOptions options;
+    bool has_recent_write = false;
+    // The latest write of `writer`. Only the next one waits for it.
+    std::optional<Future<absl::Status>> pending_write;
+    // Bytes that have not been passed to the client yet.
+    std::vector<Buffer> buffered_writes;
+    size_t buffered_bytes = 0;
+  };
+
+  // Pass the result of these four to RecordResult().
+  absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
+                        std::string_view bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status CompleteRuns(absl::FunctionRef<bool(const Run&)> is_selected)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status SubmitBuffers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status SubmitBuffer(Run& run) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // A failure ends all runs.
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ReportCompletion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status GetFailureSince(uint64_t failure_count) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
@@ -60,17 +91,8 @@ class WriteQueue {
   std::atomic<uint64_t> lock_session_id_ = 0;
 
   FifoMutex mutex_;
-  bool has_run_ ABSL_GUARDED_BY(mutex_) = false;
-  bool has_recent_write_ ABSL_GUARDED_BY(mutex_) = false;
-  WriteAtOptions run_options_ ABSL_GUARDED_BY(mutex_);
-  // Set during a sequential run, with the offset at which the run continues.
-  std::optional<FileWriter> writer_ ABSL_GUARDED_BY(mutex_);
-  std::optional<uint64_t> next_offset_ ABSL_GUARDED_BY(mutex_);
-  // The latest write of `writer_`. Only the next one waits for it.
-  std::optional<Future<absl::Status>> pending_write_ ABSL_GUARDED_BY(mutex_);
-  // Bytes that have not been passed to the client yet.
-  std::vector<Buffer> buffered_writes_ ABSL_GUARDED_BY(mutex_);
-  size_t buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // In the order of their latest writes. A run of O_APPEND writes is the only one.
+  std::list<Run> runs_ ABSL_GUARDED_BY(mutex_);
   // Changes only under `mutex_`.
   std::atomic<uint64_t> failure_count_ = 0;
   absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
