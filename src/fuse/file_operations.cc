@@ -125,7 +125,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
       delegation ? delegation->GetCurrentState() : std::nullopt;
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
-    parts = descriptor.reads.ReadSequentially(offset, size, state);
+    parts = descriptor.reads.ReadSequentially(offset, size, state, descriptor.file->has_writer);
   }
   AdvisoryLocks& locks = descriptor.file->locks;
   if (locks.HasOwner()) {
@@ -290,6 +290,7 @@ void FileSystem::DrainWrites(fuse_ino_t inode) {
 void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file) {
   file.direct_io = 1;
   const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+  if (is_writable) shared_file->has_writer = true;
   descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_),
                          file);
 }

@@ -35,6 +35,8 @@ struct SharedFile {
   AdvisoryLocks locks;
   // The recalls that no task has answered yet.
   std::atomic<uint64_t> recall_count = 0;
+  // Set by the first writable descriptor.
+  std::atomic<bool> has_writer = false;
 
   Mutex mutex;
   // Threads that have asked for security.capability and not yet sent the request that follows it.

@@ -11,6 +11,8 @@ namespace {
 
 // A program that reads an index entry and seeks again must not pay for read-ahead.
 constexpr uint64_t kReadAheadThresholdBytes = 256 * kKiB;
+// After this many bytes without a rewrite, the first window of a stream is at most half of them.
+constexpr uint64_t kFullReadAheadThresholdBytes = 16 * kMiB;
 // Reading a small file takes one range.
 constexpr uint64_t kMaxRangeCountWithoutReader = 1;
 // Blocks that are requested early are taken without a wakeup of the client's thread.
@@ -25,8 +27,11 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 }  // namespace
 
 std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length,
-                                                                std::optional<ContentState> state) {
+                                                                std::optional<ContentState> state,
+                                                                bool expects_rewrite) {
   const BlockingLock lock(mutex_);
+  if (expects_rewrite && !bytes_since_rewrite_) bytes_since_rewrite_ = 0;
+  if (state) ObserveState(*state);
   const bool is_continuation = std::exchange(next_offset_, offset + length) == offset;
   if (is_continuation && sequential_bytes_ < kReadAheadThresholdBytes) {
     sequential_bytes_ += length;
@@ -35,9 +40,7 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset,
   if (is_continuation) {
     if (auto parts = ReadFromStream(offset, length, state)) return parts;
   }
-  stream_.reset();
-  remainder_ = {};
-  next_blocks_.clear();
+  CloseStream();
   sequential_bytes_ = is_continuation ? 0 : length;
   return std::nullopt;
 }
@@ -57,27 +60,56 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, u
                                                               std::optional<ContentState> state) {
   std::optional<Future<absl::StatusOr<FileInfo>>> query;
   if (!state) query = client_.GetFileInfo(file_);
-  if (!stream_) {
-    absl::StatusOr<ReadStream> stream =
-        WaitForResult(client_.OpenReadStream(file_, {.offset = offset}));
-    if (!stream.ok()) return std::nullopt;
-    stream_ = *std::move(stream);
-  }
-  std::optional<std::vector<Buffer>> parts = TakeBytes(length);
+  std::optional<std::vector<Buffer>> parts = TakeBytes(offset, length);
   if (query) {
     const absl::StatusOr<FileInfo> current = WaitForResult(*std::move(query));
-    if (current.ok()) state = GetContentState(*current);
+    if (!current.ok()) return std::nullopt;
+    state = GetContentState(*current);
+    ObserveState(*state);
   }
-  if (!parts || !state || state->rewrite_version != stream_->GetFileInfo().rewrite_version ||
+  if (!parts || !stream_ || state->rewrite_version != stream_->GetFileInfo().rewrite_version ||
       offset + GetTotalSize(*parts) < std::min(offset + length, state->size)) {
     return std::nullopt;
   }
+  if (bytes_since_rewrite_) *bytes_since_rewrite_ += length;
   return parts;
 }
 
-std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t length) {
+void ReadCursor::ObserveState(const ContentState& state) {
+  if (rewrite_version_ && rewrite_version_ != state.rewrite_version) bytes_since_rewrite_ = 0;
+  rewrite_version_ = state.rewrite_version;
+  if (stream_ && stream_->GetFileInfo().rewrite_version != state.rewrite_version) CloseStream();
+}
+
+bool ReadCursor::OpenStream(uint64_t offset, uint64_t min_length) {
+  uint64_t end = kToEndOfFile;
+  if (bytes_since_rewrite_ && *bytes_since_rewrite_ < kFullReadAheadThresholdBytes) {
+    // Chunkservers send whole blocks.
+    end = offset + std::max(min_length, *bytes_since_rewrite_ / 2);
+    end = (end + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  }
+  absl::StatusOr<ReadStream> stream =
+      WaitForResult(client_.OpenReadStream(file_, {offset, end - offset}));
+  if (!stream.ok() || (stream_ && stream_->GetFileInfo().rewrite_version !=
+                                      stream->GetFileInfo().rewrite_version)) {
+    return false;
+  }
+  CloseStream();
+  stream_ = *std::move(stream);
+  stream_end_ = end;
+  return true;
+}
+
+void ReadCursor::CloseStream() {
+  stream_.reset();
+  remainder_ = {};
+  next_blocks_.clear();
+}
+
+std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t offset, uint64_t length) {
   std::vector<Buffer> parts;
   while (length > 0) {
+    if ((!stream_ || offset == stream_end_) && !OpenStream(offset, length)) return std::nullopt;
     if (remainder_.empty()) {
       while (next_blocks_.size() <= kRequestedBlockCount) {
         next_blocks_.push_back(stream_->ReadNext());
@@ -91,6 +123,7 @@ std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t length) {
     const size_t part_length = std::min(remainder_.size(), length);
     parts.push_back(remainder_.Slice(0, part_length));
     remainder_ = remainder_.Slice(part_length);
+    offset += part_length;
     length -= part_length;
   }
   return parts;

@@ -12,7 +12,8 @@ namespace rackfs {
 
 // The reads of one descriptor. Sequential reads are served from a stream with read-ahead. Each read
 // has the `state` of a valid delegation, or otherwise asks the masters whether the file has
-// changed.
+// changed. A rewrite discards the read-ahead, which from then on is limited to half of the bytes
+// read since the latest rewrite, until those outweigh a full window.
 //
 // Thread ownership: thread-safe. Lifetime: `client` must outlive it.
 class ReadCursor {
@@ -21,8 +22,10 @@ class ReadCursor {
 
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
+  // `expects_rewrite` limits the read-ahead even before the first rewrite.
   std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length,
-                                                      std::optional<ContentState> state);
+                                                      std::optional<ContentState> state,
+                                                      bool expects_rewrite);
 
   Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length,
                                            std::optional<ContentState> state);
@@ -32,9 +35,14 @@ class ReadCursor {
   std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length,
                                                     std::optional<ContentState> state)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns fewer than `length` bytes only at the end of the stream, and nullopt after an error.
-  std::optional<std::vector<Buffer>> TakeBytes(uint64_t length)
+  // Returns fewer than `length` bytes only at the end of the file, and nullopt after an error.
+  std::optional<std::vector<Buffer>> TakeBytes(uint64_t offset, uint64_t length)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Replaces the stream with one of at least `min_length` bytes. Returns false after an error, or
+  // if the two differ in their rewrite version.
+  bool OpenStream(uint64_t offset, uint64_t min_length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CloseStream() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ObserveState(const ContentState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
   const FileReference file_;
@@ -43,7 +51,12 @@ class ReadCursor {
   // The end of the previous read, and the bytes of the sequential run that it belongs to.
   uint64_t next_offset_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t sequential_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<uint64_t> rewrite_version_ ABSL_GUARDED_BY(mutex_);
+  // The bytes that streams have supplied since `rewrite_version_` changed. Unset while no rewrite
+  // has been observed or is expected.
+  std::optional<uint64_t> bytes_since_rewrite_ ABSL_GUARDED_BY(mutex_);
   std::optional<ReadStream> stream_ ABSL_GUARDED_BY(mutex_);
+  uint64_t stream_end_ ABSL_GUARDED_BY(mutex_) = 0;
   // The bytes at next_offset_ that the stream has already returned, and its calls that follow them.
   Buffer remainder_ ABSL_GUARDED_BY(mutex_);
   std::deque<Future<absl::StatusOr<Buffer>>> next_blocks_ ABSL_GUARDED_BY(mutex_);
