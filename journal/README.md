@@ -96,6 +96,7 @@ current product.
 - [Mount: read delegations](mount-delegations.md)
 - [Mount: answers that Linux gives alone](mount-kernel-limits.md)
 - [Mount: `..` after a remote move](mount-parent-traversal.md)
+- [Mount: interleaved writes and rewrites in place](mount-access-patterns.md)
 
 ## Runtime
 
