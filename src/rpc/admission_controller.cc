@@ -19,6 +19,8 @@ constexpr Duration kForwardedPriorityDuration = 1s;
 // Below this share, the fairness reserve applies only in part to a team's forwarded requests.
 constexpr double kDominantShare = 0.25;
 
+constexpr Duration kTeamCapDuration = 1s;
+
 constexpr uint64_t kMinWaitingCapacity = 1024;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
@@ -93,7 +95,15 @@ bool AdmissionController::HasCapacity(Resource resource, const Ticket& ticket,
   if (ticket.team_->usage[resource] == ticket.usage_[resource]) {
     return used - ticket.usage_[resource] + reserve < capacity;
   }
+  if (resource == kBytes && !ticket.is_forwarded_ &&
+      HasReachedTeamCap(ticket.team_->usage[kBytes] - ticket.usage_[kBytes])) {
+    return false;
+  }
   return used + amount + reserve <= capacity;
+}
+
+bool AdmissionController::HasReachedTeamCap(uint64_t team_bytes) const {
+  return team_cap_bytes_ > 0 && team_bytes >= team_cap_bytes_ && runtime_.GetTime() < team_cap_end_;
 }
 
 uint64_t AdmissionController::GetReserve(Resource resource, const Ticket& ticket) const {
@@ -130,6 +140,14 @@ void AdmissionController::StartRequest(Ticket& ticket, uint64_t reply_bytes, Cal
 
 absl::Status AdmissionController::RefuseRequest(const Team& team) {
   refused_requests_.Increment();
+  // When more than the reserve is released at once, the team with the most arrivals takes it. The
+  // refusal of a lighter team therefore caps all teams halfway between it and the heaviest.
+  const Team* heaviest = heaviest_teams_[kBytes];
+  if (total_usage_[kBytes] > capacity_[kBytes] / 2 &&
+      team.usage[kBytes] < heaviest->usage[kBytes] && !HasReachedTeamCap(team.usage[kBytes])) {
+    team_cap_bytes_ = (team.usage[kBytes] + heaviest->usage[kBytes]) / 2;
+    team_cap_end_ = runtime_.GetTime() + kTeamCapDuration;
+  }
   return MakeOverloadedError(
       absl::StrFormat("server is overloaded: team_id=%d team_requests=%d/%d team_bytes=%d/%d",
                       team.team_id, team.usage[kRunning], capacity_[kRunning], team.usage[kBytes],

@@ -98,6 +98,7 @@ class AdmissionController {
   using Queue = std::deque<QueuedRequest>;
 
   bool HasCapacity(Resource resource, const Ticket& ticket, uint64_t amount) const;
+  bool HasReachedTeamCap(uint64_t team_bytes) const;
   uint64_t GetReserve(Resource resource, const Ticket& ticket) const;
   bool CanStart(const Ticket& ticket, uint64_t reply_bytes) const;
   void StartRequest(Ticket& ticket, uint64_t reply_bytes, Callback& callback);
@@ -118,6 +119,9 @@ class AdmissionController {
   // An overtaken team stays here until the usage of a heavier one next changes.
   std::array<const Team*, kResourceCount> heaviest_teams_{};
   TimePoint forwarded_priority_end_ = TimePoint::min();
+  // Until `team_cap_end_`, a team that holds this much starts no direct request.
+  uint64_t team_cap_bytes_ = 0;
+  TimePoint team_cap_end_ = TimePoint::min();
   absl::node_hash_map<TeamId, Team> teams_;
   prometheus::Counter& admitted_requests_;
   prometheus::Counter& refused_requests_;

@@ -50,6 +50,7 @@ class AdmissionLoadTest : public ::testing::TestWithParam<LoadKind> {
   }
 
   std::map<TeamId, TeamResult> results_;
+  bool completes_in_groups_ = false;
 
  private:
   Task<> OfferLoad(TeamId team_id, Duration interval) {
@@ -82,7 +83,9 @@ class AdmissionLoadTest : public ::testing::TestWithParam<LoadKind> {
     ++result.admitted_count;
     result.max_admission_delay = std::max(result.max_admission_delay, runtime_.GetTime() - start);
     peak_bytes_ = std::max(peak_bytes_, controller_.GetBytesInFlight());
-    co_await runtime_.Sleep(kServiceTime);
+    const Duration group_age =
+        completes_in_groups_ ? runtime_.GetTime().time_since_epoch() % kServiceTime : 0s;
+    co_await runtime_.Sleep(kServiceTime - group_age);
   }
 
   uint64_t peak_bytes_ = 0;
@@ -114,6 +117,18 @@ TEST_P(AdmissionLoadTest, SharesAreMaxMinFair) {
 INSTANTIATE_TEST_SUITE_P(LoadKinds, AdmissionLoadTest,
                          ::testing::Values(LoadKind::kWrite, LoadKind::kRead,
                                            LoadKind::kForwardedWrite));
+
+using DirectAdmissionTest = AdmissionLoadTest;
+
+TEST_P(DirectAdmissionTest, FloodDoesNotTakeAllMemoryThatIsReleasedAtOnce) {
+  completes_in_groups_ = true;
+  RunLoad({10, 0.5});
+  EXPECT_GT(GetShare(1), 0.4);
+  EXPECT_GT(GetShare(0), 0.4);
+}
+
+INSTANTIATE_TEST_SUITE_P(LoadKinds, DirectAdmissionTest,
+                         ::testing::Values(LoadKind::kWrite, LoadKind::kRead));
 
 // Three servers, each the head of a replica chain that continues through the other two.
 class AdmissionChainTest : public ::testing::Test {
