@@ -12,9 +12,8 @@ constexpr double kShortageTokenCount = 4;
 
 constexpr Duration kMinDelay = 10ms;
 
-// The first bounds the time that it takes to notice a new leader or a recovered server.
+// Bounds the time that it takes to notice a new leader or a recovered server.
 constexpr Duration kMaxFailureDelay = 200ms;
-constexpr Duration kMaxOverloadDelay = 1s;
 
 }  // namespace
 
@@ -38,8 +37,8 @@ void RequestBudget::AddTokens(double count) {
 }
 
 Duration Backoff::GetNextDelay(Runtime& runtime, const absl::Status& error) {
-  const Duration delay =
-      backoff_.AdvanceDelay(kMinDelay, IsOverloaded(error) ? kMaxOverloadDelay : kMaxFailureDelay);
+  const Duration delay = backoff_.AdvanceDelay(
+      kMinDelay, IsOverloaded(error) ? max_overload_delay_ : kMaxFailureDelay);
   return GetRetryDelay(error).value_or(0s) + runtime.AddJitter(delay);
 }
 

@@ -39,6 +39,9 @@ class RequestBudget {
 // Jittered exponential delays between the attempts of one operation.
 class Backoff {
  public:
+  Backoff() = default;
+  explicit Backoff(Duration max_overload_delay) : max_overload_delay_(max_overload_delay) {}
+
   // Returns the delay before the attempt that follows `error`: at least its retry delay.
   Duration GetNextDelay(Runtime& runtime, const absl::Status& error);
 
@@ -46,6 +49,7 @@ class Backoff {
   Task<bool> WaitForRetry(Runtime& runtime, absl::Status error, TimePoint deadline);
 
  private:
+  Duration max_overload_delay_ = 1s;
   ExponentialBackoff backoff_;
 };
 

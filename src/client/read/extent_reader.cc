@@ -11,6 +11,9 @@
 namespace rackfs {
 namespace {
 
+// With a longer backoff, new reads keep taking the memory that a refused one waits for.
+constexpr Duration kMaxRefusalBackoff = 200ms;
+
 constexpr Duration kChecksumFailoverDelay = 1s;
 
 constexpr size_t kMaxPreferenceCount = 8;
@@ -76,7 +79,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
                                                                             uint64_t offset,
                                                                             uint64_t length) {
   TimePoint deadline = context_.GetDeadline();
-  Backoff backoff;
+  Backoff backoff(kMaxRefusalBackoff);
   ExtentPointer damaged_extent;
   int failure_count = 0;
   while (true) {
@@ -105,7 +108,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     if (!IsOverloaded(error)) {
       extents_->InvalidateExtent(extent);
       if (++failure_count == 1 && context_.runtime.GetTime() < deadline) continue;
-    } else if (!MayRetryRead(context_, error, has_made_progress_)) {
+    } else if (!has_made_progress_ && !context_.retry_budget.TryConsumeToken()) {
       co_return error;
     }
     if (!co_await backoff.WaitForRetry(context_.runtime, error, deadline)) {

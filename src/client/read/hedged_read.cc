@@ -56,8 +56,7 @@ class HedgedRead {
       const absl::Status& error = result.status();
       errors.AddError(read_.extent->replicas(index), error);
       if (absl::IsUnavailable(error) && !IsOverloaded(error)) unreachable_indexes_.push_back(index);
-      if (MayRetryRead(context_, error, read_.is_continuation) && started_count_ < order_.size())
-        StartNextAttempt();
+      if (started_count_ < order_.size()) StartNextAttempt();
     }
     co_return errors.MergeErrors();
   }

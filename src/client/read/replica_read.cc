@@ -24,10 +24,6 @@ Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit p
 
 }  // namespace
 
-bool MayRetryRead(ClientContext& context, const absl::Status& error, bool is_continuation) {
-  return !IsOverloaded(error) || is_continuation || context.retry_budget.TryConsumeToken();
-}
-
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,
                                                 size_t replica_index) {
   const ExtentPointer& extent = read.extent;

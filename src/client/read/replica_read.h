@@ -19,10 +19,6 @@ struct ReplicaRead {
   bool is_continuation = false;
 };
 
-// An operation that has not begun is retried after an overload refusal only within the retry
-// budget.
-bool MayRetryRead(ClientContext& context, const absl::Status& error, bool is_continuation);
-
 // Returns a nonempty verified prefix of the range. Follows ReadHealth::RecordStart().
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,
                                                 size_t replica_index);
