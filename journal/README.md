@@ -70,6 +70,7 @@ current product.
 
 - [Admission control](admission-control.md)
 - [Fair shares between teams, and the backlog of a failover](team-fair-queue.md)
+- [Credits from the masters](master-credits.md)
 - [Refusing overload in the client](client-backlog-limit.md)
 - [When a writer leaves a replica chain](client-write-timeouts.md)
 - [Appends on shaped links](shaped-writes.md)
