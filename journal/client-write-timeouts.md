@@ -1,5 +1,7 @@
 # When a writer leaves a replica chain
 
+[Write credits](write-credits.md) have since replaced these timeouts.
+
 ## Problem
 
 A writer must leave a silent rack within 1 s, but must not abandon healthy chains on slow disks or links. An abandoned

@@ -46,9 +46,9 @@ of an `-O1` build on an overloaded machine, so the latencies are only indicative
 A wrong guess was that shared syncs would remove most journal commits. Below saturation few syncs meet: a request of the mix costs
 74 ms of disk time at 233 MB/s and 71 ms at 290 MB/s, where no sharing gives 75 ms and no journal 58 ms.
 
-## An unfixed side effect
+## A side effect
 
 `ChunkWriter::IsCongested()` takes `burst_end_ > 0` to mean that a disk has asked for a pause. Marking the frames of one disk write
 now sets `burst_end_` with the first frame, so a chain that has sent anything counts as congested, and `WritePipeline` adds no further
 chain beside it. One fast sequential stream therefore mostly stays on one chain instead of three. This was found by reading and is not
-measured. The fix is a separate flag that `SchedulePause()` sets.
+measured. [Write credits](write-credits.md) have since replaced that test with a flag in the credit.
