@@ -62,6 +62,28 @@ snapshot in two of three runs (24.2, 24.1 and 6.3 ms).
 The queue cannot shorten a step. In a profile of an -O1 build under load, without registrations, the server refresh ran for up to
 4.5 ms at once and the status for the metrics for up to 8 ms. Ending those steps by time is the next thing to try.
 
+## Shorter steps
+
+A request passes through several turns of the loop and waits for one step in each. Stack samples of a release build at a tenth of the size showed steps of
+1.5 to 3 ms in the refresh, walks and listings, 5 to 13 ms for the metrics, and **10 ms for each first access to a huge page**, which a snapshot's page
+copies caused several times a second. The figures are in ms, at full size on an idle machine; a star marks a run under the profiler.
+
+| Change | Steady p99 | Registration: p99 (longest) | Its length, s | Snapshot: p99 (longest) |
+|---|---|---|---|---|
+| None (07e3ada) | 7.1 | 21 (102), 16* (111) | 16, 16* | 20 (68), 19* (125) |
+| Steps of about 0.1 ms, separate scans for the metrics, and small pages for the loop's allocations (af578a9, bd671cf, 654d9d1) | 4.4 | 21 (2,205), 25* (1,303) | 18, 42* | 31 (1,151) |
+| Also a slice's steps before other tasks, fault series built on demand, and a snapshot synced each MiB (up to fa25542) | | 20* (95) | 33* | 42* (1,784) |
+
+**The target of 10 ms is still missed**, and the changes were not measured separately. Small pages were a mistake and are reverted (618c7cb): their faults
+took a quarter of the loop while requests were slow. At a tenth of the size, with huge pages, p99 was 13.5 ms during registration and 5.5 ms during a snapshot.
+
+During registration, stalls of 30 to 95 ms remain, with a flat profile. Its largest entry, 9%, is placement, which can sample 1,024 copysets for a chunk
+while few disks are writable. Not built: a bound on those samples, pages of 8 instead of 32 elements, a thread that touches huge pages in advance, and
+read votes outside the loop.
+
+**Errors under load.** At a tenth of the size and a load average of 50 to 65, two scenarios had 6,024 and 29,200 errors. All were overload refusals, because any other
+error or a wrong total fails the run. No run on the idle machine had one.
+
 ## Failover
 
 One run at 60,000 operations/s had a longest wait of 2.6 s, but refused 40,269 operations as overloaded; the load generator and

@@ -17,5 +17,9 @@ With both, a master wrote 10 MB/s, or 0.9 TB a day, in one run at a load average
 1.2 TB. One sequential client is not delayed, so on a disk that syncs 3,000 times a second it could still cause 3 TB a day.
 
 **Restart.** Three masters with half of the full size (75 million chunks) shared one 8-core machine. With 522 MB of log, 12% of the
-snapshot, they served 25.8 s after a power cut, in one run. Their first start, without a log, had taken 29.2 s. A log of small records
-can add as much padding to read as the snapshot has bytes; that was not measured.
+snapshot, they served 25.8 s after a power cut, in one run. Their first start, without a log, had taken 29.2 s.
+
+At full size, five masters on one idle 32-core machine and one disk served after **51.0 s** with 1.04 GB of log, 12% of the snapshot, in one run
+(654d9d1). Their first start, without a log, had taken 56.1 s, probably because that virtual machine obtains memory at its first use. An earlier attempt
+(07e3ada) reached its time limit, and did not report the time to serve apart from the reconciliation.
+

@@ -29,6 +29,9 @@ frees as many. Copies of a file now share their segment list until one changes, 
 | Nested snapshots, 2 GiB limit | Refused after 20; another team writes; no growth after the purge |
 | Four loops of `concat` and `rm --purge`, 30 s | 76 MiB of growth |
 
+The seeded test of a hostile team also caps the heap of the whole simulation at 32 MiB for each of its three masters. Its six seeds
+allocated 29 to 53 MB. With 64 times the budget, both seeds that were tried exceeded the cap.
+
 ## Time
 
 The verification time of a file visited all its extents: 0.7 s for 16 million. Paging it would have let older clients take the first
