@@ -23,3 +23,5 @@ At full size, five masters on one idle 32-core machine and one disk served after
 (654d9d1). Their first start, without a log, had taken 56.1 s, probably because that virtual machine obtains memory at its first use. An earlier attempt
 (07e3ada) reached its time limit, and did not report the time to serve apart from the reconciliation.
 
+A log of small records can be as large as the snapshot. At a tenth of the size, three masters on one 8-core machine served after 6.4, 8.5 and 5.7 s with
+such a log, and after 3.9, 4.5 and 2.9 s without (f6c4b6e). Extrapolated to the full size, it adds 26 to 39 s.
