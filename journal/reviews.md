@@ -401,7 +401,8 @@ Model-reviewed from `07e3ada` on, by a model that wrote none of the reviewed cod
 
 Reading found no bug in sync rounds, scrub pacing, silence probes, level-1 parsing and publication, the masters' credits, overlapping
 quorum checks, placement, quarantine or the backup's history check. The mount's assumptions about the kernel were not checked. No
-write of the upgrade test was long enough for a credit; streams of both clients now pass on mixed chains.
+write of the upgrade test was long enough for a credit; streams of both clients now pass on mixed chains. The mount's concurrent
+write runs, its limited read-ahead and `--bwlimit` were read up to `cc17f7e`, and 12 random runs of 300 calls matched a model of the file.
 
 Judged and left:
 
