@@ -80,3 +80,7 @@ time, and a trial that is not much faster suspends further ones. One run each, o
 | Longest gap of 32 readers on full links with 400 ms queues, one rack stopped | 7.2 s | 3.9 s; 4.0 s without the fault |
 
 I had blamed that gap on the detection of silence, but the new probes alone did not shorten it (6.9 s before them).
+
+That one run was lucky. Three runs of d365edc had longest gaps of 5.6, 4.5 and 14.2 s, against 3.9 s without the fault, and no failed read.
+The last also had a gap of 6.1 s before the fault. The cause is not known. A candidate is a slow connection that cannot be left while
+trials are suspended.

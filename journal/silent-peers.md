@@ -90,5 +90,8 @@ stall for 10 s. The ping stays, because it is cheaper and finds a connection tha
 factor of eight, the readers' doubled timeouts and the fixed connect timeout.
 
 Detection was only half of the wait. A client knows few disks of the silent rack, and the leader suspects them only after 3 s, so the
-next chunk often had that rack again. The leader now avoids servers that have missed two heartbeats. With one server in each rack that
+next chunk often had that rack again. The leader now avoids servers that have missed a heartbeat. With one server in each rack that
 was not enough: the client also avoids the rest of the failed chain, too few racks remained, and placement then ignored all avoidance.
+
+At 85% of the roofline, the longest wait at the cut is now [1.3 to 1.6 s](oversubscribed-uplinks.md#results): 0.7 s of detection, or 1.1 s
+on a new connection, and the repeated append. While the leader waited for two heartbeats, two runs had 2.1 and 2.7 s.
