@@ -49,6 +49,8 @@ the end of the previous one. Rates are in MB/s and latencies in ms. No request f
 The degraded phase of the third run, at 540 with about twice the data, was cut off by the time limit of the measurement. The scrub
 schedule asked for 21 MB/s, so it fell behind at 800 and 825.
 
+An `-O1` build of 0f5fa46 on a busy machine had a degraded p99 of 969 ms at 550, and repaired in 160 s of a bound of 170.
+
 The fault-free goal of 843 is missed, and the disks are the limit. In a trace at 800, each disk served 8.4 reads, 10.5 writes, 2.7
 scrub reads and 3.8 commits per second. At their modelled costs, that is 68% of its time for clients, 17% for scrubbing and 7% for
 commits, against 93% measured.
