@@ -35,7 +35,8 @@ and 0.92 to 1.11 for `stat`.
 | `stat`, 64 clients | 1.5 to 1.9 s | 0.41 to 0.52 s | 13.7 s | 3.3 s | 1.01 to 1.52 |
 
 An unbatched mutation costs the masters about 7% more, also in a closed loop. A profile gives up to 3% to the wait histograms with their clock reads,
-and 1% to the grants. The rest was not isolated; the builds also differ by unrelated commits.
+and 1% to the grants. The rest was not isolated; the builds also differ by unrelated commits. Without a quota, `bench metadata` varied by a factor of two
+in ten alternating pairs. With one pending operation for each client, the new build had fewer stats per second in seven of them, by 4 to 66%.
 
 ## What could not be deleted
 
@@ -53,7 +54,7 @@ Three more changes restored its share. These runs shared a busy machine.
 
 | Step | Share | Slowest read |
 |---|---|---|
-| **Wrong guess:** ten other settings of the limit and the backoff | 23 to 50% | 5.4 s |
+| **Wrong guess:** other settings of the limit and the backoff | 23 to 50% | 5.4 s |
 | Admission control caps the heaviest team after a lighter one is refused | 39 to 48%. In its unit test, over 40% instead of 16 to 25% | 5.4 s |
 | A read pays one retry for all of its replicas. A trace showed that a token for each had halved the budget, and so the limit, in 0.5 s | 49 to 50% | 8.9 s |
 | The backoff of a refused read is at most 200 ms instead of 1 s | 48 to 50% | 6.1 s |
@@ -81,6 +82,17 @@ The test now applies the limit to three floods together, requires 80% of each, a
 - The capacity of `write`, measured for 2 s, was up to 168/s on disks that are limited to 160. It is now measured for 6 s.
 
 ## Final series
+
+A release build of 419503e. The share is that of the team with two clients, and a run of `stat` has three floods.
+
+| Operation | Passed | Goodput in `overload` | In `contention` | Share | Slowest refusal | Slowest success |
+|---|---|---|---|---|---|---|
+| `stat` | 20 of 20 | 93.8 to 100.1% | 96.1 to 103.1% | 46 to 48% | 41 ms | 3.5 s |
+| `update` | 20 of 20 | 103.0 to 108.9% | 98.1 to 101.2% | 47 to 49% | 13 ms | 3.0 s |
+| `read` | 20 of 20 | 99.6 to 101.9% | 98.3 to 100.4% | 49 to 50% | 13 ms | 6.2 s |
+| `write` | 20 of 20 | 99.4 to 102.6% | 96.2 to 101.3% | 47 to 50% | 21 ms | 6.2 s |
+
+Taken singly, 59 of the 60 `stat` floods were above 90%, and one had 89.6%. At f1cc0c1, 54 of 60 were, and the lowest had 87.2%.
 
 With the `stat` test as above, 12 runs before 654d9d1 averaged about 99.5% in `overload`, and 20 runs at f1cc0c1 95.5%, with a higher capacity.
 The overlapped quorum checks of that commit are a possible cause, which was not isolated.
