@@ -99,6 +99,17 @@ The gain of sharing a sync between four bursts was not isolated. On flash it cos
 40 one-core servers in 10 racks, capped at 200 Mbit/s and 30 MiB/s, five of them also masters, and 8 three-core clients. TLS, `-O1` builds, BBR, an MTU of
 60,000 bytes, and tunnels that use the machines' cores. Each run starts on an empty cluster. Percentages are of 313 MB/s, until the last `put` of 320 MiB ends.
 
+The servers ran f467481 and the clients d1f9d8d. Figures in brackets are from clients of f467481, which still prefetched chunks. No upload failed.
+
+| Uploads | Percent, in each run | Chunks abandoned | Bytes stored twice |
+|---|---|---|---|
+| 32 | 85, 88, 92 | None of 128 | None |
+| 96 | (88), 93, 96 | None of 384 | None |
+| 200 | (88), 90, 90 | (1), 2 and 2 of 800 | Under 0.01% |
+| 32 with 0.1.0, between those runs | 43, 42, 37 | About 3,200 | 81 to 84% |
+
+Of the five abandoned chunks, three had a connection attempt that timed out, one a disk that reported itself slow, and one a cause that was not recorded.
+
 One run for each step on the way:
 
 | Step | 32 uploads | 96 uploads |
