@@ -76,6 +76,7 @@ copies caused several times a second. The figures are in ms, at full size on an 
 
 **The target of 10 ms is still missed**, and the changes were not measured separately. Small pages were a mistake and are reverted (618c7cb): their faults
 took a quarter of the loop while requests were slow. At a tenth of the size, with huge pages, p99 was 13.5 ms during registration and 5.5 ms during a snapshot.
+The full size was not measured after the revert: that run (af9026b) reached its time limit, because generating the state took 197 s instead of 50.
 
 During registration, stalls of 30 to 95 ms remain, with a flat profile. Its largest entry, 9%, is placement, which can sample 1,024 copysets for a chunk
 while few disks are writable. Not built: a bound on those samples, pages of 8 instead of 32 elements, a thread that touches huge pages in advance, and
