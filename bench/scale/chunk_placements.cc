@@ -31,7 +31,8 @@ ChunkPlacements PlaceChunks(const SyntheticLayout& layout, uint64_t scatter_widt
                              .capacity_bytes = kDiskBytes,
                              .available_bytes = kDiskBytes});
     }
-    PlacementPolicy policy(catalog, {.scatter_width = scatter_width}, /*seed=*/begin);
+    PlacementPolicy policy(catalog, {.scatter_width = scatter_width, .max_round_count = 1},
+                           /*seed=*/begin);
     for (size_t slot = begin; slot < end; ++slot) {
       placements[slot] = policy.ChoosePlacement({}).value();
       for (const DiskIndex disk : placements[slot]) catalog.AddLoad(disk);
