@@ -2,8 +2,10 @@
 #
 # Builds the .cc files of the current directory and of SUBDIRECTORIES as the library rackfs_NAME, and
 # their _test.cc files as the executable NAME_test, which CTest runs.
+# TEST_FILTER selects its tests, and TEST_SHARD_COUNT divides them between parallel processes.
 function(rackfs_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARD_COUNT;TEST_FILTER"
+                        "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
   list(TRANSFORM module_SUBDIRECTORIES APPEND /*.cc OUTPUT_VARIABLE subdirectory_patterns)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${subdirectory_patterns})
   set(test_sources ${sources})
@@ -18,7 +20,20 @@ function(rackfs_add_module name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE rackfs_${name} ${module_TEST_DEPENDS} GTest::gmock_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    set(command ${name}_test)
+    if(module_TEST_FILTER)
+      list(APPEND command --gtest_filter=${module_TEST_FILTER})
+    endif()
+    if(module_TEST_SHARD_COUNT)
+      math(EXPR last_index "${module_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_test_${index} COMMAND ${command})
+        set_property(TEST ${name}_test_${index} PROPERTY ENVIRONMENT
+                     GTEST_TOTAL_SHARDS=${module_TEST_SHARD_COUNT} GTEST_SHARD_INDEX=${index})
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${command})
+    endif()
   endif()
 endfunction()
 

@@ -1,7 +1,8 @@
 rackfs_add_module(client
   SUBDIRECTORIES masters read transfer write
   DEPENDS rackfs_linux_runtime rackfs_protocol
-  TEST_DEPENDS rackfs_simulation)
+  TEST_DEPENDS rackfs_simulation
+  TEST_SHARD_COUNT 4)
 
 add_executable(store_file ${PROJECT_SOURCE_DIR}/examples/store_file.cc)
 target_link_libraries(store_file PRIVATE rackfs_client)

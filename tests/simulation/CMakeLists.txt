@@ -1,7 +1,13 @@
 find_package(CLI11 REQUIRED)
 
+# The two longest tests run beside the others.
+set(record_test SimulationTest.RecordsOf64Writers*)
+set(model_test SimulationTest.RandomOperationSequences*)
+
 rackfs_add_module(simulation
-  DEPENDS rackfs_chunkserver rackfs_client rackfs_master rackfs_simulated_runtime)
+  DEPENDS rackfs_chunkserver rackfs_client rackfs_master rackfs_simulated_runtime
+  TEST_FILTER -${record_test}:${model_test}
+  TEST_SHARD_COUNT 8)
 
 add_executable(rackfs_simulate simulate_main.cc)
 target_link_libraries(rackfs_simulate PRIVATE rackfs_simulation CLI11::CLI11)
@@ -12,16 +18,12 @@ target_link_libraries(repair_benchmark PRIVATE rackfs_simulation)
 add_executable(spinning_disk_benchmark spinning_disk_benchmark_main.cc)
 target_link_libraries(spinning_disk_benchmark PRIVATE rackfs_simulation)
 
-# The two longest tests run beside the others. ThreadSanitizer has nothing to find in a simulation,
-# which uses one thread.
-set(record_test SimulationTest.RecordsOf64Writers*)
-set(model_test SimulationTest.RandomOperationSequences*)
-set_tests_properties(simulation_test PROPERTIES ENVIRONMENT GTEST_FILTER=-${record_test}:${model_test})
 if(NOT RACKFS_SANITIZERS)
   # Too slow under AddressSanitizer, and the seeds below append records too.
   add_test(NAME simulation_record_test COMMAND simulation_test --gtest_filter=${record_test})
   set_tests_properties(simulation_record_test PROPERTIES LABELS long)
 endif()
+# ThreadSanitizer has nothing to find in a simulation, which uses one thread.
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100 --require-coverage)
