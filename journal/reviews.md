@@ -446,3 +446,24 @@ also slows those syncs. Without a planted bug, its seeds 1 to 400 passed.
 | `degraded_goodput.py` and the peers' repair benchmark are deleted | The main job covers them, except for a throttled disk, which only simulation now covers |
 | The backlog limiter's and the hostile team's tests | Stricter |
 | A scrub pass may lag by 3/8 of its slack (`0ed78be`) | No test changed. The worst age is 95% of the period |
+
+## Tenth review: changed tests
+
+Model-reviewed from `07e3ada` to `2702531`, by a model that wrote none of the changes. It read the diff of every test, and ran nothing.
+These verdicts add to those above.
+
+| Test | Was the old one wrong or obsolete? | Is the new one as strict? |
+|---|---|---|
+| `ScrubPacingTest`, both tests, changed before `5429f72` reached main: during a repair, 4 and 21 MiB may be scrubbed instead of none | Wrong: it assumed that all three survivors have a task, and a disk without one rightly keeps scrubbing | **Not quite.** The limits are one disk's schedule, so they catch a scrubber that never yields, but they bound only the sum of all disks. Zero for each disk with a task would be as strict. The deadline's assertions are unchanged. The later pauses between tasks (`7a941d5`) and before a rack is dead (`c6a0feb`) came without tests |
+| `JobsThatShareLittleMemory...`: 128 MiB instead of 64 | Obsolete: repair gets half its former part of the limit | Yes, with equal buffers and assertions. The least allowed limit, still 64 MiB, is no longer covered by this test |
+| `DurableBytesAreRewritten...`: bursts of 1 MiB | Obsolete: a stream now holds its 1 MiB back for a whole burst, so nothing became durable | Yes, with the same assertions |
+| `BurstIsOneWrite...`: the disk has a seek time | Wrong: by its commit (`900e270`), it passed only for some values of a randomly drawn sync latency | Yes for a spinning disk, with the same assertions. A disk without seeks is no longer covered |
+| `RarelyUsesASlowDisk`: a mean wait of 1 s | Obsolete: the `is_slow` callback is gone | Yes, with the same limit. It now overlaps `AvoidsADiskWithALongWait` |
+| `SyncsWaitForEachOtherOnlyOnABusyDisk` | Obsolete: the deadline is 40 seek times instead of 16 | Yes. All five start times are still exact |
+| `ReplyHasTheLatencyOfEachDisk`, now `ReplyNamesASlowDiskButNotALongQueue` | Obsolete: the field is gone | Stricter: it also rules out a false report |
+| `BurstRequestNeeds...`, now `CreditRequestNeeds...` | Obsolete: the method is gone | Stricter: the same four cases, and the range |
+| `CongestedReplicaPausesOnlyStreams` and `StreamPacerTest` | Obsolete: pauses are gone | `WriteCreditsTest` has exact team shares, and `WriteFlowTest` a busy later replica. No handler test shows that a frame without a credit passes while all credits are taken |
+| `test_dot_entries_have_the_inode_numbers...` | Merged into `test_current_directory_follows_its_ancestor` | Stricter: the same check, also after a move |
+| `ClientTrafficLimiterTest`: activation needs 50 lost segments instead of 10 | Obsolete: streams take turns only after heavy loss | Yes, and new tests cover light loss |
+| `LoadProbeTest` (`8d735bd`), `ReceiveWindowSharerTest` (`f467481`), `CreditWindowTest` (`f1cc0c1`) | Obsolete: each formula or constant changed | Yes: the first keeps its cost of 34 ms, and the others expect exact values |
+| `FairQueueTest`, `FetchWorkersTest`, `BackupTest`, `ExpectedWaitIsTheQueuedDiskTime`, `PrefersLightlyLoadedDisks`, `DirectoryHistoryTest` | Only a signature or name changed | Yes |
