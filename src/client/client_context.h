@@ -73,7 +73,8 @@ struct ClientContext {
   BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::GetSmallWriteOptions()};
-  RateLimiter bandwidth_limiter{runtime, {.bytes_per_second = config.max_bytes_per_second}};
+  RateLimiter bandwidth_limiter{
+      runtime, {.bytes_per_second = config.max_bytes_per_second, .records_wait_time = false}};
   MemoryBudget memory{runtime, config.timeout};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};

@@ -22,8 +22,11 @@ RateLimiter::RateLimiter(Runtime& runtime, RateLimit limit)
 
 Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, TimePoint deadline) {
   if (limit_.bytes_per_second == 0) co_return Permit();
-  static const QueueWaitMetric wait_metric("background_bandwidth");
-  const TimePoint arrival_time = runtime_.GetTime();
+  const auto record_wait = [this, arrival_time = runtime_.GetTime()] {
+    if (!limit_.records_wait_time) return;
+    static const QueueWaitMetric wait_metric("background_bandwidth");
+    wait_metric.RecordWait(runtime_.GetTime() - arrival_time);
+  };
   const Semaphore::Permit lock = co_await queue_mutex_.Acquire(1, deadline);
   while (lock && runtime_.GetTime() < deadline) {
     const TimePoint start_time = GetStartTime(bytes);
@@ -35,10 +38,10 @@ Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, T
         std::max(next_start_time_, runtime_.GetTime() - kBurstDuration) +
         FromSeconds(static_cast<double>(bytes) / static_cast<double>(limit_.bytes_per_second));
     counted_bytes_ += bytes;
-    wait_metric.RecordWait(runtime_.GetTime() - arrival_time);
+    record_wait();
     co_return Permit(this, Completer{bytes});
   }
-  wait_metric.RecordWait(runtime_.GetTime() - arrival_time);
+  record_wait();
   co_return absl::DeadlineExceededError(
       absl::StrFormat("deadline passed while pacing: bytes=%d bytes_per_second=%d", bytes,
                       limit_.bytes_per_second));

@@ -16,6 +16,8 @@ struct RateLimit {
   uint64_t bytes_per_second = 0;
   // The bound on the bytes transferred in any one-second window. Zero for none.
   uint64_t window_bytes = 0;
+  // False in clients, which may fork while another thread holds the lock of the histogram.
+  bool records_wait_time = true;
 };
 
 // Paces transfers in FIFO order. A token bucket spaces their starts evenly. Because delayed
