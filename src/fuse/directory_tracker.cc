@@ -53,7 +53,7 @@ absl::Status DirectoryTracker::AcquireDelegation() {
   return absl::OkStatus();
 }
 
-bool DirectoryTracker::HasLapsed() {
+bool DirectoryTracker::HasExpired() {
   const MutexLock lock(mutex_);
   return delegation_ && !delegation_->IsConfirmationCurrent();
 }
@@ -62,7 +62,7 @@ void DirectoryTracker::RunMaintenance() {
   for (RequestUpdate(); tasks_.Sleep(kMaintenanceInterval); RequestUpdate()) {
     has_probe_directory_ = false;
     // A delegation ends permanently if its holder loses access.
-    if (HasLapsed()) AcquireDelegation().IgnoreError();
+    if (HasExpired()) AcquireDelegation().IgnoreError();
   }
 }
 
@@ -204,11 +204,11 @@ absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMi
 }
 
 absl::Status DirectoryTracker::CheckNode(uint64_t node_id) {
-  if (HasLapsed() && nodes_.HasSubdirectory(node_id)) {
+  if (HasExpired() && nodes_.HasSubdirectory(node_id)) {
     ASSIGN_OR_RETURN(const DirectoryChanges changes,
                      WaitForResult(client_.ListDirectoryChanges(root_file_id_, applied_version_)));
     const BlockingLock lock(lapse_check_mutex_);
-    if (HasLapsed()) {
+    if (HasExpired()) {
       ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
       for (const Mismatch& mismatch : mismatches)
         FenceFormerAncestors(ListFormerAncestors(mismatch));
@@ -224,7 +224,7 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id) {
 }
 
 void DirectoryTracker::FenceFormerAncestors(const std::set<uint64_t>& node_ids) {
-  if (node_ids.empty() || !HasLapsed()) return;
+  if (node_ids.empty() || !HasExpired()) return;
   const MutexLock lock(mutex_);
   const TimePoint now = TimePoint::clock::now();
   if (now >= fence_end_time_) fenced_node_ids_.clear();

@@ -57,7 +57,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   };
 
   absl::Status AcquireDelegation();
-  bool HasLapsed();
+  bool HasExpired();
   void RunMaintenance();
   void RequestUpdate();
   absl::Status ApplyChanges();

@@ -104,7 +104,7 @@ void ClientConnection::SampleProgress() {
       (is_ping_pending_ || IsReceivingPayloads() || !HasStalledFor(kSampleInterval / 2));
   if (has_received || is_draining) {
     // Without a pending ping, the bytes can be older than the probes of another connection.
-    if (is_ping_pending_) silence_detector_->RecordSignOfLife();
+    if (is_ping_pending_) silence_detector_->RecordResponse();
     is_ping_pending_ = !has_received;
     if (stall_start_) stall_start_ = now;
   } else if (stream_ && !std::exchange(is_ping_pending_, true)) {
@@ -165,7 +165,7 @@ Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcCl
   }
   if (is_closed_) co_return;
   stream_ = options.wrap_stream(*std::move(stream));
-  silence_detector_->RecordSignOfLife();
+  silence_detector_->RecordResponse();
   runtime_.Spawn(RunReader(self));
 
   while (!is_closed_) {
@@ -233,7 +233,7 @@ Task<absl::Status> ClientConnection::ReceiveReply(FrameReader& reader) {
   CO_ASSIGN_OR_RETURN(const FramePrefix prefix, co_await reader.ReadPrefix());
   stall_start_.reset();
   is_ping_pending_ = false;
-  silence_detector_->RecordSignOfLife();
+  silence_detector_->RecordResponse();
   if (prefix.kind == FrameKind::kRequest) {
     co_return absl::InvalidArgumentError("the server sent a request frame");
   }

@@ -17,7 +17,7 @@ void SilenceDetector::ProbeUntil(TimePoint end_time) {
   if (!std::exchange(is_probing_, true)) runtime_.Spawn(SendProbes(shared_from_this()));
 }
 
-void SilenceDetector::RecordSignOfLife() {
+void SilenceDetector::RecordResponse() {
   silence_ = {};
   end_time_ = TimePoint::min();
 }
@@ -36,7 +36,7 @@ Task<> SilenceDetector::SendProbe([[maybe_unused]] std::shared_ptr<SilenceDetect
   const absl::Status status =
       co_await runtime_.GetNetwork().ProbeListener(address_, runtime_.GetTime() + kProbeTimeout);
   --pending_probe_count_;
-  if (status.ok()) RecordSignOfLife();
+  if (status.ok()) RecordResponse();
 }
 
 }  // namespace rackfs

@@ -17,12 +17,12 @@ class SilenceDetector : public std::enable_shared_from_this<SilenceDetector> {
   SilenceDetector(Runtime& runtime, Address address)
       : runtime_(runtime), address_(std::move(address)) {}
 
-  // Sends probes until `end_time` or the next sign of life.
+  // Sends probes until `end_time` or the next response.
   void ProbeUntil(TimePoint end_time);
 
-  void RecordSignOfLife();
+  void RecordResponse();
 
-  // The time for which the server has been probed since its last sign of life. It excludes pauses
+  // The time for which the server has been probed since its last response. It excludes pauses
   // of this process.
   Duration GetSilence() const { return silence_; }
 

@@ -52,9 +52,9 @@ class PlacementPolicy {
 
   uint64_t GetScatterWidth() const;
 
-  // Returns three writable disks in three racks, in random order. It uses `avoided_disks` only if
+  // Returns three writable disks in three racks. It uses `avoided_disks` only if
   // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. It prefers
-  // a copyset with a disk in `writer_rack`, which then comes first.
+  // a copyset with a disk in `writer_rack`, which then comes first. The order is otherwise random.
   absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
                                             std::optional<RackIndex> writer_rack = {});
 
