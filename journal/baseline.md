@@ -37,3 +37,22 @@ allows about 1,375 MB/s. The p99 of 2 s that 800 MB/s showed on a shared machine
 
 The first attempt used the default bandwidth settings and three trials from 1,000 MB/s. It did not finish in 110 s in any of
 three runs, and had written 25 GB each time. The defaults describe a 150 MB/s disk, so repair was capped far below the load.
+
+## On spinning disks
+
+Release builds alternated on an idle virtual machine with eight cores, with seeds 1 to 3: 15 emulated servers in topology A, with
+TLS and effectively without scrubbing. The baseline has no `init` and no shared library, so 0.1.0 wrote its configuration, without
+`http_address`, and the load program was linked statically. No request failed. Latencies are in ms.
+
+    bench/main_job/run.py CHECKOUT --step-seconds 20 --file-mib 512 --fault-free 300 --degraded 150 --set scrub.period=7d
+
+For 450b585, the setting was `scrub.min_rate=1B/s`.
+
+| Measure | a0eda10 | 0.1.0 | 450b585 |
+|---|---|---|---|
+| Storing 32 files, MB/s | 268, 270, 273 | 290, 275, 253 | 357, 362, 354 |
+| Fault-free p99 at 300 MB/s | 874, 1060, 896 | 537, 601, 596 | 266, 311, 293 |
+| Degraded p99 at 150 MB/s | 981, 800, 808 | 906, 889, 846 | 336, 352, 334 |
+| Longest wait | 3013, 3848, 3588 | 1344, 1204, 1261 | 962, 955, 1030 |
+| Repair time, % of the bound | 83, 79, 84 | 81, 85, 81 | 89, 89, 89 |
+| Repair's peak on a link, % | 24.4, 24.3, 24.5 | 24.2, 24.4, 24.1 | 24.1, 24.0, 24.0 |
