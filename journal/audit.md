@@ -1,6 +1,6 @@
 # The independent audit
 
-[audit-results-0.1.0.md](audit-results-0.1.0.md) describes the audit and has the final results. This entry records the runs and what they found.
+[audit-results-0.1.0.md](audit-results-0.1.0.md) describes the audit and has the final results of 0.1.0. This entry records the runs and what they found.
 
 ## Runs
 
@@ -63,3 +63,51 @@ asynchronous I/O, so it had missed the faults in `mount-asynchronous-io.md`.
 | `retention` | 1,518 | 1,699 | 242 | 1,335 |
 | `quota` | 1,458 | 1,699 | 249 | 1,386 |
 | `trash` | 1,405 | 1,548 | 260 | 1,225 |
+
+## Runs of 0.2.0
+
+Commit 885faa6 passed all 20 checks in 30 minutes, with 167,572 operations. The write path, the disk scheduler, silence detection, the masters' flow
+control and the mount changed afterwards, so a model that wrote none of the code checked a6e1749, built with `-O1`, on 8-core virtual machines.
+
+`--duration 30m --seed 5` passed all 20 checks, with 189,276 operations and 389,500 writes in bursts, at a load average of 5 to 24. An earlier start
+was stopped unchecked after 90 s, because the machine lacked the S3 client. The run had 12 cluster power cuts, 23 rack power cuts, 12 rack losses,
+46 old or empty disks, 53 kills, 73 pauses, 53 partitions, 22 clock jumps, 11 drains, 12 rounds of bit flips and 203 faults of a mount. Its longest
+interval without a namespace change was 15.3 s, including the power cuts of the whole cluster.
+
+| Check | Cases | Check | Cases |
+|---|---|---|---|
+| `durability` | 437,494 | `no_false_death` | 1,597 |
+| `three_racks` | 98,826 | `no_false_report` | 4 |
+| `read_integrity` | 77,179 | `no_hang` | 189,276 |
+| `append_visibility` | 19,344 | `documented_errors` | 189,276 |
+| `linearizability` | 9,730 | `no_crash` | 16 |
+| `exactly_once` | 423,212 | `team_isolation` | 1,416 |
+| `refusal_has_no_effect` | 61,065 | `retention` | 1,501 |
+| `failover_time` | 7,275 | `quota` | 1,549 |
+| `repair` | 107 | `trash` | 1,476 |
+| `scrub` | 12 | `transfers` | 122 |
+
+### Other checks of a6e1749
+
+The 23 timed tests passed in their only run, and so did 49 runs of external scripts that reproduce faults of 0.1.0's store and gateways. Four of those
+scripts were adapted to 0.2.0. [simulation.md](simulation.md#seeds-of-020) has the seeds.
+
+Of 14 runs of external scripts for transfers, six missed a target. No read failed or returned wrong bytes.
+
+One miss is a repair of 2,021 MB beside 16 streams on five emulated spinning disks. It took 45 s, and the script allows 38 s, because it uses the
+sequential 150 MB/s. The documented bound uses the rate with seeks, 122 MB/s, and is 45.6 s. So that bound held, by about 1%.
+
+The other five ran on 20 chunkservers with 100 Mbit/s links. The two versions alternated on one machine, and the last column ran on another.
+
+| Case | Target | a6e1749 | 0.1.0 | a6e1749 without `kMaxPieceLatency` |
+|---|---|---|---|---|
+| One piped `put`, in server links | 5 | 2.4, 2.4, 2.0 | 2.5, 1.6, 1.8 | 2.3, 2.3 |
+| One `cat`, in server links | 8.5 | **1.8, 1.9, 1.8** | 2.6, 2.4, 2.2 | 2.5, 2.5 |
+| Both with 400 ms queues | 5; 8.5 | 2.3; 1.8 | | |
+| 48 readers of one file, % of the roofline | 35 | **19, 25, 23** | 26, 28, 26 | 31, 32 |
+| Their longest gap, s | 5 | 9.2, 12.6, 10.6 | 32.8, 29.4, 25.5 | 21.7, 20.6 |
+| Both with 400 ms queues | 35; 5 | 20; 10.6 | | |
+| 32 readers, a silent rack, 400 ms queues: failed reads; longest gap, s | 0; 5 | 0; 9.7 | 9; 57.7, on another machine | |
+
+These rate targets need a transfer to spread over more servers, which is not built. The bold figures are also regressions. Since dd3b262 a stream
+shrinks its read-ahead after a piece that took over a second. A binary with that comparison disabled regains the rate, but doubles the longest gap.
