@@ -4,7 +4,7 @@
 
 The headline figure of 0.1.0 came from ten seconds on a disk without seeks, with small files, no TLS
 and almost no scrubbing. `bench/main_job` runs the job on emulated spinning disks and shaped links,
-for any build of rackfs and for Ceph 16. This entry records Ceph's tuning and the baselines.
+for any build of rackfs and for Ceph 16. This entry records Ceph's tuning, the baselines and the [final comparison](#final-comparison).
 
     bench/main_job/install.sh CHECKOUT
     bench/main_job/run.py CHECKOUT --step-seconds 20 --transfers 1:0 1:100 32:100 \
@@ -82,7 +82,7 @@ One run of commit 885faa6 chose the loads. It had files of 1,152 MiB, stored at 
 | 450 | 417 | 2,476, 918, 2,924 | 3,273 | 99% | 21.8 | 170 |
 
 That period scrubbed too little at first, so the comparison used 900 s. It alternated Ceph and commit
-b1d7ce0 with [these commands](../docs/performance.md#main-job), and files of 1,024 MiB to shorten the
+b1d7ce0 with `--step-seconds 15 --fault-free 600 650 --degraded 250` (Ceph without 650), and files of 1,024 MiB to shorten the
 runs. Cells list the seeds 1, 2 and 3. No request failed.
 
 | Measure | rackfs | Ceph |
@@ -112,7 +112,7 @@ runs. Cells list the seeds 1, 2 and 3. No request failed.
 | CPU s/GiB | 20.1, 20.3, 19.4 | 17.7, 17.2, 17.6 |
 | Scrub | 25.3, 25.3, 25.1 | |
 
-Both systems sustain 250 MB/s during repair, and both missed the limit in single runs at 300. No load
+Repair used at most 24% of any link in any second. Both systems sustained 250 MB/s during repair, and both missed the limit in single runs at 300. No load
 in between was measured, so the ratio is about 1, against a minimum of 1.4 and a goal of 2.
 
 The p99 comes from appends. Scrubbing did not yield to repair in these runs: it read 300 MB/s in total,
@@ -120,16 +120,70 @@ more than the clients' load, while the degraded roofline assumes none. A pass yi
 slack, and this one is probably behind from the start (see below). A cluster whose scrub is on schedule
 may therefore sustain more. That case, and topology B, were not part of these runs.
 
+## Final comparison
+
+Ceph and a release build of commit a6e1749 alternated without overlap on an otherwise idle 32-core AMD EPYC, in topology A. This build has
+[group commit](group-commit.md), [write credits](write-credits.md) and [scrubbing that yields to repair](scrub-pacing.md).
+
+    bench/main_job/run.py ceph --file-mib 1024 --step-seconds 30 --fault-free 550 600 --degraded 300 --seed SEED
+    bench/main_job/run.py . --file-mib 1024 --step-seconds 30 --fault-free 750 800 --degraded 560 --seed SEED
+
+Cells list the seeds 1, 2 and 3. Rates are in MB/s and latencies in ms, and bold values miss a limit. No request failed, and no scrub was overdue.
+
+| Fault-free | rackfs at 750 | rackfs at 800 | Ceph at 550 | Ceph at 600 |
+|---|---|---|---|---|
+| Goodput | 725, 740, 755 | 798, 790, 783 | 532, 546, 553 | 603, 602, 588 |
+| p99 | 716, 675, 754 | **1,164**, **2,297**, 885 | 869, 760, 868 | **1,478**, **1,265**, **1,052** |
+| p99 of reads | 440, 416, 500 | 955, 1,521, 654 | 400, 353, 376 | 768, 641, 490 |
+| p99 of appends | 804, 749, 840 | 1,341, 2,909, 1,024 | 1,220, 906, 1,018 | 1,866, 1,575, 1,186 |
+| Longest wait | 1,232, 1,009, 1,038 | **2,322**, **4,390**, 1,286 | 1,788, 1,306, 1,409 | **2,858**, **2,376**, **2,480** |
+| Mean disk busy, % | 93, 95, 96 | 98, 98, 98 | 63, 65, 64 | 75, 74, 71 |
+| Scrub | 18.5, 20.3, 19.0 | 18.2, 19.0, 21.1 | | |
+| CPU s/GiB | 14.7, 12.9, 12.5 | 14.5, 13.7, 12.2 | 12.5, 11.7, 12.0 | 11.6, 12.2, 12.5 |
+
+| Degraded | rackfs at 560 | Ceph at 300 |
+|---|---|---|
+| Goodput | 558, 556, 561 | 298, 301, 300 |
+| p99 | **1,040**, **1,007**, 968 | 950, 905, 954 |
+| p99 of reads | 782, 738, 688 | 461, 404, 417 |
+| p99 of appends | 1,222, 1,147, 1,116 | 1,142, 1,083, 1,165 |
+| Longest wait | **2,517**, 1,625, 1,748 | **4,713**, **3,341**, **2,139** |
+| Longest wait from 25 s after the cut | 2,517, 1,506, 1,557 | 1,618, 2,102, 1,578 |
+| Repaired GB | 29.1, 29.0, 29.9 | 27.2, 27.7, 26.3 |
+| Repair time, s | 210, 209, 213 | 200, **228**, 197 |
+| rackfs's bound for those bytes, s | 227, 227, 233 | 214, 218, 208 |
+| Peak repair share of a link, % | 24.5, 24.4, 24.4 | |
+| Mean disk busy, % | 94, 94, 94 | 70, 68, 70 |
+| MiB per seek | 2.85, 2.85, 2.89 | 1.83, 1.83, 1.83 |
+| Scrub | 1.5, 1.2, 1.2 | |
+| CPU s/GiB | 15.4, 15.9, 14.9 | 17.1, 15.8, 16.7 |
+
+| Storing the 32 files | rackfs | Ceph |
+|---|---|---|
+| Goodput | 462, 454, 453 | 296, 319, 315 |
+| Mean disk busy, % | 87, 86, 85 | 79, 86, 85 |
+| Scrub | 10.5, 11.6, 10.3 | |
+| CPU s/GiB | 21.2, 21.2, 20.0 | 27.5, 23.8, 22.8 |
+
+The loads of 560 and 800 came from single runs that had kept a p99 of 1 s. Expecting them to hold was a wrong guess: each missed in two of
+three runs. Ceph kept that p99 at 300 in all three, although an earlier run had missed it. Its only measured higher loads are the
+single steps of the baselines, where 350 missed. During Ceph's first run, the virtual CPUs waited 57 s for the host, against 3 to 5 s in the others.
+
+## Regressions of single files
+
+On 20 servers with 100 Mbit/s links, in one run of each version, one `cat` used 1.8 links where 0.1.0 used 2.6. Forty-eight readers of one file got
+19% of the roofline, against 26%.
+
 ## Known biases
 
 - **0.1.0 scrubbed more than the reference load** of 17 MB/s on each disk: 21 to 39 MB/s in the
-  fault-free steps, and 7 to 40 in the degraded ones. Ceph does not scrub. The benchmark shortens
+  fault-free steps, and 7 to 40 in the degraded ones. Ceph does not scrub. For 0.1.0, the benchmark shortens
   `scrub.period` to about ten minutes and fills empty disks during the first pass. The probable cause
   is that this pass falls behind and catches up. The figures of 0.1.0 are therefore too low. Deriving
   the period from the run's mean inventory was expected to give 17 MB/s, and did not. Check
   `background_read_write_mb_per_second` in each run: reads minus writes is the total scrub rate.
 - **Ceph's degraded figure in B is too low**, because it repaired twice as fast as rackfs.
-  `--ceph-set osd_recovery_max_active_hdd=1` should be closer, and was not measured there.
+  `--ceph-set osd_recovery_max_active_hdd=1` is closer; see [the later runs](oversubscribed-uplinks.md#results).
 - The fault-free roofline of 937 MB/s deducts scrubbing, so Ceph's own is higher.
 - The lost rack never has the leader or the monitor.
 - CPU seconds cover the whole machine, including the emulators and the load.
