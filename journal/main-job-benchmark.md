@@ -169,6 +169,34 @@ The loads of 560 and 800 came from single runs that had kept a p99 of 1 s. Expec
 three runs. Ceph kept that p99 at 300 in all three, although an earlier run had missed it. Its only measured higher loads are the
 single steps of the baselines, where 350 missed. During Ceph's first run, the virtual CPUs waited 57 s for the host, against 3 to 5 s in the others.
 
+### A lower degraded load
+
+The same commit then ran alone on another machine of that type. To shorten the runs, the files had 768 MiB, below the reference size of 1 GiB,
+and no fault-free step came first. The repair therefore had about half the bytes. No request failed, and every limit held.
+
+    bench/main_job/run.py . --file-mib 768 --degraded 520 --seed SEED
+
+| Degraded | rackfs at 520 |
+|---|---|
+| Goodput | 517, 523, 521 |
+| p99 | 868, 792, 839 |
+| p99 of reads | 599, 479, 525 |
+| p99 of appends | 1,030, 947, 1,034 |
+| Longest wait | 1,414, 1,390, 1,649 |
+| Longest wait from 25 s after the cut | 1,402, 1,191, 1,335 |
+| Repaired GB | 16.1, 15.0, 15.6 |
+| Repair time; bound, s | 131, 119, 128; 139, 131, 135 |
+| Peak repair share of a link, % | 24.2, 24.3, 24.2 |
+| Mean disk busy, % | 87, 88, 89 |
+| Scrub | 0.2, 0.4, 1.3 |
+| CPU s/GiB | 15.4, 14.3, 14.9 |
+| Storing the files beforehand | 455, 436, 468 |
+| Wait of the virtual CPUs for the host, s | 74, 198, 4 |
+
+The sustained loads have a ratio of 520 / 300 = 1.73. The loads that missed bound it between 520 / 350 and 560 / 300, and the lower bound rests
+on one step of 20 s. Three alternating runs with 1 GiB files at a load that rackfs sustains are still missing;
+[one such run of 0ed78be](group-commit.md#result), without Ceph, had a p99 of 804 ms at 520.
+
 ## Regressions of single files
 
 On 20 servers with 100 Mbit/s links, in one run of each version, one `cat` used 1.8 links where 0.1.0 used 2.6. Forty-eight readers of one file got
