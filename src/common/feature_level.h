@@ -11,11 +11,13 @@ using FeatureLevel = uint32_t;
 
 // Release 0.1.0.
 inline constexpr FeatureLevel kFeatureLevel1 = 1;
-// Release 0.2.0. docs/formats.md lists what it enables.
+// Release 0.2.0. docs/formats.md lists what each level enables.
 inline constexpr FeatureLevel kFeatureLevel2 = 2;
+// Release 0.3.0.
+inline constexpr FeatureLevel kFeatureLevel3 = 3;
 
 // The highest level that this binary supports, at which a new cluster starts.
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel2;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel3;
 
 // `report` is a heartbeat or a liveness view. Release 0.1.0 reports no level.
 template <typename Report>

@@ -3,24 +3,28 @@
 #include <string>
 
 #include "common/status.h"
-#include "metadata/level2_fields.h"
+#include "metadata/feature_level_fields.h"
 
 namespace rackfs {
 
 absl::Status CheckFeatureLevel(const proto::MutationRequest& mutation, FeatureLevel level) {
-  if (level >= kFeatureLevel2) return absl::OkStatus();
+  if (level >= kMaxFeatureLevel) return absl::OkStatus();
   const std::string bytes = mutation.SerializeAsString();
   const std::string_view view = bytes;
   return CheckFeatureLevel({&view, 1}, level);
 }
 
 absl::Status CheckFeatureLevel(std::span<const std::string_view> mutations, FeatureLevel level) {
-  if (level >= kFeatureLevel2) return absl::OkStatus();
   for (const std::string_view bytes : mutations) {
-    if (metadata::RemoveLevel2Fields(proto::MutationRequest::descriptor(), bytes)) {
+    FeatureLevel required_level = level;
+    while (metadata::RemoveFieldsAboveLevel(proto::MutationRequest::descriptor(), bytes,
+                                            required_level)) {
+      ++required_level;
+    }
+    if (required_level > level) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the request needs a higher feature level: required_level=%d cluster_level=%d",
-          kFeatureLevel2, level));
+          required_level, level));
     }
   }
   return absl::OkStatus();

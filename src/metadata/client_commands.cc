@@ -4,8 +4,8 @@
 
 #include "common/error_proto.h"
 #include "common/status.h"
+#include "metadata/feature_level_fields.h"
 #include "metadata/file_prefetching.h"
-#include "metadata/level2_fields.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
 #include "protocol/request_batch.h"

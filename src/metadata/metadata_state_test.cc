@@ -279,7 +279,7 @@ TEST(MetadataStateDeathTest, ExitsOnUnknownCommandVersion) {
   command.set_format_version(kCommandFormatVersion + 1);
 
   EXPECT_EXIT(MetadataState().Apply(7, command.SerializeAsString()),
-              testing::ExitedWithCode(EXIT_FAILURE), "log_index=7 .* actual_version=3");
+              testing::ExitedWithCode(EXIT_FAILURE), "log_index=7 .* actual_version=4");
 }
 
 }  // namespace

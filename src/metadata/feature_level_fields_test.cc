@@ -1,4 +1,4 @@
-#include "metadata/level2_fields.h"
+#include "metadata/feature_level_fields.h"
 
 #include <string>
 
@@ -24,11 +24,11 @@ std::string EncodeRequest(const std::string& text) {
   return ParseText<Request>(text).SerializeAsString();
 }
 
-int CountLevel1Fields(const google::protobuf::Descriptor* type) {
+int CountFields(const google::protobuf::Descriptor* type, FeatureLevel level) {
   int count = 0;
   for (int index = 0; type != nullptr && index < type->field_count(); ++index) {
     const google::protobuf::FieldDescriptor* field = type->field(index);
-    if (!IsLevel2Field(field)) count += 1 + CountLevel1Fields(field->message_type());
+    if (GetFieldLevel(field) <= level) count += 1 + CountFields(field->message_type(), level);
   }
   return count;
 }
@@ -87,10 +87,13 @@ TEST_F(Level1ApplyTest, MalformedOldFieldInvalidatesTheRequest) {
   EXPECT_THAT(ListNames("/"), IsEmpty());
 }
 
-TEST(Level2FieldsTest, EveryNewFieldOfAClientCommandIsListed) {
-  constexpr int kRelease010FieldCount = 159;
-  EXPECT_EQ(CountLevel1Fields(proto::ClientCommand::descriptor()), kRelease010FieldCount)
-      << "add the new field to kLevel2FieldNames";
+TEST(FeatureLevelFieldsTest, EveryNewFieldOfACommandIsListed) {
+  constexpr int kRelease010ClientFieldCount = 159;
+  constexpr int kRelease020FieldCount = 277;
+  EXPECT_EQ(CountFields(proto::ClientCommand::descriptor(), kFeatureLevel1),
+            kRelease010ClientFieldCount);
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel2), kRelease020FieldCount)
+      << "add the new field to kLevel3FieldNames";
 }
 
 }  // namespace

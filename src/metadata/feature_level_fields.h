@@ -11,14 +11,14 @@
 
 namespace rackfs::metadata {
 
-// True for a field of a log command that release 0.1.0 does not know, other than those that set the
-// feature level.
-bool IsLevel2Field(const google::protobuf::FieldDescriptor* field);
+// Returns the feature level that introduced `field` of a log command. The fields that set the
+// feature level count as level 1.
+FeatureLevel GetFieldLevel(const google::protobuf::FieldDescriptor* field);
 
-// Returns `bytes`, an encoded `type`, without the fields of level 2 at any depth, or nullopt if it
-// finds none. `type` is proto::Command or a part of it. A malformed message stays malformed.
-std::optional<std::string> RemoveLevel2Fields(const google::protobuf::Descriptor* type,
-                                              std::string_view bytes);
+// Returns `bytes`, an encoded `type`, without the fields above `level` at any depth, or nullopt if
+// it finds none. `type` is proto::Command or a part of it. A malformed message stays malformed.
+std::optional<std::string> RemoveFieldsAboveLevel(const google::protobuf::Descriptor* type,
+                                                  std::string_view bytes, FeatureLevel level);
 
 // Parses `bytes` with the schema of `level`, and clears `message` if they are malformed. A leader
 // logs fields that it does not know. Ignoring them after parsing would not suffice: such a field
