@@ -3,10 +3,11 @@ PRESET ?= release
 JOBS ?= $(shell nproc)
 CTEST_FLAGS ?=
 PYTEST_PATHS ?= tests --ignore tests/package
-# Release 0.1.0, which `make test-upgrade` builds unless RACKFS_PREVIOUS_BINARY names its binary.
-PREVIOUS_COMMIT := 6ede0c6
-PREVIOUS_DIRECTORY := build/$(PREVIOUS_COMMIT)
-RACKFS_PREVIOUS_BINARY ?= $(PREVIOUS_DIRECTORY)/build/release/rackfs
+# `make test-upgrade` builds each release from its commit, as $(RELEASE_DIRECTORY)/rackfs-VERSION.
+RELEASE_DIRECTORY ?= build/releases
+RELEASE_BINARIES := $(addprefix $(RELEASE_DIRECTORY)/rackfs-,0.1.0 0.2.0)
+COMMIT_0.1.0 := 6ede0c6
+COMMIT_0.2.0 := a781347
 
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
@@ -60,15 +61,17 @@ test-large: all
 	@scripts/install_dependencies.sh test
 	$(PYTEST) tests --ignore tests/package -m large
 
-test-upgrade: all $(RACKFS_PREVIOUS_BINARY)
+test-upgrade: all $(RELEASE_BINARIES)
 	@scripts/install_dependencies.sh test
-	RACKFS_PREVIOUS_BINARY=$(abspath $(RACKFS_PREVIOUS_BINARY)) \
-	  $(PYTEST) tests/cluster -m upgrade --numprocesses 2
+	RACKFS_RELEASE_DIRECTORY=$(abspath $(RELEASE_DIRECTORY)) \
+	  $(PYTEST) tests/cluster -m upgrade --numprocesses $(PYTEST_WORKERS)
 
-$(PREVIOUS_DIRECTORY)/build/release/rackfs:
-	mkdir -p $(PREVIOUS_DIRECTORY)
-	git archive $(PREVIOUS_COMMIT) | tar --extract --directory $(PREVIOUS_DIRECTORY)
-	$(MAKE) --directory $(PREVIOUS_DIRECTORY) PRESET=release
+$(RELEASE_DIRECTORY)/rackfs-%:
+	mkdir -p $@.source
+	git archive $(COMMIT_$*) | tar --extract --directory $@.source
+	$(MAKE) --directory $@.source PRESET=release
+	cp $@.source/build/release/rackfs $@
+	rm -r $@.source
 
 package: configure
 	@scripts/install_dependencies.sh package

@@ -13,13 +13,15 @@ import pytest
 from local_cluster import MIB, CommandLine, generate_bytes
 from mounts import get_errno, open_descriptor, run_mount, run_program
 from s3_gateway import Gateway
-from stored_cluster import ARCHIVE_DIRECTORY, HOST, describe_cluster
+from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, RELEASE_LEVELS,
+                            describe_cluster)
 from test_master_recovery import empty_data_directories, start_restored_cluster
 
 
-@pytest.fixture(params=["0.1.0"])
+@pytest.fixture(params=RELEASE_LEVELS)
 def stored_cluster(request, cluster):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz", cluster.directory)
+    cluster.initial_level = RELEASE_LEVELS[request.param]
     # Every copy of an archive has the same addresses.
     with open(Path(tempfile.gettempdir(), f"rackfs-{HOST}.lock"), "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -68,18 +70,20 @@ def test_snapshot_log_and_replicas_open_whole(stored_cluster):
 
 def test_level_is_raised_once_every_server_is_known(stored_cluster):
     stored_cluster.start_nodes("--except-rack=rack3")
-    assert "master3, chunkserver3" in stored_cluster.get_error("raise-feature-level", 2)
+    message = stored_cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
+    assert "master3, chunkserver3" in message
     stored_cluster.start_nodes()
-    assert stored_cluster.get_report("status")["feature_level"] == 1
+    assert stored_cluster.get_report("status")["feature_level"] == stored_cluster.initial_level
 
-    stored_cluster.run_command("raise-feature-level", 2)
+    stored_cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 
     stored_cluster.stop_nodes()
     stored_cluster.start_nodes()
-    assert stored_cluster.get_report("status")["feature_level"] == 2
+    assert stored_cluster.get_report("status")["feature_level"] == MAX_FEATURE_LEVEL
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
+@pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
 def test_mount_at_level_1_serves_files_and_refuses_level_2_calls(stored_cluster, tmp_path):
     stored_cluster.start_nodes()
     with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:

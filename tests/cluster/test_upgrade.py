@@ -1,4 +1,4 @@
-"""The rolling upgrade from the previous release, with both binaries: `make test-upgrade`."""
+"""The rolling upgrade from each earlier release, with both binaries: `make test-upgrade`."""
 
 import contextlib
 import itertools
@@ -13,11 +13,15 @@ from deployed_cluster import DeployedCluster, generate_loopback_racks
 from local_cluster import BINARY, MIB, LocalCluster, generate_blocks, generate_bytes, wait_until
 from mounts import run_mount, run_program
 from s3_gateway import Gateway
-from stored_cluster import populate_team
+from stored_cluster import MAX_FEATURE_LEVEL, RELEASE_LEVELS, populate_team
 from test_resume import FILE_BYTES, signal_at_half
 from workload import Workload
 
 pytestmark = pytest.mark.upgrade
+
+
+def get_release_binary(release):
+    return f"{os.environ['RACKFS_RELEASE_DIRECTORY']}/rackfs-{release}"
 
 
 def use_mount(client, team_name):
@@ -29,11 +33,12 @@ def use_mount(client, team_name):
 
 
 class MixedCluster(DeployedCluster):
-    """Five racks, each with a master and a chunkserver, that the previous release has set up."""
+    """Five racks, each with a master and a chunkserver, that `release` has set up."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, release):
         super().__init__(directory)
-        self.old_binary = self.node_binary = os.environ["RACKFS_PREVIOUS_BINARY"]
+        self.old_binary = self.node_binary = get_release_binary(release)
+        self.initial_level = RELEASE_LEVELS[release]
         self.racks = generate_loopback_racks(5)
         self.masters = {f"master-{rack}": host for rack, [host] in self.racks.items()}
         self.settings |= {"paxos.snapshot_log_size": "8KiB", "liveness.dead_timeout": "4s",
@@ -132,9 +137,9 @@ class MixedCluster(DeployedCluster):
         self.run_command("fsck", "--deep")
 
 
-@pytest.fixture
-def mixed_cluster(tmp_path):
-    cluster = MixedCluster(tmp_path / "cluster")
+@pytest.fixture(params=RELEASE_LEVELS)
+def mixed_cluster(request, tmp_path):
+    cluster = MixedCluster(tmp_path / "cluster", request.param)
     try:
         cluster.program = [cluster.old_binary]
         cluster.apply_topology()
@@ -167,18 +172,18 @@ def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
     *first_racks, last_rack = cluster.racks
     [server_name] = cluster.racks[last_rack]
     with cluster.run_verified_load():
-        cluster.get_error("raise-feature-level", 2)
+        cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
         cluster.install_binary(BINARY, first_racks)
         wait_until(lambda: cluster.get_leader().rack != last_rack or cluster.elect_leader(BINARY))
-        message = cluster.get_error("raise-feature-level", 2)
+        message = cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
         assert ({name for name in cluster.nodes if name in message}
                 == {f"master-{last_rack}", server_name})
         cluster.install_binary(BINARY, [last_rack])
-        assert cluster.get_report("status")["feature_level"] == 1
+        assert cluster.get_report("status")["feature_level"] == cluster.initial_level
 
-        cluster.run_command("raise-feature-level", 2)
+        cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 
-        assert cluster.get_report("status")["feature_level"] == 2
+        assert cluster.get_report("status")["feature_level"] == MAX_FEATURE_LEVEL
         cluster.verify_digests()
         cluster.restart_node(server_name, cluster.old_binary)
         wait_until(lambda: f"server={server_name} cause=its release" in cluster.format_logs(999))

@@ -119,6 +119,8 @@ Scenario DrawScenario(uint64_t seed) {
       .sample_size = random.ChooseValue<size_t>({2, 16}),
       .initial_cost = random.ChooseValue<Duration>({200ms, 2s})};
   if (random.DrawBernoulli(0.1)) scenario.faults.kinds.push_back(FaultKind::kStopChunkservers);
+  FeatureLevel& level = scenario.cluster.master.control.initial_feature_level;
+  if (level == kMaxFeatureLevel && random.DrawBernoulli(0.2)) level = kFeatureLevel2;
   return scenario;
 }
 
