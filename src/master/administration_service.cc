@@ -119,8 +119,7 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       *command.mutable_raise_feature_level() = request.raise_feature_level();
       break;
     case proto::AdministrationRequest::kRemoveServer:
-      *command.mutable_remove_server() = request.remove_server();
-      break;
+      co_return co_await controller_.RemoveServer(request.remove_server());
     case proto::AdministrationRequest::kUpdateBackgroundPolicy:
       CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
       *command.mutable_update_background_policy() = request.update_background_policy();

@@ -48,7 +48,14 @@ std::optional<proto::ClusterStatus> ClusterController::PeekStatus() const {
 
 Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), std::move(request));
+  co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), term->GetReleaseChecker(),
+                                 std::move(request));
+}
+
+Task<absl::Status> ClusterController::RemoveServer(proto::RemoveServer request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await RemoveDrainedServer(term->GetContext(), term->GetReleaseChecker(),
+                                         std::move(request));
 }
 
 Task<absl::Status> ClusterController::SetMaintenance(

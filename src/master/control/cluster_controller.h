@@ -56,6 +56,9 @@ class ClusterController {
   // FailedPrecondition if fewer than three racks would remain.
   Task<absl::StatusOr<proto::DrainResponse>> Drain(proto::DrainRequest request);
 
+  // Returns FailedPrecondition while the server may hold a replica that is needed.
+  Task<absl::Status> RemoveServer(proto::RemoveServer request);
+
   // Postpones the death of the target's servers. Returns NotFound for an unknown target.
   Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
 

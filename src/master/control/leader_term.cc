@@ -39,7 +39,9 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       seal_confirmer_(context_, checker_),
       reconciler_(context_, rollback_detector_, checker_),
       finding_collector_(context_, checker_),
-      deleter_(context_),
+      release_checker_(context_,
+                       std::bind_front(&RedundancyTracker::RequestVerification, &tracker_)),
+      deleter_(context_, release_checker_),
       placement_(context_.GetCatalog(), {.scatter_width = environment.settings.scatter_width},
                  environment.runtime.GetRandom()),
       budget_(context_.GetCatalog(),
@@ -49,7 +51,9 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_),
       tracker_(context_, repair_queue_,
                {.on_chunk_changed = std::bind_front(&SealConfirmer::ExamineChunk, &seal_confirmer_),
-                .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_)}),
+                .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
+                .on_chunk_verified =
+                    std::bind_front(&ReleaseChecker::NoteVerification, &release_checker_)}),
       dispatcher_(context_, {monitor_, tracker_, checker_, scheduler_, budget_}),
       rebalancer_(context_, placement_, repair_queue_, tracker_) {
   context_.Spawn(Run());

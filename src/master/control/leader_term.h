@@ -24,6 +24,7 @@ class LeaderTerm final : public ClusterObserver {
 
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
+  ReleaseChecker& GetReleaseChecker() { return release_checker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
@@ -56,6 +57,7 @@ class LeaderTerm final : public ClusterObserver {
   SealConfirmer seal_confirmer_;
   InventoryReconciler reconciler_;
   FindingCollector finding_collector_;
+  ReleaseChecker release_checker_;
   ReplicaDeleter deleter_;
   PlacementPolicy placement_;
   BandwidthBudget budget_;

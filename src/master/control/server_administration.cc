@@ -9,6 +9,7 @@
 namespace rackfs {
 namespace {
 
+constexpr size_t kDeletionsPerStep = 1024;
 constexpr uint64_t kMaxMaintenanceMs = uint64_t{366} * 24 * 60 * 60 * 1000;
 
 // The first chunkserver of a host has the host's name, which selects all servers of that host.
@@ -68,10 +69,46 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
       racks.size(), kReplicaCount));
 }
 
+// Adds to `response` the replicas of `disk` that the chunk table does not list, but that may be
+// needed. A disk whose content is unknown counts as one.
+Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& release_checker,
+                                       DiskIndex disk, proto::DrainResponse& response) {
+  const auto add_replica = [&](const auto& describe_cause) {
+    response.set_remaining_replicas(response.remaining_replicas() + 1);
+    if (response.wait_cause().empty()) response.set_wait_cause(describe_cause());
+  };
+  const ServerTable& servers = context.GetServers();
+  if (context.IsFrozen()) {
+    add_replica([] { return "the cluster is frozen, so the content of its disks is unknown"; });
+  } else if (servers.IsDiskAvailable(disk) && !servers.GetDisk(disk).is_reconciled) {
+    add_replica([&] {
+      return absl::StrFormat("the replicas on %s:%s have not been listed yet",
+                             servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
+    });
+  }
+  for (ChunkId next_chunk_id = 0;;) {
+    const PendingDeletions& deletions = context.GetState().GetPendingDeletions(disk);
+    auto entry = deletions.lower_bound(next_chunk_id);
+    for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
+         ++entry, ++count) {
+      if (release_checker.CheckReleasable(disk, entry->first, entry->second)) continue;
+      add_replica([&] {
+        return absl::StrFormat(
+            "the unlisted replica of chunk %016x is kept until three others have been verified",
+            entry->first);
+      });
+    }
+    if (entry == deletions.end()) co_return absl::OkStatus();
+    next_chunk_id = entry->first;
+    if (!co_await context.EndStep()) co_return context.CheckActive();
+  }
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
+                                                       ReleaseChecker& release_checker,
                                                        proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const absl::btree_set<DiskIndex> disks,
                       ResolveDisks(context.GetServers(), request.target()));
@@ -112,7 +149,31 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
     response.set_remaining_replicas(response.remaining_replicas() + task.chunk_ids_size());
     if (response.wait_cause().empty()) response.set_wait_cause("a copy to the target is running");
   }
+  if (!is_draining || response.remaining_replicas() > 0) co_return response;
+  for (const DiskIndex disk : disks) {
+    CO_RETURN_IF_ERROR(co_await AddUnlistedReplicas(context, release_checker, disk, response));
+  }
   co_return response;
+}
+
+Task<absl::Status> RemoveDrainedServer(LeaderContext& context, ReleaseChecker& release_checker,
+                                       proto::RemoveServer request) {
+  // The log refuses an unknown server, and one with listed replicas.
+  if (const std::optional<ServerIndex> server = context.GetServers().FindServer(request.name())) {
+    proto::DrainResponse unlisted;
+    const std::vector<DiskIndex> disks = context.GetServers().GetServer(*server).disks;
+    for (const DiskIndex disk : disks) {
+      CO_RETURN_IF_ERROR(co_await AddUnlistedReplicas(context, release_checker, disk, unlisted));
+    }
+    if (unlisted.remaining_replicas() > 0) {
+      co_return absl::FailedPreconditionError(
+          absl::StrFormat("server may hold needed replicas; drain it first: server=%s cause=%s",
+                          request.name(), unlisted.wait_cause()));
+    }
+  }
+  proto::ClusterCommand command;
+  *command.mutable_remove_server() = std::move(request);
+  co_return (co_await context.Propose(std::move(command))).status();
 }
 
 Task<absl::Status> SetTargetMaintenance(LeaderContext& context,

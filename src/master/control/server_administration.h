@@ -1,5 +1,6 @@
 #pragma once
 
+#include "master/control/inventory/release_checker.h"
 #include "master/control/liveness/server_monitor.h"
 #include "proto/administration.pb.h"
 
@@ -10,7 +11,10 @@ namespace rackfs {
 // `context` must outlive the call.
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
+                                                       ReleaseChecker& release_checker,
                                                        proto::DrainRequest request);
+Task<absl::Status> RemoveDrainedServer(LeaderContext& context, ReleaseChecker& release_checker,
+                                       proto::RemoveServer request);
 Task<absl::Status> SetTargetMaintenance(LeaderContext& context,
                                         proto::AdministrationRequest::Maintenance request);
 

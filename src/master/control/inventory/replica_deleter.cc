@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -17,8 +16,9 @@ constexpr Duration kBatchInterval = 250ms;
 
 }  // namespace
 
-ReplicaDeleter::ReplicaDeleter(LeaderContext& context)
+ReplicaDeleter::ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker)
     : context_(context),
+      release_checker_(release_checker),
       queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return DeleteBatch(disk); }) {
   for (DiskIndex disk = 0; disk < context_.GetServers().GetDiskCount(); ++disk) {
     if (!context_.GetState().GetPendingDeletions(disk).empty()) NoteDeletion(disk);
@@ -64,6 +64,7 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
          ++index) {
       if (reply.outcomes(index) != proto::REPLICA_OUTCOME_OK) continue;
       completion.add_chunk_ids(request.deletions(index).chunk_id());
+      release_checker_.ForgetReplica(disk, request.deletions(index).chunk_id());
     }
   }
   if (!completion.chunk_ids().empty()) {
@@ -82,7 +83,10 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
   for (size_t examined_count = 0; entry != deletions.end() && examined_count < kMaxExaminedCount &&
                                   static_cast<size_t>(request.deletions_size()) < max_count;
        ++entry, ++examined_count) {
-    if (entry->second.log_index > due_log_index_ || IsChunkAtRisk(entry->first)) continue;
+    if (entry->second.log_index > due_log_index_ ||
+        !release_checker_.CheckReleasable(disk, entry->first, entry->second)) {
+      continue;
+    }
     proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();
     deletion.set_chunk_id(entry->first);
     deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
@@ -93,14 +97,6 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     cursors_[disk] = entry->first;
   }
   return request;
-}
-
-bool ReplicaDeleter::IsChunkAtRisk(ChunkId chunk_id) const {
-  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
-  // The catalog can lack a disk until the monitor has refreshed its server.
-  if (context_.GetCatalog().GetDiskCount() < context_.GetServers().GetDiskCount()) return true;
-  return AssessChunk(context_.GetChunks().GetReplicas(chunk_id), context_.GetCatalog().GetDisks())
-             .redundancy > Redundancy::kSurplus;
 }
 
 Duration ReplicaDeleter::GetPollInterval() const {

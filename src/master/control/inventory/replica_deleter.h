@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "master/control/inventory/release_checker.h"
 #include "master/control/work_queue.h"
 #include "proto/chunkserver.pb.h"
 
@@ -15,7 +16,7 @@ namespace rackfs {
 // this leader's monotonic clock. A new leader restarts the delay.
 class ReplicaDeleter {
  public:
-  explicit ReplicaDeleter(LeaderContext& context);
+  ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker);
 
   // Does not access the cluster state.
   void NoteDeletion(DiskIndex disk);
@@ -27,11 +28,10 @@ class ReplicaDeleter {
   // Advances the disk's cursor over its pending deletions and returns those that are due.
   proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count);
 
-  // True if the chunk exists and is short of replicas, so that even an unlisted copy is valuable.
-  bool IsChunkAtRisk(ChunkId chunk_id) const;
   Duration GetPollInterval() const;
 
   LeaderContext& context_;
+  ReleaseChecker& release_checker_;
   // The applied log index at times within the delay, oldest first.
   std::deque<std::pair<TimePoint, LogIndex>> log_samples_;
   // Deletions that were scheduled at or before this index are due.

@@ -33,6 +33,27 @@ class Assessor {
     return assessment;
   }
 
+  // Keeps the oldest replicas, which restores the original copyset when a server returns,
+  // unless that server is flapping.
+  std::optional<RepairRequest> PlanVerification() const {
+    DiskList candidates = SelectGoodDisks(DiskCondition::kHealthy, /*excludes_draining=*/true);
+    const auto move_to_end = [&](DiskIndex disk) {
+      auto* candidate = std::ranges::find(candidates, disk);
+      if (candidate != candidates.end()) std::rotate(candidate, candidate + 1, candidates.end());
+    };
+    if (move_) move_to_end(move_->source);
+    for (const Replica& replica : replicas_) {
+      if (disks_[replica.disk_index].is_flapping) move_to_end(replica.disk_index);
+    }
+    RepairRequest request = {.priority = RepairPriority::kTrim,
+                             .sources = SelectFirstOfEachRack(candidates),
+                             .needs_all_sources = true};
+    if (request.sources.size() < kReplicaCount) return std::nullopt;
+    request.sources.resize(kReplicaCount);
+    std::ranges::sort(request.sources);
+    return request;
+  }
+
  private:
   // Returns the disks, in list order, for which `predicate(state, view)` holds.
   template <typename Predicate>
@@ -138,25 +159,10 @@ class Assessor {
     request.kept_disks = std::move(holders);
   }
 
-  // Keeps the oldest replicas, which restores the original copyset when a server returns,
-  // unless that server is flapping.
   std::optional<RepairRequest> PlanTrim() const {
-    DiskList candidates = SelectGoodDisks(DiskCondition::kHealthy, /*excludes_draining=*/true);
-    const auto move_to_end = [&](DiskIndex disk) {
-      auto* candidate = std::ranges::find(candidates, disk);
-      if (candidate != candidates.end()) std::rotate(candidate, candidate + 1, candidates.end());
-    };
-    if (move_) move_to_end(move_->source);
-    for (const Replica& replica : replicas_) {
-      if (disks_[replica.disk_index].is_flapping) move_to_end(replica.disk_index);
-    }
-    RepairRequest request = {.priority = RepairPriority::kTrim,
-                             .sources = SelectFirstOfEachRack(candidates),
-                             .needs_all_sources = true};
-    if (request.sources.size() < kReplicaCount) return std::nullopt;
-    request.sources.resize(kReplicaCount);
-    std::ranges::sort(request.sources);
-
+    std::optional<RepairRequest> verification = PlanVerification();
+    if (!verification) return std::nullopt;
+    RepairRequest request = *std::move(verification);
     const DiskList removable_disks = SelectDisks([](ReplicaState /*state*/, const DiskView& view) {
       return view.condition == DiskCondition::kHealthy ||
              view.condition == DiskCondition::kExpired || view.is_draining;
@@ -202,6 +208,11 @@ ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskVie
                             const DiskList& unlisted_disks) {
   if (!move && HasOrdinaryReplicas(replicas, disks)) return {};
   return Assessor(replicas, disks, history, move, unlisted_disks).Assess();
+}
+
+std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
+                                              std::span<const DiskView> disks) {
+  return Assessor(replicas, disks, {}, std::nullopt, {}).PlanVerification();
 }
 
 }  // namespace rackfs

@@ -73,4 +73,9 @@ ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskVie
                             std::optional<ReplicaMove> move = std::nullopt,
                             const DiskList& unlisted_disks = {});
 
+// Returns a trim that removes nothing, and so only verifies three replicas in three racks, or
+// nullopt if there are none.
+std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
+                                              std::span<const DiskView> disks);
+
 }  // namespace rackfs

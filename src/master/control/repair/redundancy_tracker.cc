@@ -100,6 +100,10 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   busy_chunk_ids_.erase(busy_chunk_ids_.find(chunk_id));
   NoteChunkChange(chunk_id);
   if (!outcome) return;
+  if (outcome == proto::REPLICA_OUTCOME_OK && !destination) {
+    verification_requests_.erase(chunk_id);
+    callbacks_.on_chunk_verified(chunk_id);
+  }
   if (outcome == proto::REPLICA_OUTCOME_OK || context_.GetChunks().FindChunk(chunk_id) == nullptr) {
     ForgetBackoff(chunk_id);
     return;
@@ -126,6 +130,10 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
 void RedundancyTracker::RequestMove(ChunkId chunk_id, ReplicaMove move) {
   moves_[chunk_id] = move;
   NoteChunkChange(chunk_id);
+}
+
+void RedundancyTracker::RequestVerification(ChunkId chunk_id) {
+  if (verification_requests_.insert(chunk_id).second) NoteChunkChange(chunk_id);
 }
 
 bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
@@ -267,6 +275,9 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
                   move == moves_.end() ? std::nullopt : std::optional(move->second),
                   context_.GetState().FindUnlistedReplicas(chunk_id));
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
+  if (!assessment.request && verification_requests_.contains(chunk_id)) {
+    assessment.request = PlanVerification(chunks.GetReplicas(chunk_id), assessed_disks_);
+  }
   if (!record->is_sealed) assessment.request.reset();
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
     assessment.request->preferred_destination.reset();
@@ -289,6 +300,7 @@ void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
     queue_.RemoveChunk(chunk_id);
     ForgetBackoff(chunk_id);
     moves_.erase(chunk_id);
+    verification_requests_.erase(chunk_id);
   } else if (queue_.GetChunkCount() < kMaxQueuedChunkCount ||
              request->priority == RepairPriority::kLastReplica) {
     queue_.PutChunk(chunk_id, length, *request);

@@ -25,6 +25,8 @@ class RedundancyTracker {
     // Called for each chunk of NoteChunkChange(), outside the application of a command.
     std::function<void(ChunkId)> on_chunk_changed;
     std::function<void()> on_chunk_queued;
+    // Three replicas of the chunk in three racks have been read, and are intact.
+    std::function<void(ChunkId)> on_chunk_verified;
   };
 
   RedundancyTracker(LeaderContext& context, RepairQueue& queue, Callbacks callbacks);
@@ -47,6 +49,10 @@ class RedundancyTracker {
   // The move is forgotten when it is complete, has failed or no longer applies.
   void RequestMove(ChunkId chunk_id, ReplicaMove move);
   const absl::btree_map<ChunkId, ReplicaMove>& GetMoves() const { return moves_; }
+
+  // Verifies three replicas, at the priority of a trim, once the chunk needs nothing else. The
+  // request is forgotten if there are no such replicas.
+  void RequestVerification(ChunkId chunk_id);
 
   // True if `chunk_id` has three good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
@@ -129,6 +135,7 @@ class RedundancyTracker {
   absl::btree_map<ChunkId, Backoff> backoffs_;
   absl::btree_set<std::pair<TimePoint, ChunkId>> backoff_timers_;
   absl::btree_map<ChunkId, ReplicaMove> moves_;
+  absl::btree_set<ChunkId> verification_requests_;
 };
 
 }  // namespace rackfs
