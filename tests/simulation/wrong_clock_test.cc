@@ -74,6 +74,40 @@ TEST_F(WrongClockTest, TwoFastClocksOfThreeDoNotEndRetentionLock) {
   EXPECT_EQ(GetReason(RemoveFile()), ErrorReason::kRetentionLocked);
 }
 
+TEST_F(WrongClockTest, LastSampleOfAStoppedMasterDoesNotEndRetentionLock) {
+  options_.master_count = 3;
+  StartCluster(1);
+  Nodes followers = SelectNodes("master");
+  std::erase(followers, cluster_->FindLeader());
+  const int64_t end_unix_ms = followers[0]->host->GetUnixTimeMs() + ToMilliseconds(1h);
+  ASSERT_OK(client_.RunTask(
+      client_.core->UpdateFile("/data/file", {.retain_until_unix_ms = end_unix_ms})));
+  followers[0]->host->ShiftWallClock(offset_);
+  GetWorld().RunFor(2s);
+  CutPower({followers[0]});
+  followers[0]->host->ShiftWallClock(-offset_);
+  GetWorld().RunFor(5s);
+  followers[1]->host->ShiftWallClock(offset_);
+  GetWorld().RunFor(2s);
+
+  EXPECT_EQ(GetReason(RemoveFile()), ErrorReason::kRetentionLocked);
+}
+
+TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) {
+  options_.master_count = 3;
+  StartCluster(1);
+  RestartWithWrongClocks(0, {});
+  const Nodes masters = SelectNodes("master");
+  masters[0]->host->ShiftWallClock(-offset_);
+  GetWorld().RunFor(2s);
+
+  ASSERT_OK(WriteFile("/data/other"));
+
+  const FileInfo file = client_.RunTask(client_.core->GetFileInfo("/data/other")).value();
+  EXPECT_NEAR(file.modification_time_unix_ns / 1'000'000, masters[1]->host->GetUnixTimeMs(),
+              60'000);
+}
+
 TEST_F(WrongClockTest, MasterThatKnowsOnlyItsOwnClockSignsNoToken) {
   StartCluster(1);
   const ServerNode* leader = cluster_->FindLeader();

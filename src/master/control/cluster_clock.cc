@@ -4,7 +4,19 @@
 
 namespace rackfs {
 
-std::optional<ClusterTime> CombineClocks(std::vector<int64_t> times_ms, size_t member_count) {
+std::optional<ClusterTime> CombineClocks(std::vector<int64_t> times_ms, size_t member_count,
+                                         std::optional<ClusterTime> previous) {
+  if (previous) {
+    // Each previous bound is on the correct side of the true time, as a correct clock is.
+    const auto combine_with = [&](int64_t previous_ms) {
+      std::vector<int64_t> all_times_ms = times_ms;
+      all_times_ms.resize(member_count, previous_ms);
+      return CombineClocks(std::move(all_times_ms), member_count).value_or(*previous);
+    };
+    return ClusterTime{.earliest_ms = combine_with(previous->earliest_ms).earliest_ms,
+                       .median_ms = combine_with(previous->median_ms).median_ms,
+                       .latest_ms = combine_with(previous->latest_ms).latest_ms};
+  }
   const size_t majority = member_count / 2 + 1;
   if (times_ms.size() < majority) return std::nullopt;
   // Every majority contains a correct clock.

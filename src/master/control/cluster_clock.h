@@ -21,8 +21,10 @@ struct ClusterTime {
   int64_t latest_ms = 0;
 };
 
-// Combines the known clocks of a group of `member_count` masters. Returns nullopt if they are not a
-// majority.
-std::optional<ClusterTime> CombineClocks(std::vector<int64_t> times_ms, size_t member_count);
+// Combines the current clocks of a group of `member_count` masters. `previous`, the extrapolated
+// previous result, replaces each clock that is not among them. Without it, returns nullopt unless
+// they are a majority.
+std::optional<ClusterTime> CombineClocks(std::vector<int64_t> times_ms, size_t member_count,
+                                         std::optional<ClusterTime> previous = std::nullopt);
 
 }  // namespace rackfs

@@ -22,5 +22,17 @@ TEST(ClusterClockTest, BoundsIncludeTheTrueTimeDespiteAWrongMinority) {
   EXPECT_EQ(CombineClocks({1, 100, 1, 100}, 5), (ClusterTime{1, 1, 100}));
 }
 
+TEST(ClusterClockTest, PreviousResultReplacesAbsentClocks) {
+  const ClusterTime exact = {100, 100, 100};
+  EXPECT_EQ(CombineClocks({100, 900}, 3, exact), exact);
+  EXPECT_EQ(CombineClocks({1}, 3, exact), exact);
+  EXPECT_EQ(CombineClocks({900, 900, 100}, 5, exact), exact);
+  EXPECT_EQ(CombineClocks({1, 100}, 3, ClusterTime{1, 1, 100}), (ClusterTime{1, 1, 100}));
+}
+
+TEST(ClusterClockTest, MajorityOfCurrentClocksOverridesThePreviousResult) {
+  EXPECT_EQ(CombineClocks({100, 100}, 3, ClusterTime{900, 900, 900}), (ClusterTime{100, 100, 100}));
+}
+
 }  // namespace
 }  // namespace rackfs

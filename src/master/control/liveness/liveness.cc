@@ -270,16 +270,16 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     }
     const auto view = peer_views_.find(status.member.name);
     if (view == peer_views_.end() || view->second.request_time == TimePoint::min()) continue;
-    // The clock of an unreachable master is extrapolated.
-    clock_offsets_ms.push_back(view->second.clock_offset_ms);
     if (view->second.request_time + kMaxViewAge < runtime_.GetTime()) continue;
+    clock_offsets_ms.push_back(view->second.clock_offset_ms);
     fresh_views.push_back(&view->second);
   }
   const size_t majority = members.size() / 2 + 1;
   UpdateMajoritySilences(fresh_views, majority);
   UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
-  if (const auto offsets = CombineClocks(std::move(clock_offsets_ms), members.size())) {
+  const auto previous = has_cluster_time_ ? std::optional(clock_offsets_) : std::nullopt;
+  if (const auto offsets = CombineClocks(std::move(clock_offsets_ms), members.size(), previous)) {
     clock_offsets_ = *offsets;
     has_cluster_time_ = true;
   }
