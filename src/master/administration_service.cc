@@ -62,6 +62,7 @@ Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::Handl
     RequestContext context, Message<proto::DrainRequest> request) {
   CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
   if (!request.header.is_poll()) {
+    CO_RETURN_IF_ERROR(CheckNotFrozen());
     WriteAuditRecord(log_.GetState(), context.principal, request.header);
   }
   absl::StatusOr<proto::DrainResponse> response = co_await controller_.Drain(request.header);
@@ -99,11 +100,18 @@ Task<absl::Status> AdministrationService::AuthorizeChange(
   co_return status;
 }
 
+absl::Status AdministrationService::CheckNotFrozen() const {
+  if (!log_.IsRollbackPending()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "the cluster is frozen and refuses changes; check it, then run `rackfs accept-restore`");
+}
+
 Task<absl::Status> AdministrationService::ExecuteOperation(proto::AdministrationRequest request,
                                                            TimePoint deadline) {
   proto::ClusterCommand command;
   switch (request.operation_case()) {
     case proto::AdministrationRequest::kMaintenance:
+      CO_RETURN_IF_ERROR(CheckNotFrozen());
       co_return co_await controller_.SetMaintenance(request.maintenance());
     case proto::AdministrationRequest::kAcceptRestore:
       co_return co_await controller_.AcceptRestore();
@@ -119,8 +127,10 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       *command.mutable_raise_feature_level() = request.raise_feature_level();
       break;
     case proto::AdministrationRequest::kRemoveServer:
+      CO_RETURN_IF_ERROR(CheckNotFrozen());
       co_return co_await controller_.RemoveServer(request.remove_server());
     case proto::AdministrationRequest::kUpdateBackgroundPolicy:
+      CO_RETURN_IF_ERROR(CheckNotFrozen());
       CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
       *command.mutable_update_background_policy() = request.update_background_policy();
       break;

@@ -31,6 +31,7 @@ class AdministrationService {
   // Also writes a refusal to the audit log. `request` must outlive the call.
   Task<absl::Status> AuthorizeChange(RequestContext context,
                                      const google::protobuf::Message& request);
+  absl::Status CheckNotFrozen() const;
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
 
   CommandLog& log_;

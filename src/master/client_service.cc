@@ -142,6 +142,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());
   response->set_credit_count(credit_request.GrantCredits());
+  response->set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::MutationResponse>{*std::move(response)};
 }
 
@@ -162,6 +163,7 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_RETURN_IF_ERROR(status);
   team_load_.RecordRequests(context.principal.team_id, 1, 0, read_bytes);
   reply.header.set_credit_count(credit_request.GrantCredits());
+  reply.header.set_history_version(log_.GetHistoryVersion());
   co_return reply;
 }
 
@@ -193,6 +195,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
                             0);
   co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
   response.set_credit_count(credit_request.GrantCredits());
+  response.set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::BatchResponse>{std::move(response)};
 }
 
@@ -209,6 +212,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
   const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
   co_await query_scheduler_.RunWork(context.team_id, answer_queries);
   reply.header.set_credit_count(credit_request.GrantCredits());
+  reply.header.set_history_version(log_.GetHistoryVersion());
   co_return reply;
 }
 
@@ -235,6 +239,7 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
 
   proto::KeepAliveResponse response;
   response.set_session_timeout_ms(ToMilliseconds(expiry_manager_.GetSessionTimeout()));
+  response.set_history_version(log_.GetHistoryVersion());
   for (const MemberStatus& status : log_.GetLog().GetMemberStatuses()) {
     response.add_master_addresses(status.member.address);
   }

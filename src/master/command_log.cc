@@ -28,6 +28,22 @@ CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& stat
                        const LivenessMonitor& liveness)
     : runtime_(runtime), log_(log), state_(state), liveness_(liveness) {}
 
+bool CommandLog::IsRollbackPending() const {
+  const ClusterState& state = GetClusterState();
+  return !state.GetFreezeReason().empty() ||
+         (state.GetHistoryId() != 0 && state.GetRestoreEpoch() != log_.GetRestoreEpoch());
+}
+
+uint64_t CommandLog::GetHistoryVersion() const {
+  // The acceptance changes no file, so a pending rollback already has the next epoch.
+  const uint64_t epoch = GetClusterState().GetEpoch() + (IsRollbackPending() ? 1 : 0);
+  return log_.GetRestoreEpoch() << 32 | epoch;
+}
+
+bool CommandLog::HasClientState() const {
+  return !state_.ListSessionIds().empty() || state_.HasCollectableGarbage();
+}
+
 absl::Status CommandLog::AdmitLeaderRequest(const Principal& principal) {
   // The masters' own dashboards say nothing about the routes of clients.
   if (!principal.is_server) ++client_request_count_;

@@ -28,6 +28,14 @@ class CommandLog : public MasterContext {
   // The time that a command proposed now would carry.
   int64_t GetCommandTimeMs() const { return liveness_.GetClusterTime().earliest_ms; }
 
+  // True from the start of restored masters, or the detection of a rollback, until its acceptance.
+  bool IsRollbackPending() const;
+
+  // See BatchResponse.history_version.
+  uint64_t GetHistoryVersion() const;
+
+  bool HasClientState() const override;
+
   uint64_t GetClientRequestCount() const override { return client_request_count_; }
 
   void SetClusterObserver(ClusterObserver* observer) override {

@@ -1,5 +1,8 @@
 #include "master/expiry_manager.h"
 
+#include <algorithm>
+#include <cstdlib>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -64,21 +67,22 @@ Task<> ExpiryManager::ExpireIdleSessions() {
     const auto renewed_sessions = std::exchange(renewed_sessions_, {});
     if (!log_.GetLog().GetLeadership()) continue;
 
-    std::vector<proto::Command> commands;
-    for (const SessionId session_id : log_.GetState().ListSessionIds()) {
-      if (renewed_sessions.contains(session_id) || pinned_sessions_.contains(session_id) ||
-          !idle_counter.Observe(session_id, 0)) {
-        continue;
-      }
-      if (commands.empty() ||
-          commands.back().expire_sessions().session_ids_size() == kMaxIdsPerCommand) {
-        commands.emplace_back();
-      }
-      commands.back().mutable_expire_sessions()->add_session_ids(session_id);
-    }
-    for (proto::Command& command : commands) {
-      if (!(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
-    }
+    std::vector<SessionId> session_ids = log_.GetState().ListSessionIds();
+    std::erase_if(session_ids, [&](SessionId session_id) {
+      return renewed_sessions.contains(session_id) || pinned_sessions_.contains(session_id) ||
+             !idle_counter.Observe(session_id, 0);
+    });
+    co_await ExpireSessions(std::move(session_ids));
+  }
+}
+
+Task<> ExpiryManager::ExpireSessions(std::vector<SessionId> session_ids) {
+  for (std::span<const SessionId> remaining_ids = session_ids; !remaining_ids.empty();) {
+    const auto ids = remaining_ids.first(std::min<size_t>(remaining_ids.size(), kMaxIdsPerCommand));
+    remaining_ids = remaining_ids.subspan(ids.size());
+    proto::Command command;
+    command.mutable_expire_sessions()->mutable_session_ids()->Add(ids.begin(), ids.end());
+    if (!(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
   }
 }
 
@@ -108,15 +112,30 @@ Task<> ExpiryManager::SealIdleChunks() {
   }
 }
 
+uint64_t ExpiryManager::GetEffectiveLifetimeMs(Duration lifetime) const {
+  // The restore epoch is the Unix time of the restore, which outlasts a restart of this master.
+  const int64_t restore_age_ms =
+      log_.GetCommandTimeMs() - static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000;
+  const bool is_suspended =
+      (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
+      (log_.GetLog().GetRestoreEpoch() != 0 && std::abs(restore_age_ms) < ToMilliseconds(lifetime));
+  return is_suspended ? UINT64_MAX : ToMilliseconds(lifetime);
+}
+
 Task<> ExpiryManager::MaintainNamespace() {
   proto::Command command;
   proto::MaintainNamespace& maintenance = *command.mutable_maintain_namespace();
-  maintenance.set_trash_lifetime_ms(ToMilliseconds(settings_.trash_lifetime));
-  maintenance.set_staging_lifetime_ms(ToMilliseconds(settings_.staging_lifetime));
   const auto get_used_bytes = [this] {
     return log_.GetState().GetMemoryBudget(memory_limits_).GetClusterBytes();
   };
   while (true) {
+    // A session of the restored state would let its client continue behind lost changes.
+    if (log_.GetLog().GetLeadership() && !log_.GetClusterState().CheckNotFrozen().ok()) {
+      co_await ExpireSessions(log_.GetState().ListSessionIds());
+    }
+    if (log_.IsRollbackPending()) rollback_time_ = runtime_.GetTime();
+    maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
+    maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
     if (is_paused && !maintenance.is_copying_paused()) {
       spdlog::error(

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -11,7 +13,7 @@ namespace rackfs {
 
 // On the leader, proposes the commands that end idle sessions, seal idle chunks, and expire trash
 // and staging files. Idle time is counted in timer ticks of this leader, so a new leader restarts
-// the timers and a paused one expires nothing.
+// the timers and a paused one expires nothing. A freeze ends all sessions.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class ExpiryManager {
@@ -38,6 +40,11 @@ class ExpiryManager {
   Task<> ExpireIdleSessions();
   Task<> SealIdleChunks();
   Task<> MaintainNamespace();
+  Task<> ExpireSessions(std::vector<SessionId> session_ids);
+
+  // Returns an infinite lifetime during a freeze and for `lifetime` after it: the lost history may
+  // have undeleted or published what is due to expire in the restored state.
+  uint64_t GetEffectiveLifetimeMs(Duration lifetime) const;
 
   Runtime& runtime_;
   CommandLog& log_;
@@ -48,6 +55,8 @@ class ExpiryManager {
   // The sessions that reported a slow write since the last tick of the chunk timers.
   absl::flat_hash_set<SessionId> writing_sessions_;
   absl::flat_hash_set<SessionId> pinned_sessions_;
+  // When this master last saw a pending rollback.
+  std::optional<TimePoint> rollback_time_;
 };
 
 }  // namespace rackfs

@@ -257,6 +257,10 @@ uint64_t MetadataState::ScanFiles(uint64_t cursor, size_t slot_count,
   return cursor < inodes.GetSlotCount() ? cursor : 0;
 }
 
+bool MetadataState::HasCollectableGarbage() const {
+  return metadata::GetGarbageCount(*tables_) > 0 && tables_->copier.GetPendingSnapshotCount() == 0;
+}
+
 bool MetadataState::NeedsMaintenance(int64_t time_unix_ms,
                                      const proto::MaintainNamespace& command) const {
   return metadata::NeedsMaintenance(*tables_, ClampTime(time_unix_ms), command);

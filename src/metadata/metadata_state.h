@@ -114,6 +114,9 @@ class MetadataState : public StateMachine {
   uint64_t ScanFiles(uint64_t cursor, size_t slot_count,
                      absl::FunctionRef<void(const proto::FileInfo&)> visitor) const;
 
+  // True if MaintainNamespace has released files to free, and no tree snapshot delays that.
+  bool HasCollectableGarbage() const;
+
   // True if `command` would do work at `time_unix_ms`. The leader polls this and, while it is true,
   // proposes one MaintainNamespace after another without delay.
   bool NeedsMaintenance(int64_t time_unix_ms, const proto::MaintainNamespace& command) const;

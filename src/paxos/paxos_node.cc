@@ -119,6 +119,11 @@ LogIndex PaxosNode::GetAppliedIndex() const {
   return components_ ? components_->applier.GetAppliedIndex() : 0;
 }
 
+uint64_t PaxosNode::GetRestoreEpoch() const {
+  if (!components_) return 0;
+  return paxos::GetRestoreEpoch(components_->driver.GetCore().GetAcceptor().GetPromisedBallot());
+}
+
 std::vector<MemberStatus> PaxosNode::GetMemberStatuses() const {
   const paxos::ConsensusCore* core = components_ ? &components_->driver.GetCore() : nullptr;
   const paxos::Leader* leader = core != nullptr ? core->GetLeader() : nullptr;

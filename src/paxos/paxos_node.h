@@ -35,6 +35,7 @@ class PaxosNode : public ReplicatedLog {
   std::optional<Leadership> GetLeadership() const override;
   std::optional<Member> GetLeader() const override;
   LogIndex GetAppliedIndex() const override;
+  uint64_t GetRestoreEpoch() const override;
   std::vector<MemberStatus> GetMemberStatuses() const override;
   Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
                                    TimePoint deadline) override;

@@ -75,6 +75,9 @@ class ReplicatedLog {
   virtual std::optional<Member> GetLeader() const = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
 
+  // Leadership::restore_epoch of the group that this master belongs to.
+  virtual uint64_t GetRestoreEpoch() const = 0;
+
   // The current members. Reachability and progress are known only on the leader.
   virtual std::vector<MemberStatus> GetMemberStatuses() const = 0;
 

@@ -96,6 +96,18 @@ ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration 
                                                options_.write_tuning)};
 }
 
+PaxosOptions SimulatedCluster::GetPaxosOptions(const ServerNode& master) const {
+  PaxosOptions options{
+      .name = master.GetName(), .cluster_id = kClusterId, .settings = options_.master.paxos};
+  for (const ServerNode* member : configured_masters_) {
+    // A master that is being replaced keeps its old configuration.
+    if (member->host->GetRack() == master.host->GetRack()) member = &master;
+    options.initial_members.push_back(
+        {member->GetName(), GetAddress(*member), member->host->GetRack()});
+  }
+  return options;
+}
+
 std::vector<ServerNode*> SimulatedCluster::GetRunningMasters() {
   std::vector<ServerNode*> masters;
   for (ServerNode& node : nodes_) {
@@ -146,12 +158,7 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
                         .use_encryption = options_.use_encryption,
                         .bandwidth = options_.bandwidth,
                         .settings = options_.master};
-  for (const ServerNode* member : configured_masters_) {
-    // A master that is being replaced keeps its old configuration.
-    if (member->host->GetRack() == node.host->GetRack()) member = &node;
-    options.initial_members.push_back(
-        {member->GetName(), GetAddress(*member), member->host->GetRack()});
-  }
+  options.initial_members = GetPaxosOptions(node).initial_members;
   SimulatedProcess& process = *node.process;
   auto& master =
       process.CreateComponent<Master>(process.GetRuntime(), process.AddRuntime(), keys_, options);

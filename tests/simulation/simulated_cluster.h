@@ -9,6 +9,8 @@
 #include "chunkserver/chunkserver_options.h"
 #include "client/client_core.h"
 #include "master/master.h"
+#include "paxos/paxos_options.h"
+#include "rpc/rpc_client.h"
 #include "runtime/simulated/simulated_world.h"
 
 namespace rackfs {
@@ -107,6 +109,12 @@ class SimulatedCluster {
   ClientNode StartClient(const std::string& host_name, Duration timeout, const PresharedKey& key,
                          const std::string& rack = "clients");
   ClientNode StartClientInRack(const std::string& host_name, const std::string& rack);
+
+  // For the operator's tools of `master`.
+  PaxosOptions GetPaxosOptions(const ServerNode& master) const;
+  RpcClientOptions GetServerClientOptions() const {
+    return {keys_.GetServerKey(), options_.use_encryption};
+  }
 
   // Returns the started masters, paused ones included.
   std::vector<ServerNode*> GetRunningMasters();

@@ -229,6 +229,15 @@ void MasterClient::RecordCompletion(size_t index, const absl::Status& status, bo
   }
 }
 
+void MasterClient::ObserveHistory(uint64_t history_version) {
+  if (std::exchange(history_version_, history_version).value_or(history_version) ==
+      history_version) {
+    return;
+  }
+  ++rollback_count_;
+  if (rollback_handler_) rollback_handler_();
+}
+
 MasterClient::Route::Route(Runtime& runtime)
     : probe_budget(runtime, kProbeLimits), credits(runtime, {}) {}
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -53,6 +54,13 @@ class MasterClient {
 
   // Returns the index of the master at `address`, which is added if it is unknown.
   size_t AddMaster(const Address& address);
+
+  // Increases when a reply shows that the masters were restored or rolled back. Whatever they
+  // answered or acknowledged at a lower count may no longer be true.
+  uint64_t GetRollbackCount() const { return rollback_count_; }
+
+  // `handler` is called after each increase, before the caller of that request gets its reply.
+  void SetRollbackHandler(std::function<void()> handler) { rollback_handler_ = std::move(handler); }
 
  private:
   struct Master {
@@ -201,6 +209,9 @@ class MasterClient {
     const bool is_query = method.id == kQueryMethod.id || method.id == kQueryBatchMethod.id;
     RecordCompletion(index, reply.status(), is_query);
     if (!reply.ok()) co_return reply.status();
+    if constexpr (requires { &Response::history_version; }) {
+      if (reply->header.has_history_version()) ObserveHistory(reply->header.history_version());
+    }
     if (!is_query) CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
     co_return std::move(reply->header);
   }
@@ -219,6 +230,7 @@ class MasterClient {
   Route& GetRoute(bool needs_leader) { return needs_leader ? leader_route_ : query_route_; }
   size_t ChooseQueryMaster();
   void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
+  void ObserveHistory(uint64_t history_version);
 
   Runtime& runtime_;
   RpcClient& rpc_;
@@ -229,6 +241,9 @@ class MasterClient {
   Route query_route_{runtime_};
   size_t leader_index_ = 0;
   size_t query_index_ = 0;
+  std::optional<uint64_t> history_version_;
+  uint64_t rollback_count_ = 0;
+  std::function<void()> rollback_handler_;
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_;

@@ -60,6 +60,11 @@ Task<absl::StatusOr<ExtentPointer>> ExtentCache::ResolveExtent(uint64_t offset, 
       FileReference::FromId(file_.file_id), {offset, end - offset}, include_replica_details_);
   CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
                       co_await context_.masters.SendQuery(request, options));
+  if (IsRolledBack()) {
+    co_return WithReason(absl::AbortedError(absl::StrFormat(
+                             "the masters were restored during the read: name=%s", file_.name)),
+                         ErrorReason::kFileChanged);
+  }
   if (response.file().rewrite_version() != file_.rewrite_version) {
     co_return WithReason(
         absl::AbortedError(absl::StrFormat(

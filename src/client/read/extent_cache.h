@@ -38,6 +38,10 @@ class ExtentCache {
 
   const FileInfo& GetFileInfo() const { return file_; }
 
+  // True once the masters are known to have been rolled back since the first lookup. An equal
+  // `rewrite_version` then no longer implies equal content.
+  bool IsRolledBack() const { return context_.masters.GetRollbackCount() != rollback_count_; }
+
   // Returns the cached extent that contains `offset`, or null.
   ExtentPointer FindExtent(uint64_t offset) const;
 
@@ -55,6 +59,7 @@ class ExtentCache {
   ClientContext& context_;
   const FileInfo file_;
   const bool include_replica_details_;
+  const uint64_t rollback_count_ = context_.masters.GetRollbackCount();
   Semaphore lookup_mutex_;
   // By file offset. Extents from different lookups can overlap.
   absl::btree_map<uint64_t, ExtentPointer> extents_;

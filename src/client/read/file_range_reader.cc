@@ -60,7 +60,7 @@ class FileRangeReader : public RangeReader {
         state = {current.version(), current.rewrite_version(), current.size()};
       }
       const FileInfo& cached = extents->GetFileInfo();
-      if (state->rewrite_version == cached.rewrite_version &&
+      if (!extents->IsRolledBack() && state->rewrite_version == cached.rewrite_version &&
           GetRangeEnd(range, state->size) == GetRangeEnd(range, cached.size)) {
         absl::StatusOr<Buffer> result = *co_await data.TakeValue();
         if (GetReason(result.status()) != ErrorReason::kFileChanged) co_return result;

@@ -156,6 +156,7 @@ class FileStreamWriter : public StreamWriter,
     co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
     is_flushing_ = false;
     CO_RETURN_IF_ERROR(status_);
+    CO_RETURN_IF_ERROR(pipeline_->CheckCommittedBytes());
     if (IsAppendTargetMissing()) {
       if (const absl::Status status = co_await CommitPrefix(0); !status.ok()) {
         Fail(DescribeEffect(status));

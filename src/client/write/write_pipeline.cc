@@ -211,6 +211,9 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
       co_await WaitUntilDurable(minimum_bytes, kNoDeadline);
       context_.session.AddSlowWrites(-1);
     }
+    // A rollback ends the session, so a commit after it needs a new chunk, whose allocation reveals
+    // the rollback.
+    status_.Update(CheckCommittedBytes());
     if (!status_.ok()) break;
     const auto [frame_count, byte_count] = MeasureDurablePrefix();
     proto::MutationRequest request;
@@ -221,6 +224,7 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
     auto response = co_await context_.session.ApplyMutation(
         std::move(request), {.has_effect = true, .is_continuation = byte_count > 0});
     if (response.ok()) {
+      if (!rollback_count_) rollback_count_ = context_.masters.GetRollbackCount();
       if (!frames_.empty()) RemoveCommittedFrames(frame_count);
       co_return CommitResult{.response = *std::move(response), .byte_count = byte_count};
     }
@@ -242,6 +246,17 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
   }
   Fail(status_);
   co_return status_;
+}
+
+absl::Status WritePipeline::CheckCommittedBytes() const {
+  if (!rollback_count_ || *rollback_count_ == context_.masters.GetRollbackCount()) {
+    return absl::OkStatus();
+  }
+  return WithReason(absl::AbortedError(absl::StrFormat(
+                        "the masters were restored during the write, so earlier bytes may be lost: "
+                        "committed_bytes=%d",
+                        committed_bytes_)),
+                    ErrorReason::kFileChanged);
 }
 
 Task<absl::StatusOr<proto::MutationResponse>> WritePipeline::CommitFrameRange(proto::Commit target,

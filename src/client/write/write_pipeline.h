@@ -41,6 +41,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // call had no effect. One call may be pending.
   Task<absl::StatusOr<CommitResult>> CommitPrefix(proto::Commit target, uint64_t minimum_bytes);
 
+  // Returns Aborted if the masters have been rolled back since the first commit.
+  absl::Status CheckCommittedBytes() const;
+
   // Commits `range` of the only frame to `target`, after WaitUntilDurable() for that frame. Calls
   // may be concurrent, and Cancel() must wait for them. Errors are as for CommitPrefix(), but the
   // caller handles ErrorReason::kChunkSealed.
@@ -107,6 +110,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   uint64_t last_sequence_ = 0;
   uint64_t uncommitted_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
+  // MasterClient::GetRollbackCount() at the first commit.
+  std::optional<uint64_t> rollback_count_;
 
   // The chunks that take new frames.
   std::vector<std::shared_ptr<ChunkLease>> leases_;

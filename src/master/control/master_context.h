@@ -32,6 +32,9 @@ class MasterContext {
   // The client requests for the leader that this master has received, also while it did not lead.
   virtual uint64_t GetClientRequestCount() const = 0;
 
+  // True while a client session exists, or the files that ended with one still reference chunks.
+  virtual bool HasClientState() const = 0;
+
   // See ReplicatedLog::WaitForReadIndex().
   virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
 };

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/status.h"
+#include "paxos/protocol.h"
+
 namespace rackfs {
 namespace {
 
@@ -9,6 +12,9 @@ namespace {
 constexpr Duration kForeignServerTimeout = 2s;
 
 constexpr Duration kRetryInterval = 100ms;
+
+// Shorter than the timeout of a client's first attempt.
+constexpr Duration kAcceptanceTimeout = 1s;
 
 }  // namespace
 
@@ -24,6 +30,11 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
     return absl::StrFormat("server_epoch=%d master_epoch=%d", stamp.epoch(), state.GetEpoch());
   }
   const Ballot ballot = {stamp.ballot_round(), stamp.ballot_boot_id()};
+  // No leader of this epoch precedes the restore that started it, so another restore used it too.
+  if (paxos::GetRestoreEpoch(ballot) < state.GetRestoreEpoch()) {
+    return absl::StrFormat("server_restore_epoch=%d master_restore_epoch=%d",
+                           paxos::GetRestoreEpoch(ballot), state.GetRestoreEpoch());
+  }
   if (ballot > leadership.ballot) {
     return absl::StrFormat("server_ballot_round=%d master_ballot_round=%d", ballot.round,
                            leadership.ballot.round);
@@ -47,6 +58,7 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
+  has_checked_stamp_ = true;
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
     highest_epoch_ = std::max(highest_epoch_, stamp.epoch());
@@ -72,6 +84,25 @@ Task<absl::Status> RollbackDetector::AcceptRestore() {
   if (!context_.IsFrozen()) co_return absl::OkStatus();
   if (context_.GetState().GetFreezeReason().empty()) {
     co_return absl::UnavailableError("the leader is still examining a possible rollback");
+  }
+  // ExpiryManager ends the sessions of a frozen cluster. The lost history may have published their
+  // staging files, so these must be released before StartEpoch, which cancels pending deletions.
+  const auto is_ready = [this] {
+    return !context_.master.HasClientState() &&
+           (has_checked_stamp_ || context_.GetServers().GetServerCount() == 0);
+  };
+  const TimePoint deadline = context_.GetTime() + kAcceptanceTimeout;
+  while (!is_ready() && context_.GetTime() < deadline) {
+    if (!co_await context_.Sleep(kRetryInterval)) co_return context_.CheckActive();
+  }
+  if (!context_.IsFrozen()) co_return absl::OkStatus();
+  if (context_.master.HasClientState()) {
+    co_return MakeOverloadedError("the restored sessions have not ended yet", kRetryInterval);
+  }
+  if (!is_ready()) {
+    co_return WithReason(
+        absl::UnavailableError("no chunkserver has reported its epoch; start the chunkservers"),
+        ErrorReason::kTooFewRacks);
   }
   proto::ClusterCommand command;
   command.mutable_start_epoch()->set_epoch(

@@ -21,7 +21,8 @@ class RollbackDetector {
   // leader explains the stamp, the cluster is then frozen.
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
 
-  // Ends the freeze. Returns FailedPrecondition while a chunkserver of another history is running.
+  // Ends the freeze. Returns FailedPrecondition while a chunkserver of another history is running,
+  // and Unavailable until a chunkserver has reported and the client sessions have ended.
   Task<absl::Status> AcceptRestore();
 
  private:
@@ -31,6 +32,7 @@ class RollbackDetector {
   Task<absl::Status> Freeze(std::string reason);
 
   LeaderContext& context_;
+  bool has_checked_stamp_ = false;
   uint32_t highest_epoch_ = 0;
   std::string foreign_server_name_;
   TimePoint foreign_server_time_;
