@@ -66,30 +66,53 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
   return absl::OkStatus();
 }
 
+// After a failed asynchronous write the kernel truncates the file to its cached size, which would
+// discard the appends of other clients. Its request equals that of ftruncate().
+absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t inode,
+                                                 const fuse_file_info& file, uint64_t size) {
+  // ftruncate() always asks for security.capability first, but so can the program.
+  if (!TakeCapabilityQuery(request, inode)) {
+    return absl::PermissionDeniedError("truncation by the kernel");
+  }
+  const bool may_be_cached_size = sizes_.MatchSize(inode, size) != SizeMatch::kNone;
+  const Descriptor& descriptor = descriptors_.GetHandle(file);
+  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  if (!may_be_cached_size || IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity)) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(const FileInfo info, WaitForResult(client_.GetFileInfo(GetReference(inode))));
+  if (info.size == size) return false;
+  return WithReason(
+      absl::AbortedError(absl::StrFormat(
+          "the size has changed during a truncation: cached_size=%d size=%d", size, info.size)),
+      ErrorReason::kFileChanged);
+}
+
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
                                        int field_mask, fuse_file_info* file) {
   RETURN_IF_ERROR(tracker_->CheckNode(inode));
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
-  const bool has_capability_query = TakeCapabilityQuery(request, inode);
-  DrainWrites(inode);
+  bool changes_size = is_truncation;
   if (is_truncation && file != nullptr) {
-    // After a failed asynchronous write the kernel truncates the file to its cached size, which
-    // would discard the appends of other clients. Only ftruncate() asks for security.capability.
-    if (!has_capability_query) return absl::PermissionDeniedError("truncation by the kernel");
-    const Descriptor& descriptor = descriptors_.GetHandle(*file);
-    RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+    ASSIGN_OR_RETURN(changes_size, CheckTruncation(request, inode, *file, values->st_size));
+    if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
+  } else {
+    TakeCapabilityQuery(request, inode);
+    DrainWrites(inode);
   }
   const FileReference reference = GetReference(inode);
   FileInfo info;
-  if (is_truncation) {
-    ASSIGN_OR_RETURN(info, WaitForResult(client_.Truncate(reference, values->st_size)));
-  }
+  // The kernel adds a mode to a truncation to clear the set-user-ID bit. That comes first, so that
+  // no refusal follows the removal of data.
   FileUpdate update = BuildUpdate(*values, field_mask);
   if (!update.set_attributes.empty() || update.modification_time_unix_ns) {
     ASSIGN_OR_RETURN(info, WaitForResult(client_.UpdateFile(reference, std::move(update))));
-  } else if (!is_truncation) {
+  } else if (!changes_size) {
     ASSIGN_OR_RETURN(info, WaitForResult(client_.GetFileInfo(reference)));
+  }
+  if (changes_size) {
+    ASSIGN_OR_RETURN(info, WaitForResult(client_.Truncate(reference, values->st_size)));
   }
   // A recall after this point must wait until the kernel has applied the reply.
   locked_request.reset();

@@ -1,6 +1,9 @@
 #include "fuse/caller_inspection.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <linux/io_uring.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -8,11 +11,12 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
-#include <fstream>
 #include <future>
 #include <initializer_list>
+#include <memory>
 #include <sstream>
 #include <string>
+#include <system_error>
 #include <thread>
 
 #include <absl/strings/match.h>
@@ -20,25 +24,103 @@
 #include <absl/strings/str_format.h>
 
 #include "common/clock.h"
+#include "fuse/private_descriptors.h"
 #include "fuse/request_loop.h"
 
 namespace rackfs {
 namespace {
 
-constexpr Duration kLockTimeout = 1s;
-// A count instead of a deadline, so that a stall of the whole machine does not end the wait.
-constexpr int kMaxPollCount = 5000;
-constexpr Duration kPollPeriod = 200us;
+// Counts instead of deadlines, so that a stall of the whole machine does not end a wait.
+constexpr int kMaxResultPollCount = 200;
+constexpr Duration kResultPollPeriod = 10ms;
+constexpr int kMaxCallPollCount = 2500;
+constexpr Duration kCallPollPeriod = 200us;
 
-std::string GetThreadFilePath(pid_t thread_id, const char* name) {
+constexpr size_t kReadBytes = 4096;
+
+// Returns nullopt after a timeout, or if no thread can be started. `inspect` can outlive the call.
+template <typename Inspection>
+auto RunInspection(Inspection inspect) -> std::optional<decltype(inspect())> {
+  ReleaseReceiverRole();
+  const auto promise = std::make_shared<std::promise<decltype(inspect())>>();
+  auto result = promise->get_future();
+  try {
+    std::thread([promise, inspect = std::move(inspect)] {
+      if (DetachDescriptorTable()) promise->set_value(inspect());
+    }).detach();
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+  for (int poll_count = 0; poll_count < kMaxResultPollCount; ++poll_count) {
+    if (result.wait_for(kResultPollPeriod) == std::future_status::ready) return result.get();
+  }
+  return std::nullopt;
+}
+
+std::string GetThreadFilePath(pid_t thread_id, const std::string& name) {
   return absl::StrFormat("/proc/%1$d/task/%1$d/%2$s", thread_id, name);
 }
 
+// Returns an empty string after an error.
+std::string ReadThreadFile(pid_t thread_id, const std::string& name) {
+  const PrivateDescriptor file(AT_FDCWD, GetThreadFilePath(thread_id, name), O_RDONLY);
+  std::string content;
+  std::array<char, kReadBytes> buffer{};
+  while (true) {
+    const int64_t size = syscall(SYS_read, file.GetValue(), buffer.data(), buffer.size());
+    if (size <= 0) return content;
+    content.append(buffer.data(), size);
+  }
+}
+
+// AT_STATX_DONT_SYNC sends no request to the file system of the descriptor.
+bool IsDescriptorOf(pid_t thread_id, int descriptor, FileIdentity file) {
+  const std::string path = GetThreadFilePath(thread_id, "fd/" + std::to_string(descriptor));
+  struct statx attributes = {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0 &&
+         attributes.stx_ino == file.inode &&
+         makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == file.device;
+}
+
+// Returns nullopt unless `descriptor` of the thread is `file`.
+std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, FileIdentity file) {
+  if (!IsDescriptorOf(thread_id, descriptor, file)) return std::nullopt;
+  std::istringstream fields(ReadThreadFile(thread_id, "fdinfo/" + std::to_string(descriptor)));
+  std::string key;
+  uint64_t position = 0;
+  return fields >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
+}
+
+std::vector<int> ListDescriptors(pid_t thread_id, FileIdentity file) {
+  const PrivateDescriptor directory(AT_FDCWD, GetThreadFilePath(thread_id, "fd"), O_RDONLY);
+  std::vector<int> descriptors;
+  alignas(dirent64) std::array<char, kReadBytes + sizeof(dirent64)> buffer{};
+  while (true) {
+    const int64_t size = syscall(SYS_getdents64, directory.GetValue(), buffer.data(), kReadBytes);
+    if (size <= 0) return descriptors;
+    for (int64_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      offset += entry->d_reclen;
+      if (int descriptor = 0; absl::SimpleAtoi(entry->d_name, &descriptor) &&
+                              IsDescriptorOf(thread_id, descriptor, file)) {
+        descriptors.push_back(descriptor);
+      }
+    }
+  }
+}
+
 struct SystemCall {
+  bool IsAnyOf(std::initializer_list<int> call_numbers) const {
+    return std::ranges::any_of(call_numbers,
+                               [&](int number) { return state == std::to_string(number); });
+  }
+  bool IsSplice() const { return IsAnyOf({SYS_sendfile, SYS_splice, SYS_copy_file_range}); }
+  int GetDescriptor() const { return static_cast<int>(arguments[0]); }
+
   // The number of the call in which the thread is blocked, "-1" if it is blocked outside of one,
   // "running", or empty if this process may not attach to it with ptrace.
   std::string state;
-  std::array<uint64_t, 4> arguments{};
+  std::array<uint64_t, 6> arguments{};
 };
 
 SystemCall GetSystemCall(pid_t thread_id) {
@@ -49,38 +131,27 @@ SystemCall GetSystemCall(pid_t thread_id) {
   }();
   SystemCall call;
   if (!has_matching_ids) return call;
-  std::ifstream fields(GetThreadFilePath(thread_id, "syscall"));
+  std::istringstream fields(ReadThreadFile(thread_id, "syscall"));
   fields >> call.state >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
   return call;
 }
 
-bool IsAnyCall(const std::string& state, std::initializer_list<int> call_numbers) {
-  return std::ranges::any_of(call_numbers,
-                             [&](int number) { return state == std::to_string(number); });
-}
-
+// Waits at least half a second for a running thread to block.
 SystemCall WaitForBlockedCall(pid_t thread_id) {
   SystemCall call = GetSystemCall(thread_id);
-  for (int poll_count = 0; call.state == "running" && poll_count < kMaxPollCount; ++poll_count) {
+  for (int count = 0; call.state == "running" && count < kMaxCallPollCount; ++count) {
     // A sender usually blocks within microseconds.
-    if (poll_count > 0) {
-      ReleaseReceiverRole();
-      std::this_thread::sleep_for(kPollPeriod);
-    }
+    if (count > 0) std::this_thread::sleep_for(kCallPollPeriod);
     call = GetSystemCall(thread_id);
   }
   return call;
 }
 
-bool IsSpliceCall(const SystemCall& call) {
-  return IsAnyCall(call.state, {SYS_sendfile, SYS_splice, SYS_copy_file_range});
-}
-
-bool SearchMappings(pid_t thread_id, dev_t device, ino_t inode) {
+bool SearchMappings(pid_t thread_id, FileIdentity file) {
   const std::string columns =
-      absl::StrFormat(" %02x:%02x %d ", major(device), minor(device), inode);
-  std::ifstream mappings(GetThreadFilePath(thread_id, "maps"));
+      absl::StrFormat(" %02x:%02x %d ", major(file.device), minor(file.device), file.inode);
+  std::istringstream mappings(ReadThreadFile(thread_id, "maps"));
   for (std::string line; std::getline(mappings, line);) {
     if (absl::StrContains(line.substr(0, line.find('/')), columns)) return true;
   }
@@ -93,21 +164,21 @@ bool IsTransferAtPosition(const io_uring_sqe& entry) {
   return static_cast<int64_t>(entry.off) == -1 && std::ranges::count(kOpcodes, entry.opcode) > 0;
 }
 
-bool SearchSubmissionQueues(pid_t thread_id, ino_t inode) {
+bool SearchSubmissionQueues(pid_t thread_id, FileIdentity file) {
   const std::string offset_column = absl::StrFormat(" %08x ", IORING_OFF_SQES);
-  std::ifstream mappings(GetThreadFilePath(thread_id, "maps"));
+  std::istringstream mappings(ReadThreadFile(thread_id, "maps"));
   for (std::string line; std::getline(mappings, line);) {
     if (!line.ends_with(":[io_uring]") || !absl::StrContains(line, offset_column)) continue;
-    std::streamoff address = 0;
-    std::streamoff end_address = 0;
+    uint64_t address = 0;
+    uint64_t end_address = 0;
     (std::istringstream(line) >> std::hex >> address).ignore() >> end_address;
-    std::ifstream memory(GetThreadFilePath(thread_id, "mem"));
-    memory.seekg(address);
-    for (io_uring_sqe entry = {};
-         address < end_address && memory.read(reinterpret_cast<char*>(&entry), sizeof(entry));
-         address += sizeof(entry)) {
+    const PrivateDescriptor memory(AT_FDCWD, GetThreadFilePath(thread_id, "mem"), O_RDONLY);
+    std::vector<io_uring_sqe> entries((end_address - address) / sizeof(io_uring_sqe));
+    syscall(SYS_pread64, memory.GetValue(), entries.data(), entries.size() * sizeof(io_uring_sqe),
+            address);
+    for (const io_uring_sqe& entry : entries) {
       if (IsTransferAtPosition(entry) &&
-          ((entry.flags & IOSQE_FIXED_FILE) != 0 || GetFilePosition(thread_id, entry.fd, inode))) {
+          ((entry.flags & IOSQE_FIXED_FILE) != 0 || IsDescriptorOf(thread_id, entry.fd, file))) {
         return true;
       }
     }
@@ -115,78 +186,94 @@ bool SearchSubmissionQueues(pid_t thread_id, ino_t inode) {
   return false;
 }
 
-// Returns nullopt if the lock of the address space delays `search`.
-template <typename... Arguments>
-std::optional<bool> RunWithLockTimeout(bool (*search)(Arguments...), Arguments... arguments) {
-  std::packaged_task task(search);
-  std::future<bool> result = task.get_future();
-  std::thread(std::move(task), arguments...).detach();
-  if (result.wait_for(kLockTimeout) == std::future_status::timeout) return std::nullopt;
-  return result.get();
-}
-
-}  // namespace
-
-bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode) {
-  return RunWithLockTimeout(SearchMappings, thread_id, device, inode).value_or(true);
-}
-
-bool HasIoUringTransferAtPosition(pid_t thread_id, ino_t inode) {
-  ReleaseReceiverRole();
-  return RunWithLockTimeout(SearchSubmissionQueues, thread_id, inode).value_or(false);
-}
-
-bool IsInSpliceCall(pid_t thread_id) { return IsSpliceCall(WaitForBlockedCall(thread_id)); }
-
-bool IsIoWorker(pid_t thread_id) {
-  // PF_IO_WORKER, in the seventh field after the name.
-  constexpr uint64_t kIoWorkerFlag = 0x10;
-  std::string text;
-  std::getline(std::ifstream(GetThreadFilePath(thread_id, "stat")), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  for (int index = 0; index < 6; ++index) fields >> text;
-  uint64_t flags = 0;
-  fields >> flags;
-  return (flags & kIoWorkerFlag) != 0;
-}
-
-std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, ino_t inode) {
-  std::ifstream fields(GetThreadFilePath(thread_id, "fdinfo/") + std::to_string(descriptor));
-  std::optional<uint64_t> position;
-  uint64_t value = 0;
-  for (std::string key; fields >> key >> value;) {
-    if (key == "pos:") position = value;
-    if (key == "ino:" && value == inode) return position;
-  }
-  return std::nullopt;
-}
-
-std::vector<int> ListDescriptors(pid_t thread_id, ino_t inode) {
-  std::vector<int> descriptors;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(GetThreadFilePath(thread_id, "fdinfo"), error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (int descriptor = 0; absl::SimpleAtoi(entry->path().filename().string(), &descriptor) &&
-                            GetFilePosition(thread_id, descriptor, inode)) {
-      descriptors.push_back(descriptor);
+// Returns false only if /proc shows descriptors of `file`, and none is at `offset`.
+bool MayBePosition(pid_t thread_id, FileIdentity file, uint64_t offset,
+                   std::vector<int>& descriptors) {
+  for (const bool is_cached : {true, false}) {
+    if (!is_cached) descriptors = ListDescriptors(thread_id, file);
+    bool has_descriptor = false;
+    for (const int descriptor : descriptors) {
+      const std::optional<uint64_t> position = GetFilePosition(thread_id, descriptor, file);
+      if (position == offset) return true;
+      has_descriptor |= position.has_value();
     }
+    if (has_descriptor) return false;
   }
-  return descriptors;
+  return true;
 }
 
-TransferCall GetTransferCall(pid_t thread_id, ino_t inode) {
+TransferCall GetTransferCall(pid_t thread_id, FileIdentity file) {
+  if (IsIoWorker(thread_id)) return TransferCall::kAsynchronous;
   const SystemCall call = WaitForBlockedCall(thread_id);
   if (call.state.empty()) return TransferCall::kUnknown;
-  if (IsSpliceCall(call)) return TransferCall::kAtPosition;
-  if (IsAnyCall(call.state, {SYS_io_submit, SYS_io_getevents})) return TransferCall::kAtOffset;
-  const bool has_offset = IsAnyCall(
-      call.state, {SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2});
-  if (!(has_offset || IsAnyCall(call.state, {SYS_read, SYS_write, SYS_readv, SYS_writev})) ||
-      !GetFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode)) {
+  if (call.IsSplice()) return TransferCall::kAtPosition;
+  if (call.IsAnyOf({SYS_io_submit, SYS_io_getevents})) return TransferCall::kAtOffset;
+  const bool has_offset =
+      call.IsAnyOf({SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2});
+  if (!(has_offset || call.IsAnyOf({SYS_read, SYS_write, SYS_readv, SYS_writev})) ||
+      !IsDescriptorOf(thread_id, call.GetDescriptor(), file)) {
     return TransferCall::kAsynchronous;
   }
   return has_offset && static_cast<int64_t>(call.arguments[3]) != -1 ? TransferCall::kAtOffset
                                                                      : TransferCall::kAtPosition;
+}
+
+// Returns the call of the thread if that is one of `call_numbers` with a descriptor of `file`.
+std::optional<SystemCall> FindCall(pid_t thread_id, FileIdentity file,
+                                   std::initializer_list<int> call_numbers) {
+  if (IsIoWorker(thread_id)) return std::nullopt;
+  SystemCall call = WaitForBlockedCall(thread_id);
+  if (!call.IsAnyOf(call_numbers) || !IsDescriptorOf(thread_id, call.GetDescriptor(), file)) {
+    return std::nullopt;
+  }
+  return call;
+}
+
+}  // namespace
+
+// The flags in `stat` would need the lock of execve(); the name needs none.
+bool IsIoWorker(pid_t thread_id) { return ReadThreadFile(thread_id, "comm").starts_with("iou-"); }
+
+bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
+  const auto inspect = [=] {
+    return SearchMappings(thread_id, file) && !WaitForBlockedCall(thread_id).IsSplice();
+  };
+  return RunInspection(inspect).value_or(true);
+}
+
+bool HasIoUringTransferAtPosition(pid_t thread_id, FileIdentity file) {
+  return RunInspection([=] { return SearchSubmissionQueues(thread_id, file); }).value_or(false);
+}
+
+bool HasDescriptor(pid_t thread_id, FileIdentity file) {
+  return RunInspection([=] { return !ListDescriptors(thread_id, file).empty(); }).value_or(false);
+}
+
+bool IsInTruncateCall(pid_t thread_id, FileIdentity file) {
+  const auto inspect = [=] { return FindCall(thread_id, file, {SYS_ftruncate}).has_value(); };
+  return RunInspection(inspect).value_or(false);
+}
+
+PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t offset,
+                                   std::vector<int> descriptors) {
+  const auto inspect = [=, descriptors = std::move(descriptors)] {
+    PositionInspection result = {.descriptors = descriptors};
+    if (MayBePosition(thread_id, file, offset, result.descriptors)) {
+      result.call = GetTransferCall(thread_id, file);
+    }
+    return result;
+  };
+  return RunInspection(inspect).value_or(PositionInspection{TransferCall::kAsynchronous});
+}
+
+std::optional<uint64_t> GetWriteFlags(pid_t thread_id, FileIdentity file) {
+  const auto inspect = [=]() -> std::optional<uint64_t> {
+    const std::optional<SystemCall> call =
+        FindCall(thread_id, file, {SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2});
+    if (!call) return std::nullopt;
+    return call->IsAnyOf({SYS_pwritev2}) ? call->arguments[5] : 0;
+  };
+  return RunInspection(inspect).value_or(std::nullopt);
 }
 
 }  // namespace rackfs

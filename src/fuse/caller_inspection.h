@@ -7,33 +7,38 @@
 #include <vector>
 
 // What FUSE requests do not tell about the thread that sent them, from /proc.
+//
+// Most files of /proc need a lock that the inspected process can hold while it waits for a FUSE
+// request: that of its address space in mmap(), of its credentials in execve(), or of an epoll
+// instance. All functions but IsIoWorker() therefore release the receiver role, read on another
+// thread, and stop waiting for that thread after a timeout.
 
 namespace rackfs {
 
-// Returns true if /proc shows that the thread `thread_id` has a memory mapping of the file `inode`
-// on `device`. Returns false if this process may not inspect that thread.
-//
-// A thread in mmap() can hold the lock of its address space while it waits for the FUSE request
-// that the caller serves. If the mappings stay locked for a second, the result is therefore true.
-bool HasMappedFile(pid_t thread_id, dev_t device, ino_t inode);
+// The st_dev and st_ino of a file of the mount.
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode = 0;
+};
 
-// Returns true if `thread_id` blocks in sendfile(), splice() or copy_file_range(). Waits about a
-// second for a running thread to block. Returns false if this process may not attach to it with
-// ptrace.
-bool IsInSpliceCall(pid_t thread_id);
-
-// Returns true for a worker or polling thread of io_uring.
+// Returns true for a worker or polling thread of io_uring. Does not block.
 bool IsIoWorker(pid_t thread_id);
 
-// Returns true if an io_uring of the thread has a read or write of the file `inode`, or of a
-// registered file, with the offset -1. An entry stays in its ring until the slot is reused. Returns
-// false if this process may not attach to the thread with ptrace, or its mappings stay locked.
-bool HasIoUringTransferAtPosition(pid_t thread_id, ino_t inode);
+// Returns true if the thread has a memory mapping of `file` and is not blocked in sendfile(),
+// splice() or copy_file_range(). Returns false if this process may not read its mappings, and true
+// after a timeout, because mmap() holds their lock. The system call needs ptrace permission.
+bool IsReadingMapping(pid_t thread_id, FileIdentity file);
 
-// Returns nullopt unless `descriptor` of the thread is the file `inode`.
-std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, ino_t inode);
+// Returns true if an io_uring of the thread has a read or write of `file`, or of a registered file,
+// with the offset -1. An entry stays in its ring until the slot is reused. Returns false without
+// ptrace permission, and after a timeout.
+bool HasIoUringTransferAtPosition(pid_t thread_id, FileIdentity file);
 
-std::vector<int> ListDescriptors(pid_t thread_id, ino_t inode);
+// Returns false if the thread has no descriptor of `file`, or if that is unknown.
+bool HasDescriptor(pid_t thread_id, FileIdentity file);
+
+// Returns true if the thread is known to be blocked in ftruncate() of `file`.
+bool IsInTruncateCall(pid_t thread_id, FileIdentity file);
 
 enum class TransferCall {
   // This process may not attach to the thread with ptrace.
@@ -41,12 +46,23 @@ enum class TransferCall {
   // The thread is blocked in a call like read() or like pread() on the file.
   kAtPosition,
   kAtOffset,
-  // The thread does not wait for the transfer in such a call.
+  // The thread is not known to wait for the transfer in such a call.
   kAsynchronous,
 };
 
-// Classifies the call that has sent a read or write of the file `inode`. Waits about a second for
-// a running thread to block.
-TransferCall GetTransferCall(pid_t thread_id, ino_t inode);
+struct PositionInspection {
+  // Unset if the thread has descriptors of the file, and none is at the offset.
+  std::optional<TransferCall> call;
+  std::vector<int> descriptors;
+};
+
+// Classifies the call that has sent a read or write of `file` at `offset`. `descriptors`, from an
+// earlier result for the thread, saves the search of its descriptor table.
+PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t offset,
+                                   std::vector<int> descriptors);
+
+// Returns the RWF_ flags, or zero for a call without flags, if the thread is known to be blocked in
+// a synchronous write to `file`.
+std::optional<uint64_t> GetWriteFlags(pid_t thread_id, FileIdentity file);
 
 }  // namespace rackfs

@@ -1,10 +1,14 @@
 // The operations of FileSystem on open files.
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
+
+#include <absl/time/clock.h>
 
 #include "common/metrics.h"
 #include "common/status.h"
@@ -16,6 +20,21 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
+// An asynchronous write occupies one of the kernel's background requests, for which the read of a
+// page can wait. The write must therefore not wait for that page indefinitely.
+constexpr Duration kPageDropTimeout = 1s;
+
+// RWF_NOAPPEND of Linux 6.9.
+constexpr uint64_t kNoAppendFlag = 0x20;
+
+bool IsWritable(const fuse_file_info& file) { return (file.flags & O_ACCMODE) != O_RDONLY; }
+
+absl::Status CheckRetention(const FileInfo& file) {
+  if (file.retain_until_unix_ms <= absl::ToUnixMillis(absl::Now())) return absl::OkStatus();
+  return WithReason(absl::PermissionDeniedError(
+                        absl::StrFormat("the file has a retention lock: file_id=%d", file.file_id)),
+                    ErrorReason::kRetentionLocked);
+}
 
 prometheus::Counter& GetByteCounter(const std::string& kind) {
   return GetCounter("rackfs_mount_bytes_total", "Bytes read or written through the mount",
@@ -41,24 +60,43 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
   PublishOptions target;
   ASSIGN_OR_RETURN(target.path, GetPath(link));
   if ((mode & ALLPERMS) != kDefaultFileMode) SetModeAttribute(mode, target.attributes);
-  const auto send_reply = [=, this, file = *file](const FileInfo& created) {
-    ReplyToCreate(request, link, created, file);
+  StartCreate(request, link, target, *file);
+  return absl::OkStatus();
+}
+
+void FileSystem::StartCreate(fuse_req_t request, const NodeTable::Link& link,
+                             const PublishOptions& target, const fuse_file_info& file) {
+  const auto open_existing = [=, this](const absl::StatusOr<FileInfo>& existing) {
+    absl::Status status = existing.status();
+    if (absl::IsNotFound(status)) {
+      StartCreate(request, link, target, file);
+      return;
+    }
+    if (status.ok() && existing->attributes.contains(kSymlinkAttribute)) {
+      // The kernel repeats its lookup, and then follows the link.
+      status = WithReason(absl::AbortedError("a symbolic link was created: " + target.path),
+                          ErrorReason::kFileChanged);
+    }
+    if (status.ok() && IsWritable(file)) status = CheckRetention(*existing);
+    if (status.ok()) {
+      ReplyToCreate(request, link, *existing, file);
+    } else {
+      ReplyWithError(request, status);
+    }
   };
-  const auto handle_result = [=, this, flags = file->flags](absl::StatusOr<FileInfo> created) {
+  const auto handle_result = [=, this](const absl::StatusOr<FileInfo>& created) {
     if (created.ok()) {
-      send_reply(*created);
-    } else if (!absl::IsAlreadyExists(created.status()) || (flags & O_EXCL) != 0) {
+      ReplyToCreate(request, link, *created, file);
+    } else if (!absl::IsAlreadyExists(created.status()) || (file.flags & O_EXCL) != 0) {
       ReplyWithError(request, created.status());
     } else {
       // Another client created the file after the kernel's lookup.
-      replies_.AddReply(request,
-                        (flags & O_TRUNC) != 0 ? client_.Truncate(target.path, 0)
-                                               : client_.OpenOrCreateFile(target.path),
-                        send_reply);
+      replies_.AddCallback((file.flags & O_TRUNC) != 0 ? client_.Truncate(target.path, 0)
+                                                       : client_.OpenOrCreateFile(target.path),
+                           open_existing);
     }
   };
   replies_.AddCallback(client_.WriteFile(target, {}), handle_result);
-  return absl::OkStatus();
 }
 
 void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
@@ -84,25 +122,49 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (probe_.IsProbeThread(fuse_req_ctx(request)->pid)) {
     file->fh = kProbeHandleId;
-    file->direct_io = file->keep_cache = file->noflush = 1;
+    file->direct_io = file->noflush = 1;
+    file->keep_cache = (file->flags & kDropPagesFlag) == 0;
     fuse_reply_open(request, file);
     return absl::OkStatus();
   }
+  const bool is_writable = IsWritable(*file);
+  // Without a delegation, only the query supplies the size.
+  if (!is_writable && has_feature_level_2_) {
+    OpenNode(request, inode, *file, ContentState());
+    return absl::OkStatus();
+  }
+  // Writes are buffered, and many programs ignore the error of close().
+  const auto open_node = [=, this, file = *file](const FileInfo& info) {
+    if (const absl::Status status = CheckRetention(info); is_writable && !status.ok()) {
+      ReplyWithError(request, status);
+    } else {
+      OpenNode(request, inode, file, GetContentState(info));
+    }
+  };
+  replies_.AddReply(request,
+                    client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode)),
+                                        {.requires_write_access = is_writable}),
+                    open_node);
+  return absl::OkStatus();
+}
+
+void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_info& file,
+                          const ContentState& state) {
   const uint64_t file_id = nodes_.GetFileId(inode);
   const auto handle_result =
-      [=, this, file = *file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
+      [=, this, file = file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
         if (!opened.ok()) {
           ReplyWithError(request, opened.status());
           return;
         }
         AttachDescriptor(*std::move(opened), file);
+        sizes_.ObserveState(file_id, state);
         SynchronizeSize(file_id, [=, this](const absl::Status& status) {
           if (!status.ok()) ReplyWithError(request, status);
           if (!status.ok() || fuse_reply_open(request, &file) != 0) DetachDescriptor(inode, file);
         });
       };
   open_files_->OpenFile(file_id, inode, handle_result);
-  return absl::OkStatus();
 }
 
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size_t size,
@@ -125,7 +187,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
       delegation ? delegation->GetCurrentState() : std::nullopt;
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
-    parts = descriptor.reads.ReadSequentially(offset, size, state, descriptor.file->has_writer);
+    ASSIGN_OR_RETURN(
+        parts, descriptor.reads.ReadSequentially(offset, size, state, descriptor.file->has_writer));
   }
   AdvisoryLocks& locks = descriptor.file->locks;
   if (locks.HasOwner()) {
@@ -144,16 +207,35 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
   return absl::OkStatus();
 }
 
-bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) const {
+bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) {
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
-  if (!descriptor.is_mapped) {
-    ReleaseReceiverRole();
-    // The mapping in /proc can belong to another descriptor.
-    descriptor.is_mapped =
-        HasMappedFile(thread_id, device_, descriptor.file->file_id) && !IsInSpliceCall(thread_id);
+  if (!descriptor.is_mapped && IsReadingMapping(thread_id, descriptor.identity)) {
+    descriptor.is_mapped = descriptor.file->has_cached_pages = true;
   }
   return descriptor.is_mapped;
+}
+
+// A request has the flags of the descriptor, but not RWF_APPEND and RWF_NOAPPEND. For an append the
+// kernel passes the size that it last saw, which another client may change.
+absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
+    const Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset,
+    SizeMatch match) const {
+  if ((open_flags & O_APPEND) != 0) {
+    if (match == SizeMatch::kExact) return WritePlacement();
+    const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
+    if (flags && (*flags & kNoAppendFlag) != 0) return WritePlacement{.offset = offset};
+    if (flags || match != SizeMatch::kNone) return WritePlacement();
+    return absl::InvalidArgumentError(
+        absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
+  }
+  bool may_be_append = match != SizeMatch::kNone;
+  // In these cases `expects_no_data` would refuse ordinary writes too.
+  if (match == SizeMatch::kOutdated || (may_be_append && !has_feature_level_2_)) {
+    const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
+    may_be_append = !flags || (*flags & RWF_APPEND) != 0;
+  }
+  return WritePlacement{offset, {.expects_no_data = may_be_append}};
 }
 
 absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const char* data,
@@ -161,43 +243,56 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
-  // For O_APPEND the kernel passes the size that it last saw, which another client may change.
-  std::optional<uint64_t> file_offset;
-  if ((file->flags & O_APPEND) == 0) file_offset = offset;
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  bool is_synchronous = (file->flags & O_DSYNC) != 0;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
-    RETURN_IF_ERROR(descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags,
-                                                            file_offset));
-    // The request of RWF_APPEND equals that of a write at the end of the file.
-    const WriteAtOptions options = {.expects_no_data = file_offset && has_feature_level_2_ &&
-                                                       sizes_.BeginWrite(inode, offset, size)};
-    RETURN_IF_ERROR(
-        writes.Write(descriptor.initial_failure_count, file_offset, options, {data, size}));
+    ASSIGN_OR_RETURN(const WritePlacement placement,
+                     GetWritePlacement(descriptor, thread_id, file->flags, offset,
+                                       sizes_.MatchSize(inode, offset, size)));
+    PositionGuard& guard = descriptor.position_guard;
+    RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
+    // The kernel can send an asynchronous write after the flush of the close() that followed it.
+    if (descriptor.may_be_closed && guard.MayBeAsynchronous(file->flags)) {
+      descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
+      is_synchronous |= descriptor.may_be_closed;
+    }
+    RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
+                                 placement.options, {data, size}));
   }
-  if ((file->flags & O_DSYNC) != 0) RETURN_IF_ERROR(writes.Flush(descriptor.initial_failure_count));
+  if (is_synchronous) RETURN_IF_ERROR(writes.Flush(descriptor.initial_failure_count));
   static prometheus::Counter& written_bytes = GetByteCounter("write");
   written_bytes.Increment(static_cast<double>(size));
 
   const uint64_t file_id = descriptor.file->file_id;
+  const auto send_reply = [=, this] {
+    sizes_.RecordWriteReply(inode, offset + size);
+    SynchronizeSize(file_id, [request, size, locked_request](const absl::Status& /*status*/) {
+      fuse_reply_write(request, size);
+    });
+  };
   // The kernel drops the cached pages of `inode` only, not those of the file's other names.
-  for (const uint64_t node_id : sizes_.ListOpenNodes(file_id)) {
-    if (node_id == inode) continue;
-    ReleaseReceiverRole();
-    fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0);
+  if (!descriptor.file->has_cached_pages || sizes_.ListOpenNodes(file_id).size() == 1) {
+    send_reply();
+    return absl::OkStatus();
   }
-  sizes_.RecordWriteReply(inode, offset + size);
-  SynchronizeSize(file_id, [request, size, locked_request](const absl::Status& /*status*/) {
-    fuse_reply_write(request, size);
+  tasks_.StartTask([this, inode, send_reply, shared_file = descriptor.file] {
+    open_files_->DropPages(*shared_file, inode, TimePoint::clock::now() + kPageDropTimeout)
+        .IgnoreError();
+    send_reply();
   });
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
   if (file->fh != kProbeHandleId) {
-    const Descriptor& descriptor = descriptors_.GetHandle(*file);
+    Descriptor& descriptor = descriptors_.GetHandle(*file);
     absl::Status status;
-    if (descriptor.is_writable)
+    if (descriptor.is_writable) {
+      const BlockingLock lock(descriptor.write_order_mutex);
+      descriptor.may_be_closed = true;
       status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+    }
     status.Update(descriptor.file->locks.ReleaseProcessLocks(file->lock_owner));
     RETURN_IF_ERROR(status);
   }
@@ -208,8 +303,11 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
 absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is_data_only*/,
                                   fuse_file_info* file) {
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
-  const Descriptor& descriptor = descriptors_.GetHandle(*file);
-  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  Descriptor& descriptor = descriptors_.GetHandle(*file);
+  {
+    const BlockingLock lock(descriptor.write_order_mutex);
+    RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  }
   SynchronizeSize(
       descriptor.file->file_id,
       [request, locked_request](const absl::Status& /*status*/) { fuse_reply_err(request, 0); });
@@ -230,12 +328,13 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   const bool has_released_locks = release_locks();
   // An asynchronous write can complete after the flush of close().
   if (descriptor.is_writable) descriptor.file->writes.Drain();
-  if (descriptor.is_mapped) {
-    ReleaseReceiverRole();
-    fuse_lowlevel_notify_inval_inode(session_, inode, /*off=*/0, /*len=*/0);
-  }
-  const auto send_reply = [=, this, file = *file] {
+  const auto send_reply = [=, this, file = *file, file_id = descriptor.file->file_id,
+                           is_mapped = descriptor.is_mapped.load()] {
     DetachDescriptor(inode, file);
+    // Without a remaining descriptor, the next open() drops the pages.
+    if (is_mapped && std::ranges::count(sizes_.ListOpenNodes(file_id), inode) > 0) {
+      pages_.StartDroppingPages(inode);
+    }
     fuse_reply_err(request, 0);
   };
   if (has_released_locks) {
@@ -278,6 +377,7 @@ absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, of
 absl::Status FileSystem::CompleteOperations() {
   replies_.WaitUntilEmpty();
   sizes_.Cancel();
+  pages_.Cancel();
   tasks_.Stop();
   tracker_->Stop();
   return open_files_->CloseAll();
@@ -289,10 +389,11 @@ void FileSystem::DrainWrites(fuse_ino_t inode) {
 
 void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file) {
   file.direct_io = 1;
-  const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+  const bool is_writable = IsWritable(file);
   if (is_writable) shared_file->has_writer = true;
-  descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_),
-                         file);
+  const FileIdentity identity = {device_, shared_file->file_id};
+  descriptors_.AddHandle(
+      std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_, identity), file);
 }
 
 void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {

@@ -13,6 +13,7 @@
 #include "fuse/directory_cursor.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/handle_table.h"
+#include "fuse/kernel_pages.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
 #include "fuse/position_guard.h"
@@ -45,7 +46,6 @@ class FileSystem {
 
   // Must precede the first operation. `device` is the st_dev of the mount at `mount_path`.
   absl::Status AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
-    session_ = session;
     device_ = device;
     probe_.SetMountPath(std::move(mount_path));
     if (has_feature_level_2_) RETURN_IF_ERROR(tracker_->Start());
@@ -123,14 +123,17 @@ class FileSystem {
     std::shared_ptr<SharedFile> file;
     bool is_writable;
     Client& client;
+    FileIdentity identity;
     uint64_t initial_failure_count = file->writes.GetFailureCount();
     ReadCursor reads{client, FileReference::FromId(file->file_id)};
-    PositionGuard position_guard{file->file_id};
+    PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
     FifoMutex inspection_mutex{};
-    // Keeps the parts of an asynchronous write in order while `position_guard` blocks.
+    // Keeps writes, and the flush of close(), in order while their callers are inspected.
     FifoMutex write_order_mutex{};
+    // Set by close(), and cleared once a writer is known to have a descriptor of the file.
+    bool may_be_closed ABSL_GUARDED_BY(write_order_mutex) = false;
   };
 
   FileReference GetReference(fuse_ino_t inode) const;
@@ -144,6 +147,10 @@ class FileSystem {
   void ForgetLookups(fuse_ino_t inode, uint64_t lookup_count);
   absl::Status LookUpForProbe(fuse_req_t request, fuse_ino_t parent, const char* name);
 
+  void StartCreate(fuse_req_t request, const NodeTable::Link& link, const PublishOptions& target,
+                   const fuse_file_info& file);
+  void OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_info& file,
+                const ContentState& state);
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      fuse_file_info file);
@@ -152,8 +159,21 @@ class FileSystem {
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
                        fuse_ino_t skipped_inode = 0);
 
+  // Where the bytes of a write belong. An append has no `offset`.
+  struct WritePlacement {
+    std::optional<uint64_t> offset;
+    WriteAtOptions options;
+  };
+  absl::StatusOr<WritePlacement> GetWritePlacement(const Descriptor& descriptor, pid_t thread_id,
+                                                   int open_flags, uint64_t offset,
+                                                   SizeMatch match) const;
+
+  // Returns false if a truncation through `file` must succeed without changing the content.
+  absl::StatusOr<bool> CheckTruncation(fuse_req_t request, fuse_ino_t inode,
+                                       const fuse_file_info& file, uint64_t size);
+
   // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
-  bool VerifyMapping(Descriptor& descriptor, pid_t thread_id) const;
+  static bool VerifyMapping(Descriptor& descriptor, pid_t thread_id);
 
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
                bool may_block);
@@ -175,14 +195,14 @@ class FileSystem {
   BackgroundTasks tasks_;
   KernelProbe probe_;
   KernelSizes sizes_{probe_};
+  KernelPages pages_{probe_};
   KernelDirectories dentries_{nodes_, sizes_, probe_};
   const std::shared_ptr<DirectoryTracker> tracker_ =
       std::make_shared<DirectoryTracker>(client_, nodes_, dentries_, probe_, tasks_);
-  const std::shared_ptr<OpenFileTable> open_files_ =
-      std::make_shared<OpenFileTable>(client_, has_feature_level_2_, sizes_, tasks_, replies_);
+  const std::shared_ptr<OpenFileTable> open_files_ = std::make_shared<OpenFileTable>(
+      client_, has_feature_level_2_, sizes_, pages_, tasks_, replies_);
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;
-  fuse_session* session_ = nullptr;
   dev_t device_ = 0;
 };
 

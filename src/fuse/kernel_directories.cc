@@ -111,7 +111,7 @@ absl::Status KernelDirectories::LookUpPath(const std::string& path, const NodeTa
   deadline = std::max(deadline, TimePoint::clock::now() + kMinLookupTimeout);
   const auto promise = std::make_shared<std::promise<absl::Status>>();
   std::future<absl::Status> result = promise->get_future();
-  probe_.StartProbe(path, /*locks_inode=*/false, [promise](const absl::StatusOr<uint64_t>& size) {
+  probe_.StartProbe(path, ProbeCall::kLookUp, [promise](const absl::StatusOr<uint64_t>& size) {
     promise->set_value(size.status());
   });
   bool is_unlinking = false;

@@ -2,20 +2,20 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
+
+#include "fuse/private_descriptors.h"
 
 namespace rackfs {
 namespace {
 
 absl::Status MakeProbeError(const char* call_name) {
   return absl::InternalError(absl::StrFormat(
-      "cannot update the kernel's file size: %s failed with errno %d", call_name, errno));
+      "cannot update the kernel's cache: %s failed with errno %d", call_name, errno));
 }
 
 }  // namespace
@@ -24,14 +24,14 @@ std::string KernelProbe::GetNodePath(uint64_t node_id) {
   return absl::StrFormat("/%s/%d", kProbeDirectoryName, node_id);
 }
 
-void KernelProbe::StartProbe(const std::string& path, bool locks_inode,
+void KernelProbe::StartProbe(const std::string& path, ProbeCall call,
                              std::function<void(absl::StatusOr<uint64_t>)> callback) {
   tasks_.StartTask([=, this, callback = std::move(callback)] {
     {
       const MutexLock lock(mutex_);
       thread_ids_.insert(gettid());
     }
-    callback(ReadSize(path, locks_inode));
+    callback(ReadSize(path, call));
     const MutexLock lock(mutex_);
     thread_ids_.erase(gettid());
   });
@@ -43,29 +43,25 @@ bool KernelProbe::IsProbeThread(pid_t thread_id) {
 }
 
 absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path,
-                                               bool locks_inode) const {
-  // After SIGKILL, the request of this thread ends only when the FUSE device is closed. The thread
-  // must therefore not share the descriptor table that holds the device.
-  if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
-    return MakeProbeError("close_range");
-  }
-  // Together, the two paths can exceed PATH_MAX. ThreadSanitizer's open() and close() assume that
-  // all threads share one descriptor table.
-  const auto root = static_cast<int>(syscall(SYS_openat, AT_FDCWD, mount_path_.c_str(), O_PATH));
-  if (root < 0) return MakeProbeError("open");
-  const absl::Cleanup close_root = [root] { syscall(SYS_close, root); };
+                                               ProbeCall call) const {
+  if (!DetachDescriptorTable()) return MakeProbeError("close_range");
+  // Together, the two paths can exceed PATH_MAX.
+  const PrivateDescriptor root(AT_FDCWD, mount_path_, O_PATH);
+  if (!root.IsValid()) return MakeProbeError("open");
   const std::string path = relative_path.substr(relative_path.empty() ? 0 : 1);
-  if (!locks_inode) {
+  if (call == ProbeCall::kLookUp) {
     struct statx attributes = {};
-    if (statx(root, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) {
+    if (statx(root.GetValue(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) {
       return MakeProbeError("statx");
     }
     return attributes.stx_size;
   }
-  const auto descriptor = static_cast<int>(syscall(SYS_openat, root, path.c_str(), O_RDONLY));
-  if (descriptor < 0) return MakeProbeError("open");
-  const absl::Cleanup close_descriptor = [descriptor] { syscall(SYS_close, descriptor); };
-  const off_t size = lseek(descriptor, 0, SEEK_END);
+  const bool drops_pages = call == ProbeCall::kDropPages;
+  const PrivateDescriptor file(root.GetValue(), path,
+                               O_RDONLY | (drops_pages ? kDropPagesFlag : 0));
+  if (!file.IsValid()) return MakeProbeError("open");
+  if (drops_pages) return 0;
+  const off_t size = lseek(file.GetValue(), 0, SEEK_END);
   if (size < 0) return MakeProbeError("lseek");
   return size;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -17,6 +18,17 @@ namespace rackfs {
 // so no file of the cluster has it.
 inline constexpr const char* kProbeDirectoryName = "\xff";
 
+// Marks the open() of ProbeCall::kDropPages, whose reply must not have FOPEN_KEEP_CACHE.
+inline constexpr int kDropPagesFlag = O_NONBLOCK;
+
+enum class ProbeCall {
+  kLookUp,
+  // Reads the size after the kernel has completed the writes and truncations that were in progress.
+  kLockInode,
+  // Opens the file, which drops its cached pages. The result is zero.
+  kDropPages,
+};
+
 // FUSE has no notification that sets the size of an inode or moves a dentry. A probe looks up a
 // path through the mount, whose reply does that, and then reads back the size that the kernel kept.
 //
@@ -29,12 +41,11 @@ class KernelProbe {
   // The paths of this class begin with "/", which is the root of the mount.
   static std::string GetNodePath(uint64_t node_id);
 
-  // With `locks_inode`, the size is read after the kernel has completed the writes and truncations
-  // that were in progress. `callback` runs on a thread that has no file descriptors.
-  void StartProbe(const std::string& path, bool locks_inode,
+  // `callback` runs on a thread that has no file descriptors.
+  void StartProbe(const std::string& path, ProbeCall call,
                   std::function<void(absl::StatusOr<uint64_t>)> callback);
   void StartLookup(const std::string& path) {
-    StartProbe(path, /*locks_inode=*/false, [](const absl::StatusOr<uint64_t>& /*size*/) {});
+    StartProbe(path, ProbeCall::kLookUp, [](const absl::StatusOr<uint64_t>& /*size*/) {});
   }
 
   bool IsProbeThread(pid_t thread_id);
@@ -42,7 +53,7 @@ class KernelProbe {
   void Stop() { tasks_.Stop(); }
 
  private:
-  absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, bool locks_inode) const;
+  absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, ProbeCall call) const;
 
   std::string mount_path_;
   BackgroundTasks tasks_;

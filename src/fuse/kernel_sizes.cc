@@ -100,13 +100,15 @@ KernelSizes::LockedRequest KernelSizes::BeginLockedRequest(uint64_t node_id, boo
           }};
 }
 
-bool KernelSizes::BeginWrite(uint64_t node_id, uint64_t offset, uint64_t length) {
+SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
-  if (offset < node.min_size || offset > node.max_size) return false;
+  if (offset < node.min_size || offset > node.max_size) return SizeMatch::kNone;
+  SizeMatch match = node.min_size == node.max_size ? SizeMatch::kExact : SizeMatch::kPossible;
+  if (offset < node.verified_size && match == SizeMatch::kPossible) match = SizeMatch::kOutdated;
   // The next part of an asynchronous write can precede the reply to this one.
-  node.max_size = std::max(node.max_size, offset + length);
-  return true;
+  node.max_size = std::max(node.max_size, offset + write_length);
+  return match;
 }
 
 void KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset) {
@@ -218,7 +220,8 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inod
       std::exchange(locks_inode ? node.has_locking_probe : node.has_lockless_probe, true)) {
     return;
   }
-  probe_.StartProbe(KernelProbe::GetNodePath(node_id), locks_inode,
+  probe_.StartProbe(KernelProbe::GetNodePath(node_id),
+                    locks_inode ? ProbeCall::kLockInode : ProbeCall::kLookUp,
                     std::bind_front(&KernelSizes::CompleteProbe, this, file_id, node_id,
                                     locks_inode, ++sequence_));
 }
@@ -240,6 +243,7 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   if (file == files_.end()) return;
   if (*size == file->second.GetSize()) {
     node.verified_sequence = std::max(node.verified_sequence, start_sequence);
+    node.verified_size = *size;
     // Without the lock, a write with an offset from the old size can still be on its way.
     if (locks_inode && file->second.change_sequence < start_sequence) {
       node.min_size = node.max_size = *size;

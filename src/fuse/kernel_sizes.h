@@ -18,6 +18,16 @@
 
 namespace rackfs {
 
+// How an offset in a request relates to the kernel's size of the file when it created the request.
+enum class SizeMatch {
+  kNone,
+  kExact,
+  // The offset is one of several possible sizes.
+  kPossible,
+  // Like kPossible, but a probe has found a larger size since.
+  kOutdated,
+};
+
 // Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
 // it without a request. The current size includes the unacknowledged writes of this mount.
 //
@@ -49,8 +59,9 @@ class KernelSizes {
   // The kernel discards all sizes while it waits for a truncation.
   LockedRequest BeginLockedRequest(uint64_t node_id, bool is_truncation = false);
 
-  // Returns true if the kernel may have taken `offset` from the size, as it does for RWF_APPEND.
-  bool BeginWrite(uint64_t node_id, uint64_t offset, uint64_t length);
+  // Tells whether the kernel may have taken `offset` from the size, as it does for an append. Call
+  // this once for each write.
+  SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
   // Precedes the successful reply to a write that ends at `end_offset`.
   void RecordWriteReply(uint64_t node_id, uint64_t end_offset);
 
@@ -80,6 +91,7 @@ class KernelSizes {
     // the last one that failed.
     uint64_t verified_sequence = 0;
     uint64_t failure_sequence = 0;
+    uint64_t verified_size = 0;
   };
 
   struct File {

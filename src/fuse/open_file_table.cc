@@ -1,5 +1,6 @@
 #include "fuse/open_file_table.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -80,6 +81,21 @@ std::vector<std::shared_ptr<SharedFile>> OpenFileTable::ListFiles() {
   return files;
 }
 
+absl::Status OpenFileTable::DropPages(const SharedFile& file, uint64_t skipped_node_id,
+                                      TimePoint deadline) {
+  if (!file.has_cached_pages) return absl::OkStatus();
+  absl::Status status;
+  for (const uint64_t node_id : sizes_.ListOpenNodes(file.file_id)) {
+    if (node_id == skipped_node_id) continue;
+    const absl::Status node_status = pages_.DropPages(node_id, deadline);
+    // The next open() drops the pages of a node that has been closed meanwhile.
+    if (std::ranges::count(sizes_.ListOpenNodes(file.file_id), node_id) > 0) {
+      status.Update(node_status);
+    }
+  }
+  return status;
+}
+
 absl::Status OpenFileTable::CloseAll() {
   absl::Status status;
   for (const auto& file : ListFiles()) {
@@ -103,17 +119,20 @@ void OpenFileTable::ReceiveRecall(uint64_t file_id) {
 
 void OpenFileTable::AnswerRecall(SharedFile& file) {
   const ContentState state = file.delegation->GetLatestState();
-  // Drops the pages of mappings. The inode is missing until the kernel has completed a create.
+  // A negative offset invalidates only the attributes, which waits for no request. The inode is
+  // missing until the kernel has completed a create.
   for (bool is_inode_missing = true; is_inode_missing;) {
     is_inode_missing = false;
     for (const uint64_t node_id : sizes_.ListOpenNodes(file.file_id)) {
       is_inode_missing |=
-          fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0) == -ENOENT;
+          fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/-1, /*len=*/0) == -ENOENT;
     }
     if (is_inode_missing && !tasks_.Sleep(kInodePollInterval)) return;
   }
   sizes_.ObserveState(file.file_id, state);
-  if (const absl::Status status = sizes_.Synchronize(file.file_id); status.ok()) {
+  absl::Status status = DropPages(file);
+  if (status.ok()) status = sizes_.Synchronize(file.file_id);
+  if (status.ok()) {
     file.delegation->ConfirmVersion(state.version);
   } else if (!absl::IsCancelled(status)) {
     spdlog::error("recall failed: file_id={} error={}", file.file_id, status.ToString());

@@ -12,6 +12,7 @@
 
 #include "fuse/advisory_locks.h"
 #include "fuse/background_tasks.h"
+#include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/replies.h"
 #include "fuse/write_queue.h"
@@ -37,6 +38,8 @@ struct SharedFile {
   std::atomic<uint64_t> recall_count = 0;
   // Set by the first writable descriptor.
   std::atomic<bool> has_writer = false;
+  // Set before the first read into the page cache.
+  std::atomic<bool> has_cached_pages = false;
 
   Mutex mutex;
   // Threads that have asked for security.capability and not yet sent the request that follows it.
@@ -51,11 +54,12 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
  public:
   using OpenCallback = std::function<void(absl::StatusOr<std::shared_ptr<SharedFile>>)>;
 
-  OpenFileTable(Client& client, bool has_feature_level_2, KernelSizes& sizes,
+  OpenFileTable(Client& client, bool has_feature_level_2, KernelSizes& sizes, KernelPages& pages,
                 BackgroundTasks& tasks, PendingReplies& replies)
       : client_(client),
         has_feature_level_2_(has_feature_level_2),
         sizes_(sizes),
+        pages_(pages),
         tasks_(tasks),
         replies_(replies) {}
 
@@ -67,6 +71,10 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
 
   // Returns null unless the file is open.
   std::shared_ptr<SharedFile> FindFile(uint64_t file_id);
+
+  // Drops the cached pages of the open nodes of `file`, as KernelPages::DropPages() does.
+  absl::Status DropPages(const SharedFile& file, uint64_t skipped_node_id = 0,
+                         TimePoint deadline = kNoDeadline);
 
   // Completes the writes of the files that are still open when the mount ends.
   absl::Status CloseAll();
@@ -88,6 +96,7 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   Client& client_;
   const bool has_feature_level_2_;
   KernelSizes& sizes_;
+  KernelPages& pages_;
   BackgroundTasks& tasks_;
   PendingReplies& replies_;
   fuse_session* session_ = nullptr;

@@ -10,7 +10,6 @@
 #include <absl/strings/str_format.h>
 
 #include "common/status.h"
-#include "fuse/caller_inspection.h"
 
 namespace rackfs {
 namespace {
@@ -41,12 +40,13 @@ absl::Status PositionGuard::CheckTransfer(pid_t thread_id, int open_flags,
   // io_uring does not poll a descriptor that has O_NONBLOCK.
   if (!is_repetition && !uses_io_uring && (open_flags & O_NONBLOCK) == 0) return absl::OkStatus();
   if (!offset) return CheckRings(thread_id, open_flags);
-  if (!MayBePosition(thread_id, *offset)) {
+  PositionInspection inspection = InspectPosition(thread_id, file_, *offset, descriptors_);
+  descriptors_ = std::move(inspection.descriptors);
+  if (!inspection.call) {
     if (is_repetition) unadvanced_position_.reset();
     return absl::OkStatus();
   }
-  const TransferCall call =
-      is_io_worker_ ? TransferCall::kAsynchronous : GetTransferCall(thread_id, file_id_);
+  const TransferCall call = *inspection.call;
   if (call == TransferCall::kAtOffset) return absl::OkStatus();
   if (is_repetition) {
     return absl::InvalidArgumentError(
@@ -62,24 +62,15 @@ absl::Status PositionGuard::CheckTransfer(pid_t thread_id, int open_flags,
 }
 
 absl::Status PositionGuard::CheckRings(pid_t thread_id, int open_flags) const {
-  if (AdvancesPosition(open_flags) || !HasIoUringTransferAtPosition(thread_id, file_id_)) {
+  if (AdvancesPosition(open_flags) || !HasIoUringTransferAtPosition(thread_id, file_)) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError("io_uring would not advance the file position: offset=-1");
 }
 
-bool PositionGuard::MayBePosition(pid_t thread_id, uint64_t offset) {
-  for (const bool is_cached : {true, false}) {
-    if (!is_cached) descriptors_ = ListDescriptors(thread_id, file_id_);
-    bool has_descriptor = false;
-    for (const int descriptor : descriptors_) {
-      const std::optional<uint64_t> position = GetFilePosition(thread_id, descriptor, file_id_);
-      if (position == offset) return true;
-      has_descriptor |= position.has_value();
-    }
-    if (has_descriptor) return false;
-  }
-  return true;
+bool PositionGuard::MayBeAsynchronous(int open_flags) {
+  const BlockingLock lock(mutex_);
+  return is_io_worker_ || is_polled_by_io_uring_ || (open_flags & (O_DIRECT | O_NONBLOCK)) != 0;
 }
 
 }  // namespace rackfs

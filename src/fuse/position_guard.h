@@ -9,6 +9,7 @@
 
 #include <absl/status/status.h>
 
+#include "fuse/caller_inspection.h"
 #include "fuse/request_loop.h"
 
 namespace rackfs {
@@ -22,7 +23,7 @@ namespace rackfs {
 // Thread ownership: thread-safe; CheckTransfer() may block.
 class PositionGuard {
  public:
-  explicit PositionGuard(uint64_t file_id) : file_id_(file_id) {}
+  explicit PositionGuard(FileIdentity file) : file_(file) {}
 
   void RecordPoll(uint32_t events);
 
@@ -30,12 +31,13 @@ class PositionGuard {
   // An append has no `offset`.
   absl::Status CheckTransfer(pid_t thread_id, int open_flags, std::optional<uint64_t> offset);
 
+  // Returns false if the sender of the last transfer waits for its reply in a system call.
+  bool MayBeAsynchronous(int open_flags);
+
  private:
   absl::Status CheckRings(pid_t thread_id, int open_flags) const;
-  // Returns false only if /proc shows descriptors of the file, and none is at `offset`.
-  bool MayBePosition(pid_t thread_id, uint64_t offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const uint64_t file_id_;
+  const FileIdentity file_;
   std::atomic<bool> is_polled_by_io_uring_ = false;
 
   FifoMutex mutex_;

@@ -26,9 +26,8 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 
 }  // namespace
 
-std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset, uint64_t length,
-                                                                std::optional<ContentState> state,
-                                                                bool expects_rewrite) {
+absl::StatusOr<std::optional<std::vector<Buffer>>> ReadCursor::ReadSequentially(
+    uint64_t offset, uint64_t length, std::optional<ContentState> state, bool expects_rewrite) {
   const BlockingLock lock(mutex_);
   if (expects_rewrite && !bytes_since_rewrite_) bytes_since_rewrite_ = 0;
   if (state) ObserveState(*state);
@@ -37,11 +36,15 @@ std::optional<std::vector<Buffer>> ReadCursor::ReadSequentially(uint64_t offset,
     sequential_bytes_ += length;
     return std::nullopt;
   }
+  absl::Status status;
   if (is_continuation) {
-    if (auto parts = ReadFromStream(offset, length, state)) return parts;
+    auto parts = ReadFromStream(offset, length, state);
+    if (parts.ok() && parts->has_value()) return parts;
+    status = parts.status();
   }
   CloseStream();
   sequential_bytes_ = is_continuation ? 0 : length;
+  RETURN_IF_ERROR(status);
   return std::nullopt;
 }
 
@@ -56,23 +59,26 @@ Future<absl::StatusOr<Buffer>> ReadCursor::ReadRange(uint64_t offset, uint64_t l
   return reader_ ? reader_->Read(offset, length, state) : client_.ReadFile(file_, {offset, length});
 }
 
-std::optional<std::vector<Buffer>> ReadCursor::ReadFromStream(uint64_t offset, uint64_t length,
-                                                              std::optional<ContentState> state) {
+absl::StatusOr<std::optional<std::vector<Buffer>>> ReadCursor::ReadFromStream(
+    uint64_t offset, uint64_t length, std::optional<ContentState> state) {
   std::optional<Future<absl::StatusOr<FileInfo>>> query;
   if (!state) query = client_.GetFileInfo(file_);
-  std::optional<std::vector<Buffer>> parts = TakeBytes(offset, length);
+  absl::StatusOr<std::vector<Buffer>> parts = TakeBytes(offset, length);
   if (query) {
     const absl::StatusOr<FileInfo> current = WaitForResult(*std::move(query));
     if (!current.ok()) return std::nullopt;
     state = GetContentState(*current);
     ObserveState(*state);
   }
-  if (!parts || !stream_ || state->rewrite_version != stream_->GetFileInfo().rewrite_version ||
-      offset + GetTotalSize(*parts) < std::min(offset + length, state->size)) {
+  if (!stream_ || state->rewrite_version != stream_->GetFileInfo().rewrite_version) {
+    return std::nullopt;
+  }
+  if (absl::IsDataLoss(parts.status())) return parts.status();
+  if (!parts.ok() || offset + GetTotalSize(*parts) < std::min(offset + length, state->size)) {
     return std::nullopt;
   }
   if (bytes_since_rewrite_) *bytes_since_rewrite_ += length;
-  return parts;
+  return *std::move(parts);
 }
 
 void ReadCursor::ObserveState(const ContentState& state) {
@@ -81,23 +87,22 @@ void ReadCursor::ObserveState(const ContentState& state) {
   if (stream_ && stream_->GetFileInfo().rewrite_version != state.rewrite_version) CloseStream();
 }
 
-bool ReadCursor::OpenStream(uint64_t offset, uint64_t min_length) {
+absl::Status ReadCursor::OpenStream(uint64_t offset, uint64_t min_length) {
   uint64_t end = kToEndOfFile;
   if (bytes_since_rewrite_ && *bytes_since_rewrite_ < kFullReadAheadThresholdBytes) {
     // Chunkservers send whole blocks.
     end = offset + std::max(min_length, *bytes_since_rewrite_ / 2);
     end = (end + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
   }
-  absl::StatusOr<ReadStream> stream =
-      WaitForResult(client_.OpenReadStream(file_, {offset, end - offset}));
-  if (!stream.ok() || (stream_ && stream_->GetFileInfo().rewrite_version !=
-                                      stream->GetFileInfo().rewrite_version)) {
-    return false;
+  ASSIGN_OR_RETURN(ReadStream stream,
+                   WaitForResult(client_.OpenReadStream(file_, {offset, end - offset})));
+  if (stream_ && stream_->GetFileInfo().rewrite_version != stream.GetFileInfo().rewrite_version) {
+    return absl::AbortedError("the file was rewritten between two streams");
   }
   CloseStream();
-  stream_ = *std::move(stream);
+  stream_ = std::move(stream);
   stream_end_ = end;
-  return true;
+  return absl::OkStatus();
 }
 
 void ReadCursor::CloseStream() {
@@ -106,17 +111,17 @@ void ReadCursor::CloseStream() {
   next_blocks_.clear();
 }
 
-std::optional<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t offset, uint64_t length) {
+absl::StatusOr<std::vector<Buffer>> ReadCursor::TakeBytes(uint64_t offset, uint64_t length) {
   std::vector<Buffer> parts;
   while (length > 0) {
-    if ((!stream_ || offset == stream_end_) && !OpenStream(offset, length)) return std::nullopt;
+    if (!stream_ || offset == stream_end_) RETURN_IF_ERROR(OpenStream(offset, length));
     if (remainder_.empty()) {
       while (next_blocks_.size() <= kRequestedBlockCount) {
         next_blocks_.push_back(stream_->ReadNext());
       }
       absl::StatusOr<Buffer> data = WaitForResult(std::move(next_blocks_.front()));
       next_blocks_.pop_front();
-      if (!data.ok()) return std::nullopt;
+      RETURN_IF_ERROR(data.status());
       if (data->empty()) break;
       remainder_ = *std::move(data);
     }

@@ -22,25 +22,26 @@ class ReadCursor {
 
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
-  // `expects_rewrite` limits the read-ahead even before the first rewrite.
-  std::optional<std::vector<Buffer>> ReadSequentially(uint64_t offset, uint64_t length,
-                                                      std::optional<ContentState> state,
-                                                      bool expects_rewrite);
+  // `expects_rewrite` limits the read-ahead even before the first rewrite. Returns the DataLoss
+  // of a stream, which verifies whole extents and so detects more than a range read.
+  absl::StatusOr<std::optional<std::vector<Buffer>>> ReadSequentially(
+      uint64_t offset, uint64_t length, std::optional<ContentState> state, bool expects_rewrite);
 
   Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length,
                                            std::optional<ContentState> state);
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
-  std::optional<std::vector<Buffer>> ReadFromStream(uint64_t offset, uint64_t length,
-                                                    std::optional<ContentState> state)
+  absl::StatusOr<std::optional<std::vector<Buffer>>> ReadFromStream(
+      uint64_t offset, uint64_t length, std::optional<ContentState> state)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns fewer than `length` bytes only at the end of the file, and nullopt after an error.
-  std::optional<std::vector<Buffer>> TakeBytes(uint64_t offset, uint64_t length)
+  // Returns fewer than `length` bytes only at the end of the file.
+  absl::StatusOr<std::vector<Buffer>> TakeBytes(uint64_t offset, uint64_t length)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Replaces the stream with one of at least `min_length` bytes. Returns false after an error, or
-  // if the two differ in their rewrite version.
-  bool OpenStream(uint64_t offset, uint64_t min_length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Replaces the stream with one of at least `min_length` bytes. Fails if the two differ in their
+  // rewrite version.
+  absl::Status OpenStream(uint64_t offset, uint64_t min_length)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CloseStream() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ObserveState(const ContentState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

@@ -76,11 +76,25 @@ void WriteQueue::DrainLocked() {
   RecordResult(CompleteRuns([](const Run& /*run*/) { return true; }));
 }
 
+absl::StatusOr<FileWriter> WriteQueue::OpenWriter(uint64_t offset, WriteAtOptions options) const {
+  if (!NeedsAppender(options)) return client_.OpenWriterAt(GetReference(), offset, options);
+  ASSIGN_OR_RETURN(FileWriter appender, WaitForResult(client_.OpenAppender(GetReference())));
+  ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(appender.Flush()));
+  if (file.size == offset) return appender;
+  return WithReason(
+      absl::AbortedError(absl::StrFormat(
+          "another client has changed the size: offset=%d size=%d; at feature level 1 the mount "
+          "does not learn of that, so raise the level and mount again",
+          offset, file.size)),
+      ErrorReason::kFileChanged);
+}
+
 absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
                                   std::string_view bytes) {
   const auto is_continued = [&](const Run& run) { return run.IsContinuedBy(offset, options); };
   RETURN_IF_ERROR(CompleteRuns([&](const Run& run) {
-    return !is_continued(run) && run.HasConflict(offset, bytes.size(), options);
+    return !is_continued(run) && (NeedsAppender(options) || NeedsAppender(run.options) ||
+                                  run.HasConflict(offset, bytes.size(), options));
   }));
   if (const auto position = std::ranges::find_if(runs_, is_continued); position != runs_.end()) {
     runs_.splice(runs_.end(), runs_, position);
@@ -89,8 +103,11 @@ absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions
       const Run* const oldest = &runs_.front();
       RETURN_IF_ERROR(CompleteRuns([oldest](const Run& run) { return &run == oldest; }));
     }
-    runs_.push_back({.start_offset = offset.value_or(0), .options = options});
-    if (offset) runs_.back().writer = client_.OpenWriterAt(GetReference(), *offset, options);
+    Run new_run = {.start_offset = offset.value_or(0), .options = options};
+    if (offset) {
+      ASSIGN_OR_RETURN(new_run.writer, OpenWriter(*offset, options));
+    }
+    runs_.push_back(std::move(new_run));
   }
 
   Run& run = runs_.back();

@@ -71,6 +71,13 @@ class WriteQueue {
     size_t buffered_bytes = 0;
   };
 
+  // Feature level 1 lacks `expects_no_data`. An appender is stricter: it fails after any other
+  // change of the file, including that of another run.
+  bool NeedsAppender(WriteAtOptions options) const {
+    return options.expects_no_data && delegation_ == nullptr;
+  }
+  absl::StatusOr<FileWriter> OpenWriter(uint64_t offset, WriteAtOptions options) const;
+
   // Pass the result of these four to RecordResult().
   absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
                         std::string_view bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

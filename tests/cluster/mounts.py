@@ -1,13 +1,19 @@
 """Helpers for the tests of the FUSE mount."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
+import threading
+from pathlib import Path
 
 import pytest
 
 from local_cluster import wait_until
+
+MNT_FORCE = 1
+MNT_DETACH = 2
 
 
 @contextlib.contextmanager
@@ -34,6 +40,20 @@ def run_mount(cluster, mount_point, *options):
 
 
 @contextlib.contextmanager
+def run_abortable_mount(cluster, mount_point, *options):
+    """Yields the process of a mount that the test may kill or deadlock. Needs root."""
+    mount_point.mkdir()
+    with cluster.start_command("mount", mount_point, *options) as process:
+        try:
+            wait_until(lambda: os.path.ismount(mount_point))
+            yield process
+        finally:
+            # Unlike `umount`, this does not look up the mount point. MNT_FORCE ends all requests.
+            ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE | MNT_DETACH)
+            process.kill()
+
+
+@contextlib.contextmanager
 def pause_process(process):
     os.kill(process.pid, signal.SIGSTOP)
     try:
@@ -49,6 +69,20 @@ def open_descriptor(path, flags):
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def start_blocking_call(executor, function, *arguments):
+    """Returns the future of a call, once that waits for the reply to a FUSE request."""
+    thread_ids = []
+
+    def run_call():
+        thread_ids.append(threading.get_native_id())
+        return function(*arguments)
+
+    result = executor.submit(run_call)
+    wait_until(lambda: thread_ids and "request" in
+               Path(f"/proc/self/task/{thread_ids[0]}/wchan").read_text())
+    return result
 
 
 def run_program(*arguments, **options):

@@ -331,8 +331,34 @@ def run_fio(local, mount, wait_for_fault):
     run_program("fio", "--verify_only", *arguments, cwd=local)
 
 
+def run_rclone(local, mount, wait_for_fault):
+    rclone = ["rclone", "--config=/dev/null", "--skip-links"]
+    run_program(*rclone, "copy", local / "tree", mount / "tree")
+    wait_for_fault()
+    run_program(*rclone, "check", "--download", local / "tree", mount / "tree")
+
+
+def run_restic(local, mount, wait_for_fault):
+    restic = ["env", "RESTIC_PASSWORD=password", "restic", "--no-cache", f"--repo={mount}/backups"]
+    run_program(*restic, "init")
+    run_program(*restic, "backup", "tree", cwd=local)
+    wait_for_fault()
+    run_program(*restic, "restore", "latest", f"--target={local}/restored")
+    assert_trees_are_equal(local / "tree", local / "restored/tree")
+
+
+def run_parallel_shells(local, mount, wait_for_fault):
+    shell = shutil.copy("/bin/bash", mount)
+    with ThreadPoolExecutor(32) as executor:
+        outputs = executor.map(lambda index: run_program(shell, "-c", f"echo {index}"), range(200))
+        assert list(map(int, outputs)) == list(range(200))
+    wait_for_fault()
+    assert run_program(shell, "-c", "echo text") == b"text\n"
+
+
 @pytest.mark.programs
-@pytest.mark.parametrize("run_workload", [run_cp, run_rsync, run_tar, run_ffmpeg, run_fio])
+@pytest.mark.parametrize("run_workload", [run_cp, run_rsync, run_tar, run_ffmpeg, run_fio,
+                                          run_rclone, run_restic, run_parallel_shells])
 def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
     cluster.start_nodes("--chunkservers-per-rack=1", "--chunk-size=1MiB")
     create_tree(tmp_path / "tree")

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <string>
+
+// After SIGKILL, the kernel ends the pending FUSE requests only when the FUSE device is closed. A
+// thread that can wait for such a request must therefore not share the descriptor table that holds
+// the device.
+
+namespace rackfs {
+
+// Gives the calling thread a table with only the standard descriptors. Returns false, and sets
+// errno, after a failure.
+inline bool DetachDescriptorTable() {
+  return close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
+// A descriptor of one thread. It bypasses open() and close(), whose ThreadSanitizer versions assume
+// that all threads share one descriptor table.
+class PrivateDescriptor {
+ public:
+  PrivateDescriptor(int directory, const std::string& path, int flags)
+      : value_(static_cast<int>(syscall(SYS_openat, directory, path.c_str(), flags | O_CLOEXEC))) {}
+  PrivateDescriptor(const PrivateDescriptor&) = delete;
+  PrivateDescriptor& operator=(const PrivateDescriptor&) = delete;
+  ~PrivateDescriptor() {
+    if (IsValid()) syscall(SYS_close, value_);
+  }
+
+  bool IsValid() const { return value_ >= 0; }
+  int GetValue() const { return value_; }
+
+ private:
+  const int value_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,29 @@
+"""The mount on a cluster that is still at feature level 1."""
+
+import errno
+import os
+
+import pytest
+
+from mounts import get_errno, open_descriptor, run_mount
+from test_stored_cluster import stored_cluster  # noqa: F401
+
+pytestmark = pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
+
+
+def append_with_flag(descriptor, content):
+    os.pwritev(descriptor, [content], 0, os.RWF_APPEND | os.RWF_SYNC)
+
+
+def test_append_flag_does_not_overwrite_another_client(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:
+        descriptor = os.open(mount / "log", os.O_CREAT | os.O_WRONLY)
+        append_with_flag(descriptor, b"first,")
+        append_with_flag(descriptor, b"second,")
+        stored_cluster.run_command("append", "-", "/early/log", stdin=b"third,")
+        assert get_errno(append_with_flag, descriptor, b"stale") == errno.ESTALE
+        assert get_errno(os.close, descriptor) == errno.ESTALE
+        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
+            append_with_flag(descriptor, b"fourth")
+    assert stored_cluster.read_file("/early/log") == b"first,second,third,fourth"

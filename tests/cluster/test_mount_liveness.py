@@ -1,0 +1,78 @@
+"""Workloads in which the kernel waits for the mount while the mount could wait for the kernel."""
+
+import contextlib
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MIB, generate_bytes, wait_until
+from mounts import open_descriptor, pause_process, run_abortable_mount, start_blocking_call
+
+pytestmark = pytest.mark.root
+
+PROGRAM_TIMEOUT_SECONDS = 90
+
+# Touches one page after a line of input.
+MAPPING_PROGRAM = """
+import mmap, sys
+with open(sys.argv[1], "rb") as file:
+    mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print(flush=True)
+sys.stdin.readline()
+mapping[0]
+"""
+
+
+def count_uninterruptible_threads(process):
+    thread_count = 0
+    for thread in Path(f"/proc/{process.pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            thread_count += (thread / "stat").read_text().rpartition(")")[2].split()[0] == "D"
+    return thread_count
+
+
+def test_write_beside_an_epoll_registration(shared_cluster, directory, tmp_path):
+    """The runtime of Go sets O_NONBLOCK and adds each file to one epoll instance."""
+    with (select.epoll() as instance, ThreadPoolExecutor(2) as executor,
+          run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory) as process):
+        descriptor = os.open(tmp_path / "mount/file", os.O_CREAT | os.O_WRONLY | os.O_NONBLOCK)
+        with pause_process(process):
+            results = [start_blocking_call(executor, os.write, descriptor, b"x"),
+                       start_blocking_call(executor, instance.register, descriptor)]
+        assert [result.result(PROGRAM_TIMEOUT_SECONDS) for result in results] == [1, None]
+        os.close(descriptor)
+
+
+def test_parallel_executions_of_one_file(shared_cluster, directory, tmp_path):
+    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory):
+        shell = shutil.copy("/bin/bash", tmp_path / "mount")
+        loop = f"for index in 1 2 3 4 5; do {shell} -c : || exit; done"
+        programs = [subprocess.Popen(["sh", "-c", loop]) for _ in range(48)]
+        assert {program.wait(PROGRAM_TIMEOUT_SECONDS) for program in programs} == {0}
+
+
+def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    memory_cluster.write_file("/file", generate_bytes(MIB))
+    with (run_abortable_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as process,
+          run_abortable_mount(memory_cluster, tmp_path / "other")):
+        program = subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        program.stdout.readline()
+        with memory_cluster.pause_nodes(role="chunkserver"):
+            program.stdin.close()
+            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            # The recall makes the mount drop the page that is being read.
+            with open_descriptor(tmp_path / "other/file", os.O_WRONLY) as descriptor:
+                os.ftruncate(descriptor, 2 * MIB)
+            wait_until(lambda: count_uninterruptible_threads(process) > 0)
+            process.kill()
+            assert process.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
+        program.wait(PROGRAM_TIMEOUT_SECONDS)
