@@ -120,7 +120,10 @@ class Client {
   // final name. A descriptor may be a pipe, and stays open.
 
   // Fails with ErrorReason::kFileChanged if a regular source file changes during the upload. The
-  // modification time defaults to that of a regular source file.
+  // modification time defaults to that of a regular source file. With `overwrite`, such a source
+  // has the same error if `target.path` names another file at the end than at the start.
+  //
+  // Success advances the position of a descriptor. No error is retryable once a pipe was read.
   Future<absl::StatusOr<FileInfo>> UploadFile(std::string local_path, PublishOptions target,
                                               TransferOptions options = {});
   Future<absl::StatusOr<FileInfo>> UploadFile(int descriptor, PublishOptions target,

@@ -62,7 +62,8 @@ absl::Status MarkPartiallyApplied(const absl::Status& status, std::string_view e
 int ReportStatus(const absl::Status& status) {
   if (status.ok()) return 0;
   PrintError(JoinClauses(status, FindCorrectiveAction(status)));
-  return IsRetryable(status) ? kRetryableExitStatus : kFailureExitStatus;
+  // A repetition would print the same lines again.
+  return IsRetryable(status) && !HasWrittenOutput() ? kRetryableExitStatus : kFailureExitStatus;
 }
 
 }  // namespace rackfs

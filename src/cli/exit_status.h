@@ -8,7 +8,8 @@ namespace rackfs {
 
 inline constexpr int kFailureExitStatus = 1;
 inline constexpr int kUsageExitStatus = 2;
-// The command had no effect and is safe to retry (EX_TEMPFAIL).
+// The command had no effect, consumed no input, printed no output, and is safe to retry
+// (EX_TEMPFAIL).
 inline constexpr int kRetryableExitStatus = 75;
 
 // Appends `corrective_action` to the message of a failed `status`. Preserves the code and details.

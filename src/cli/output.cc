@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 
@@ -18,8 +19,10 @@ namespace {
 
 // The errno of the last failed write to standard output.
 int output_errno = 0;
+std::atomic<bool> has_written_output = false;
 
 void WriteOutput(std::string_view text) {
+  has_written_output = true;
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) output_errno = errno;
 }
 
@@ -32,6 +35,8 @@ size_t CountCodePoints(std::string_view text) {
 }
 
 }  // namespace
+
+bool HasWrittenOutput() { return has_written_output; }
 
 std::string EscapeControlCharacters(std::string_view text) {
   std::string result;

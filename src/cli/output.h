@@ -42,6 +42,9 @@ void PrintFields(const Json& object);
 // Returns an error if any earlier write to standard output has failed.
 absl::Status FlushOutput();
 
+// Returns true once this process has printed to standard output.
+bool HasWrittenOutput();
+
 // Writes "rackfs: `message`" to standard error. Thread-safe.
 void PrintError(std::string_view message);
 

@@ -89,11 +89,12 @@ std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint6
   return CreateStreamWriter(*context_, OffsetTarget{std::move(file), offset, options});
 }
 
-Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data) {
+Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data,
+                                                     std::stop_token stop_token) {
   if (!data.empty() && data.size() <= kMaxSmallFileBytes) {
     co_await context_->WaitForBandwidth(data.size());
     co_return co_await context_->small_write_limiter.RunOperation(
-        small_file_writer_->WriteFile(std::move(target), std::move(data)));
+        small_file_writer_->WriteFile(std::move(target), std::move(data), std::move(stop_token)));
   }
   co_return co_await context_->write_limiter.RunOperation(
       WriteAndClose(CreateFile(std::move(target)), std::move(data)));

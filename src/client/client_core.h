@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -56,9 +57,14 @@ class StreamWriter {
   virtual Task<absl::Status> Write(Buffer data) = 0;
   virtual Task<absl::StatusOr<FileInfo>> Flush() = 0;
   virtual Task<absl::StatusOr<FileInfo>> Close(Attributes attributes) = 0;
+  // Ends the pending and all later calls with `error`, without waiting for its turn. Only a
+  // mutation that has already been submitted can still take effect.
+  virtual void Fail(const absl::Status& error) = 0;
 };
 
 // The client as coroutines on any Runtime. include/rackfs/client.h documents the operations.
+// An operation with a `stop_token` submits no publication after a stop request, provided that its
+// data has at most kMaxSmallFileBytes.
 //
 // Thread ownership: belongs to `runtime`, but any thread may create (not start) a method's Task.
 // Lifetime: must outlive Runtime::Shutdown().
@@ -89,7 +95,8 @@ class ClientCore {
   Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                              PublishOptions target,
-                                             std::vector<uint64_t> discarded_file_ids = {});
+                                             std::vector<uint64_t> discarded_file_ids = {},
+                                             std::stop_token stop_token = {});
   Task<absl::StatusOr<Capacity>> GetCapacity(std::optional<FileReference> file);
 
   Task<absl::StatusOr<TrashPage>> ListTrash(std::string path, std::string page_token = {});
@@ -113,7 +120,8 @@ class ClientCore {
   std::shared_ptr<StreamWriter> CreateFile(PublishOptions target);
   std::shared_ptr<StreamWriter> OpenWriterAt(FileReference file, uint64_t offset,
                                              WriteAtOptions options = {});
-  Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
+  Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data,
+                                           std::stop_token stop_token = {});
   Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> OpenAppender(FileReference file);
   Task<absl::StatusOr<uint64_t>> AppendRecord(FileReference file, Buffer record);
   Task<absl::StatusOr<FileInfo>> WriteAt(FileReference file, uint64_t offset, Buffer data);

@@ -211,7 +211,8 @@ Task<absl::StatusOr<FileInfo>> ClientCore::CreateSnapshot(std::string source,
 
 Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<ConcatenationSource> sources,
                                                        PublishOptions target,
-                                                       std::vector<uint64_t> discarded_file_ids) {
+                                                       std::vector<uint64_t> discarded_file_ids,
+                                                       std::stop_token stop_token) {
   proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
   *request.mutable_concatenate()->mutable_target() = EncodePublishOptions(target);
   std::ranges::sort(discarded_file_ids);
@@ -222,6 +223,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
     }
   }
   CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, std::move(part_ids)));
+  if (stop_token.stop_requested()) co_return absl::CancelledError("the concatenation was stopped");
   co_return co_await MutateForFile(*context_, std::move(request));
 }
 

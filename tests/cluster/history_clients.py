@@ -45,7 +45,8 @@ class RecordedObject:
             self.history.append(Operation(name, arguments, result, start_time, end_time))
         elif b"may or may not" in process.stderr:
             self.history.append(Operation(name, arguments, UNKNOWN, start_time))
-        elif process.returncode != RETRYABLE_EXIT_STATUS and b"no progress" not in process.stderr:
+        elif process.returncode != RETRYABLE_EXIT_STATUS and not any(
+                text in process.stderr for text in (b"no progress", b"nothing was stored")):
             self.unexpected_errors.append((command, process.returncode, process.stderr))
 
 

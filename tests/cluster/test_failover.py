@@ -80,14 +80,15 @@ def test_rack_loss_is_invisible_to_clients_and_repaired_within_bound(cluster):
     assert repair_seconds <= bound_seconds
 
 
-def test_writes_are_refused_with_two_racks_and_reads_continue(cluster):
+def test_writes_are_refused_with_two_racks_and_reads_continue(cluster, tmp_path):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.write_file("/before", b"content")
     cluster.signal_nodes(rack="rack3")
     wait_until(lambda: cluster.get_report("status")["writable_racks"] == 2)
 
     # The error names the racks only if a session opens within the timeout, despite slow syncs.
-    error = cluster.get_error("put", "-", "/during", "--timeout=10s", stdin=b"content",
+    (tmp_path / "source").write_bytes(b"content")
+    error = cluster.get_error("put", tmp_path / "source", "/during", "--timeout=10s",
                               exit_status=RETRYABLE_EXIT_STATUS)
 
     assert "racks" in error

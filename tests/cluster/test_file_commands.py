@@ -154,10 +154,11 @@ def test_terminal_output_escapes_control_characters(shared_cluster, directory):
         assert os.read(controller, 4096) == b"a\\x1b[2J\\x0ab\r\n"
 
 
-def test_refused_append_does_not_create_the_file(cluster):
+def test_refused_append_does_not_create_the_file(cluster, tmp_path):
+    (tmp_path / "source").write_bytes(b"refused")
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.signal_nodes(rack="rack3", role="chunkserver")
     for options in [(), ("--record",)]:
-        cluster.get_error("append", "--timeout=2s", *options, "-", "/log", stdin=b"refused",
+        cluster.get_error("append", "--timeout=2s", *options, tmp_path / "source", "/log",
                           exit_status=75)
     assert cluster.list_names("/") == []

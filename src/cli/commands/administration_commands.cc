@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
+#include "cli/exit_status.h"
 #include "cli/output.h"
 #include "cli/status_report.h"
 #include "client/administration.h"
@@ -43,7 +44,11 @@ absl::Status WaitForDrain(Client& client, proto::DrainRequest request, Duration 
   TimePoint progress_time;
   TimePoint next_report_time;
   while (true) {
-    ASSIGN_OR_RETURN(const proto::DrainResponse progress, DrainTarget(client, request).Get());
+    const absl::StatusOr<proto::DrainResponse> response = DrainTarget(client, request).Get();
+    if (!response.ok() && request.is_poll()) {
+      return MarkPartiallyApplied(response.status(), "the drain stays in effect");
+    }
+    ASSIGN_OR_RETURN(const proto::DrainResponse progress, response);
     if (progress.remaining_replicas() == 0) return PrintDrainProgress(request.target(), progress);
     request.set_is_poll(true);
     const TimePoint now = std::chrono::steady_clock::now();

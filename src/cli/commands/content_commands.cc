@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <absl/strings/str_cat.h>
 
 #include "cli/client_command.h"
@@ -6,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "client/transfer/local_file.h"
+#include "client/transfer/upload.h"
 #include "common/constants.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -13,18 +16,22 @@
 namespace rackfs {
 namespace {
 
-absl::StatusOr<Buffer> ReadAtomicInput(const std::string& local) {
-  std::string content;
-  RETURN_IF_ERROR(ReadLocalInput(local, [&](std::string_view bytes) {
-    if (content.size() + bytes.size() > kMaxAtomicWriteBytes) {
-      return absl::InvalidArgumentError(absl::StrCat("the input exceeds ",
-                                                     FormatSize(kMaxAtomicWriteBytes),
-                                                     ", the limit of one record or atomic write"));
-    }
-    content += bytes;
-    return absl::OkStatus();
-  }));
-  return Buffer::CopyFrom(content);
+// Passes the whole input to `store_input`. After a retryable error the input can be read again.
+absl::Status StoreAtomicInput(const std::string& local,
+                              const std::function<absl::Status(const Buffer&)>& store_input) {
+  ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
+  const LocalFile file(input.GetValue(), local == "-" ? "standard input" : local);
+  ASSIGN_OR_RETURN(const struct stat attributes, file.GetAttributes());
+  ASSIGN_OR_RETURN(const Buffer data, file.ReadBytes(kMaxAtomicWriteBytes + 1, std::nullopt));
+  if (data.size() > kMaxAtomicWriteBytes) {
+    return absl::InvalidArgumentError(absl::StrCat("the input exceeds ",
+                                                   FormatSize(kMaxAtomicWriteBytes),
+                                                   ", the limit of one record or atomic write"));
+  }
+  const absl::Status status = store_input(data);
+  const bool is_rewound = IsRetryable(status) && S_ISREG(attributes.st_mode) &&
+                          lseek(input.GetValue(), -static_cast<off_t>(data.size()), SEEK_CUR) >= 0;
+  return is_rewound ? status : MarkInputConsumed(status, file.GetName());
 }
 
 absl::Status StreamInput(Client& client, const FileDescriptor& input, const FileWriter& writer) {
@@ -46,8 +53,7 @@ absl::StatusOr<uint64_t> AppendRecordOrCreateFile(Client& client, const std::str
   return client.AppendRecord(path, record).Get();
 }
 
-absl::Status AppendRecord(Client& client, const std::string& local, const std::string& path) {
-  ASSIGN_OR_RETURN(const Buffer record, ReadAtomicInput(local));
+absl::Status AppendRecord(Client& client, const std::string& path, const Buffer& record) {
   if (record.empty())
     return absl::InvalidArgumentError("the input is empty; a record needs 1 byte");
   ASSIGN_OR_RETURN(const uint64_t offset, AppendRecordOrCreateFile(client, path, record));
@@ -65,9 +71,13 @@ void AddAppendCommand(Command& root) {
     if (is_record && max_bytes_per_second > 0) {
       return absl::InvalidArgumentError("a record is sent in one step; omit --bwlimit or --record");
     }
-    if (is_record) return AppendRecord(client, local, path);
-    ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
+    if (is_record) {
+      return StoreAtomicInput(
+          local, [&](const Buffer& record) { return AppendRecord(client, path, record); });
+    }
+    // In this order, because closing a named pipe discards its content.
     ASSIGN_OR_RETURN(const FileWriter writer, client.OpenAppender(path).Get());
+    ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
     return StreamInput(client, input, writer);
   });
 }
@@ -89,8 +99,9 @@ void AddWriteCommand(Command& root) {
       return absl::InvalidArgumentError(
           "an atomic write is sent in one step; --bwlimit requires --non-atomic");
     }
-    ASSIGN_OR_RETURN(const Buffer data, ReadAtomicInput(local));
-    return client.WriteAt(path, *offset, data).Get().status();
+    return StoreAtomicInput(local, [&](const Buffer& data) {
+      return client.WriteAt(path, *offset, data).Get().status();
+    });
   });
 }
 

@@ -1,12 +1,16 @@
 // Client::UploadFile().
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <ctime>
 #include <filesystem>
+#include <thread>
 
 #include "client/transfer/blocking_executor.h"
 #include "client/transfer/local_file.h"
@@ -31,6 +35,33 @@ std::string GetSourceIdentity(const std::string& local_path) {
          std::filesystem::weakly_canonical(local_path, ignored_error).string();
 }
 
+// A change within the same tick of the file system's clock would leave `change_time` as it is.
+void WaitForNextTimestamp(const timespec& change_time) {
+  timespec now = {};
+  timespec resolution = {};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  clock_getres(CLOCK_REALTIME_COARSE, &resolution);
+  // Some file systems store only seconds, and FAT only even ones.
+  const Duration tick = change_time.tv_nsec == 0 ? 2s : Duration(resolution.tv_nsec);
+  const Duration age(ToUnixTimeNs(now) - ToUnixTimeNs(change_time));
+  if (age > -tick && age < tick) std::this_thread::sleep_for(tick - age);
+}
+
+// Makes every later change of the regular `file` update its times, or returns false. A store
+// through a shared mapping updates them only if the page is clean, which it never is in memory.
+bool EnableChangeDetection(const LocalFile& file, const struct stat& attributes) {
+  struct statfs file_system = {};
+  if (fstatfs(file.GetDescriptor(), &file_system) != 0) return false;
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) return false;
+  WaitForNextTimestamp(attributes.st_ctim);
+  // An overlay passes only a full sync on to the file that has the pages.
+  if (type == OVERLAYFS_SUPER_MAGIC) return fdatasync(file.GetDescriptor()) == 0;
+  return sync_file_range(
+             file.GetDescriptor(), 0, 0,
+             SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
+}
+
 // What a descriptor supplies from its current position on.
 class DescriptorSource final : public UploadSource {
  public:
@@ -39,7 +70,17 @@ class DescriptorSource final : public UploadSource {
       : file_(file),
         start_offset_(std::max<off_t>(0, lseek(file.GetDescriptor(), 0, SEEK_CUR))),
         description_{file.GetName(), GetRemainingSize(attributes), FormatFingerprint(attributes)} {
-    if (!description_.size) file.EnlargePipeBuffer();
+    if (!description_.size) {
+      file.EnlargePipeBuffer();
+    } else if (*description_.size > 0) {
+      description_.needs_verification = !EnableChangeDetection(file, attributes);
+    }
+  }
+
+  // Moves the position of the descriptor past the source, as sequential reads would have.
+  void ConsumeInput() const {
+    if (description_.size)
+      lseek(file_.GetDescriptor(), start_offset_ + *description_.size, SEEK_SET);
   }
 
   Description GetDescription() const override { return description_; }
@@ -67,7 +108,7 @@ class DescriptorSource final : public UploadSource {
 
   const LocalFile& file_;
   const uint64_t start_offset_;
-  const Description description_;
+  Description description_;
 };
 
 absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
@@ -79,8 +120,11 @@ absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
     target.modification_time_unix_ns = ToUnixTimeNs(attributes.st_mtim);
   }
   BlockingExecutor executor(ClientLoop::FromClient(client), options.stop_token);
-  return BlockingExecutor::RunTransfer(
-      UploadToNewFile({executor, options}, source, std::move(target), std::move(source_identity)));
+  ASSIGN_OR_RETURN(FileInfo result, BlockingExecutor::RunTransfer(UploadToNewFile(
+                                        {executor, options}, source, std::move(target),
+                                        std::move(source_identity))));
+  source.ConsumeInput();
+  return result;
 }
 
 }  // namespace
@@ -115,8 +159,10 @@ Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, FileWriter w
     DescriptorSource source(file, attributes);
     const auto [loop, stream_writer] = ClientLoop::UnwrapWriter(writer);
     BlockingExecutor executor(loop, options.stop_token);
-    return BlockingExecutor::RunTransfer(
-        UploadToWriter({executor, options}, source, stream_writer));
+    ASSIGN_OR_RETURN(FileInfo result, BlockingExecutor::RunTransfer(UploadToWriter(
+                                          {executor, options}, source, stream_writer)));
+    source.ConsumeInput();
+    return result;
   });
 }
 

@@ -11,6 +11,7 @@
 #include "client/write/file_stream_writer.h"
 #include "client/write/small_file_writer.h"
 #include "common/coverage_probe.h"
+#include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
@@ -45,6 +46,20 @@ bool AllowsResumption(const absl::Status& error) {
          reason != ErrorReason::kNoSpace;
 }
 
+Task<absl::Status> FailWriter(std::shared_ptr<StreamWriter> writer, absl::Status error) {
+  writer->Fail(error);
+  co_return absl::OkStatus();
+}
+
+// Returns zero if `path` is missing.
+Task<absl::StatusOr<FileId>> FindFileId(TransferExecutor& executor, std::string path) {
+  const absl::StatusOr<FileInfo> file =
+      co_await executor.StartOperation(executor.GetCore().GetFileInfo(std::move(path)));
+  if (absl::IsNotFound(file.status())) co_return 0;
+  CO_RETURN_IF_ERROR(file.status());
+  co_return file->file_id;
+}
+
 class Upload {
  public:
   Upload(const TransferContext& context, UploadSource& source)
@@ -53,14 +68,20 @@ class Upload {
   Task<absl::StatusOr<FileInfo>> WriteInOneCall(PublishOptions target) {
     CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadSource(0, size_));
     CO_RETURN_IF_ERROR(state_.RecordProgress(size_));
+    if (description_.needs_verification) {
+      CO_RETURN_IF_ERROR(co_await VerifySourceContent(ComputeCrc32c(data.GetView())));
+    }
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
     co_return co_await executor_.StartOperation(
-        core_.WriteFile(std::move(target), std::move(data)));
+        core_.WriteFile(std::move(target), std::move(data), context_.options.stop_token));
   }
 
   Task<absl::StatusOr<FileInfo>> WriteSequentially(std::shared_ptr<StreamWriter> writer) {
     CO_RETURN_IF_ERROR(state_.RecordProgress(0));
-    co_return co_await WriteRange({0, size_}, std::move(writer));
+    absl::StatusOr<FileInfo> file =
+        co_await WriteRange({0, size_}, std::move(writer), description_.needs_verification);
+    if (file.ok() || description_.size) co_return file;
+    co_return MarkInputConsumed(file.status(), description_.name);
   }
 
   // `staging_key` is empty unless the upload is resumable.
@@ -93,14 +114,21 @@ class Upload {
       co_return MakeInterruptedUploadError(version.status());
     }
     if (!version.ok()) co_return DescribeUnpublishedError(version.status());
+    const FileReference staging_file = FileReference::FromId(staging_id);
+    if (description_.needs_verification) {
+      const auto checksum = co_await executor_.StartOperation(core_.ComputeChecksum(staging_file));
+      if (absl::IsCancelled(checksum.status())) co_return checksum.status();
+      if (!checksum.ok()) co_return MakeInterruptedUploadError(checksum.status());
+      CO_RETURN_IF_ERROR(co_await VerifySourceContent(checksum->crc32c));
+    }
     // Every byte of that version, whichever upload has staged it, was read before this check.
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
 
     // At feature level 1, an earlier upload still has the id of the staging file. A concatenation
     // checks the version, and gives the published file another id.
-    const FileReference staging_file = FileReference::FromId(staging_id);
     absl::StatusOr<FileInfo> file = co_await executor_.StartOperation(
-        core_.Concatenate({{staging_file, {0, size_}, *version}}, std::move(target), {staging_id}));
+        core_.Concatenate({{staging_file, {0, size_}, *version}}, std::move(target), {staging_id},
+                          context_.options.stop_token));
     if (absl::IsNotFound(file.status()) || GetReason(file.status()) == ErrorReason::kFileChanged) {
       // The error concerns either the target or the staging file.
       const auto current = co_await executor_.StartOperation(core_.GetFileInfo(staging_file));
@@ -138,11 +166,21 @@ class Upload {
   Task<absl::Status> WriteSegment(FileId file_id, FileRange segment) {
     const auto writer =
         executor_.BindToRuntime(core_.OpenWriterAt(FileReference::FromId(file_id), segment.offset));
-    co_return (co_await WriteRange(segment, writer)).status();
+    co_return (co_await WriteRange(segment, writer, /*verifies_source=*/false)).status();
+  }
+
+  Task<absl::StatusOr<FileInfo>> WriteRange(FileRange range, std::shared_ptr<StreamWriter> writer,
+                                            bool verifies_source) {
+    absl::StatusOr<FileInfo> file = co_await CopyRange(range, writer, verifies_source);
+    // A stop request ends only the wait for a call of the writer, which would still publish.
+    if (!file.ok()) co_await executor_.RunCleanup(FailWriter(std::move(writer), file.status()));
+    co_return file;
   }
 
   // Reads each buffer while the writer takes the previous one, and closes the writer.
-  Task<absl::StatusOr<FileInfo>> WriteRange(FileRange range, std::shared_ptr<StreamWriter> writer) {
+  Task<absl::StatusOr<FileInfo>> CopyRange(FileRange range, std::shared_ptr<StreamWriter> writer,
+                                           bool verifies_source) {
+    uint32_t crc32c = 0;
     std::optional<Task<absl::Status>> pending_write;
     for (uint64_t offset = 0; offset < range.length;) {
       const uint64_t length = std::min(context_.tuning.buffer_bytes, range.length - offset);
@@ -150,9 +188,11 @@ class Upload {
       if (pending_write) CO_RETURN_IF_ERROR(co_await *pending_write);
       pending_write = executor_.StartOperation(writer->Write(data), writer);
       CO_RETURN_IF_ERROR(state_.RecordProgress(data.size()));
+      if (verifies_source) crc32c = ExtendCrc32c(crc32c, data.GetView());
       if (data.size() < length) break;
       offset += length;
     }
+    if (verifies_source) CO_RETURN_IF_ERROR(co_await VerifySourceContent(crc32c));
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
     // Also returns the error of the last write.
     co_return co_await executor_.StartOperation(writer->Close({}), writer);
@@ -165,6 +205,20 @@ class Upload {
       co_return MakeSourceChangedError("shrank during the upload");
     }
     co_return data;
+  }
+
+  // If two passes have read the same bytes, the source had that content between them.
+  Task<absl::Status> VerifySourceContent(uint32_t uploaded_crc32c) {
+    const uint64_t buffer_bytes = context_.tuning.buffer_bytes;
+    uint32_t crc32c = 0;
+    for (uint64_t offset = 0; offset < size_; offset += buffer_bytes) {
+      CO_ASSIGN_OR_RETURN(const Buffer data,
+                          co_await ReadSource(offset, std::min(buffer_bytes, size_ - offset)));
+      crc32c = ExtendCrc32c(crc32c, data.GetView());
+      CO_RETURN_IF_ERROR(state_.RecordProgress(0));
+    }
+    if (crc32c == uploaded_crc32c) co_return absl::OkStatus();
+    co_return MakeSourceChangedError("changed during the upload");
   }
 
   absl::Status CheckSourceUnchanged() const {
@@ -195,6 +249,12 @@ Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSo
                                                PublishOptions target, std::string source_identity) {
   Upload upload(context, source);
   if (const std::optional<uint64_t> size = source.GetDescription().size) {
+    // The upload may be suspended and repeated. A pipe has no such condition: its data would be
+    // lost, whereas the file that it replaces moves to the trash.
+    if (target.overwrite && !target.expected_file_id) {
+      CO_ASSIGN_OR_RETURN(target.expected_file_id,
+                          co_await FindFileId(context.executor, target.path));
+    }
     if (!source_identity.empty() && *size >= context.options.min_resumable_bytes) {
       co_return co_await upload.WriteInSegments(target,
                                                 GetStagingKey(source_identity, target.path));
@@ -214,6 +274,13 @@ Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSou
                                               std::shared_ptr<StreamWriter> writer) {
   Upload upload(context, source);
   co_return co_await upload.WriteSequentially(std::move(writer));
+}
+
+absl::Status MarkInputConsumed(const absl::Status& error, std::string_view source_name) {
+  if (!IsRetryable(error)) return error;
+  return absl::AbortedError(
+      absl::StrFormat("%s; nothing was stored, but the input from %s has been consumed",
+                      error.message(), source_name));
 }
 
 }  // namespace rackfs

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "client/transfer/transfer_state.h"
 
@@ -19,6 +20,8 @@ class UploadSource {
     std::optional<uint64_t> size;
     // GetFingerprint() at the time when `size` was determined.
     std::string fingerprint;
+    // Set if the content can change without the fingerprint. The upload then reads it twice.
+    bool needs_verification = false;
   };
 
   virtual ~UploadSource() = default;
@@ -35,11 +38,16 @@ class UploadSource {
 // Creates the file `target` from `source`, which must outlive the call. Uploads of at least
 // TransferOptions::min_resumable_bytes that have the same target and the same nonempty
 // `source_identity` resume each other, and at most one of them publishes what they have staged.
+// A source of known size replaces only the file that `target` named when the upload began.
 Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSource& source,
                                                PublishOptions target, std::string source_identity);
 
 // Writes `source`, which must outlive the call, to `writer` and closes that.
 Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSource& source,
                                               std::shared_ptr<StreamWriter> writer);
+
+// Makes a retryable `error` final, for an operation that has read from `source_name` what a
+// repetition cannot read again.
+absl::Status MarkInputConsumed(const absl::Status& error, std::string_view source_name);
 
 }  // namespace rackfs

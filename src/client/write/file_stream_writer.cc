@@ -74,7 +74,7 @@ class FileStreamWriter : public StreamWriter,
     co_return result;
   }
 
-  void Fail(const absl::Status& error) {
+  void Fail(const absl::Status& error) override {
     status_.Update(error);
     state_change_.NotifyAll();
     pipeline_->Cancel();
@@ -151,26 +151,64 @@ class FileStreamWriter : public StreamWriter,
   }
 
   Task<absl::StatusOr<FileInfo>> CommitAll() {
+    const uint64_t previous_commit_count = started_commit_count_;
     is_flushing_ = true;
     WakeCommitter();
     co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
     is_flushing_ = false;
     CO_RETURN_IF_ERROR(status_);
-    CO_RETURN_IF_ERROR(pipeline_->CheckCommittedBytes());
+    const bool has_unchecked_commits =
+        committed_bytes_ > flushed_bytes_ && started_commit_count_ == previous_commit_count;
+    absl::Status status;
     if (IsAppendTargetMissing()) {
-      if (const absl::Status status = co_await CommitPrefix(0); !status.ok()) {
-        Fail(DescribeEffect(status));
-        co_return status_;
-      }
+      status = co_await CommitPrefix(0);
+    } else if (!is_publishing_ && (has_unchecked_commits || (!IsNewFile() && file_.file_id == 0))) {
+      status = co_await CheckTarget();
+    }
+    // After the query, whose reply can reveal a rollback.
+    status.Update(pipeline_->CheckCommittedBytes());
+    if (!status.ok()) {
+      Fail(DescribeEffect(status));
+      co_return status_;
     }
     flushed_bytes_ = committed_bytes_;
-    if (const auto* target = std::get_if<OffsetTarget>(&target_); target && file_.file_id == 0) {
-      proto::QueryRequest request;
-      *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(target->file);
-      CO_ASSIGN_OR_RETURN(const auto response, co_await context_.masters.SendQuery(request));
-      file_ = DecodeFileInfo(response.file());
-    }
     co_return file_;
+  }
+
+  // Checks the conditions of a commit, for a flush that has none to send. Another client may have
+  // removed the bytes that were committed in the background.
+  Task<absl::Status> CheckTarget() {
+    const FileReference reference = GetTargetReference();
+    proto::QueryRequest request;
+    *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(reference);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await context_.masters.SendQuery(request, {.is_continuation = true}));
+    FileInfo current = DecodeFileInfo(response.file());
+    if (current.is_deleted && !reference.allows_deleted) {
+      co_return absl::NotFoundError(
+          absl::StrFormat("the file has been removed: file_id=%d", current.file_id));
+    }
+    if (std::holds_alternative<AppendTarget>(target_) && current.version != file_.version) {
+      co_return WithReason(
+          absl::AbortedError(absl::StrFormat(
+              "another writer has changed the file: expected_version=%d actual_version=%d",
+              file_.version, current.version)),
+          ErrorReason::kFileChanged);
+    }
+    file_ = std::move(current);
+    co_return absl::OkStatus();
+  }
+
+  // The id replaces only the path: the conditions of the reference apply to every request.
+  FileReference GetTargetReference() const {
+    FileReference reference;
+    if (const auto* append = std::get_if<AppendTarget>(&target_)) reference = append->reference;
+    if (const auto* target = std::get_if<OffsetTarget>(&target_)) reference = target->file;
+    if (file_.file_id != 0) {
+      reference.path.clear();
+      reference.file_id = file_.file_id;
+    }
+    return reference;
   }
 
   Task<absl::StatusOr<FileInfo>> Publish(PublishOptions options) {
@@ -188,6 +226,7 @@ class FileStreamWriter : public StreamWriter,
         !status.ok()) {
       co_return absl::IsDataLoss(status) ? MakeInterruptedUploadError(status) : status;
     }
+    CO_RETURN_IF_ERROR(status_);
     proto::MutationRequest request;
     proto::PublishStagingFile& publication = *request.mutable_publish_staging_file();
     publication.set_file_id(file_.file_id);
@@ -248,23 +287,18 @@ class FileStreamWriter : public StreamWriter,
     proto::Commit commit;
     if (IsAppendTargetMissing()) {
       commit.mutable_create()->set_path(std::get<AppendTarget>(target_).reference.path);
-    } else if (const auto* append = std::get_if<AppendTarget>(&target_)) {
-      *commit.mutable_file() = EncodeFileReference(append->reference);
+    } else if (std::holds_alternative<AppendTarget>(target_)) {
       commit.mutable_append()->set_expected_size(file_.size);
       commit.mutable_append()->set_expected_version(file_.version);
     } else if (const auto* target = std::get_if<OffsetTarget>(&target_)) {
-      *commit.mutable_file() = EncodeFileReference(target->file);
       commit.mutable_write_at()->set_offset(target->offset + committed_bytes_);
       commit.mutable_write_at()->set_expects_no_data(target->options.expects_no_data);
     } else {
       commit.mutable_write_at()->set_offset(committed_bytes_);
     }
-    // The id replaces only the path: the conditions of the reference apply to every commit.
-    if (file_.file_id != 0) {
-      commit.mutable_file()->clear_path();
-      commit.mutable_file()->set_file_id(file_.file_id);
-    }
+    if (!commit.has_create()) *commit.mutable_file() = EncodeFileReference(GetTargetReference());
 
+    ++started_commit_count_;
     CO_ASSIGN_OR_RETURN(const auto result,
                         co_await pipeline_->CommitPrefix(std::move(commit), minimum_bytes));
     file_ = DecodeFileInfo(result.response.file());
@@ -332,6 +366,7 @@ class FileStreamWriter : public StreamWriter,
   uint64_t written_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   uint64_t flushed_bytes_ = 0;
+  uint64_t started_commit_count_ = 0;
   std::deque<SliceMemory> permits_;
   std::shared_ptr<Semaphore::Permit> reservation_;
   uint64_t reservation_bytes_ = 0;

@@ -15,12 +15,14 @@ constexpr Duration kMaxQueueTime = 10ms;
 SmallFileWriter::SmallFileWriter(ClientContext& context)
     : context_(context), frame_slots_(context.runtime, kMaxFrameCount) {}
 
-Task<absl::StatusOr<FileInfo>> SmallFileWriter::WriteFile(PublishOptions target, Buffer data) {
+Task<absl::StatusOr<FileInfo>> SmallFileWriter::WriteFile(PublishOptions target, Buffer data,
+                                                          std::stop_token stop_token) {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await context_.memory.writes.AcquireBytes(
                                                           data.size(), /*is_continuation=*/false));
   const Promise<absl::StatusOr<proto::MutationResponse>> promise(context_.runtime);
   if (queue_.empty()) context_.runtime.Spawn(WriteNextBatch());
-  queue_.push_back({.data = std::move(data), .response = promise});
+  queue_.push_back(
+      {.data = std::move(data), .response = promise, .stop_token = std::move(stop_token)});
   *queue_.back().commit.mutable_create() = EncodePublishOptions(target);
   CO_ASSIGN_OR_RETURN(const auto response, *co_await promise.TakeValue());
   co_return DecodeFileInfo(response.file());
@@ -63,8 +65,13 @@ std::vector<SmallFileWriter::File> SmallFileWriter::TakeBatch() {
 }
 
 Task<> SmallFileWriter::CommitFile(WritePipeline& pipeline, FileRange range, File file) {
+  if (file.stop_token.stop_requested()) {
+    file.response.SetValue(absl::CancelledError("the write was stopped"));
+    co_return;
+  }
   auto response = co_await pipeline.CommitFrameRange(file.commit, range);
-  if (GetReason(response.status()) == ErrorReason::kChunkSealed) {
+  if (GetReason(response.status()) == ErrorReason::kChunkSealed &&
+      !file.stop_token.stop_requested()) {
     response =
         co_await WriteReservedBytes(context_, {std::move(file.data)}, std::move(file.commit));
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <stop_token>
 #include <vector>
 
 #include "client/write/write_pipeline.h"
@@ -19,14 +20,16 @@ class SmallFileWriter {
  public:
   explicit SmallFileWriter(ClientContext& context);
 
-  // `data` has 1 to kMaxSmallFileBytes bytes.
-  Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data);
+  // `data` has 1 to kMaxSmallFileBytes bytes. A stop request prevents a commit that has not begun.
+  Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data,
+                                           std::stop_token stop_token);
 
  private:
   struct File {
     Buffer data;
     proto::Commit commit;
     Promise<absl::StatusOr<proto::MutationResponse>> response;
+    std::stop_token stop_token;
   };
 
   // Runs once for each time that `queue_` becomes, or is left, nonempty.

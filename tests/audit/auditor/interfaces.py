@@ -54,6 +54,8 @@ class CommandLine:
         "append_record": "append --record - {path}",
     }
     OUTCOME_BY_MESSAGE = {
+        # A refusal after the command has consumed its pipe.
+        "nothing was stored": "refused",
         "no such file": "not_found", "has no entry": "not_found", "already exists": "exists",
         "permission denied": "denied", "retention lock": "denied", "quota": "denied",
         "revoked": "denied",
