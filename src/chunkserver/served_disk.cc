@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
+// Replicas with duplicates are read at this fraction of the disk's bandwidth.
+constexpr uint64_t kInspectionRateDivisor = 10;
+
 // One of several disks may hold half of the memory that the others leave, so that slow disks leave
 // some to the rest. The sum stays below the usage at which the RPC server refuses for all disks.
 uint64_t ComputeClientBufferLimit(const ServerContext& server, const ServedDisk& disk) {
@@ -50,9 +53,9 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
                      QueueWaitMetric("repair_buffer")),
       fence_file(device, server.fence),
       monitor(device, fence_file, server.fence, path, server.options.settings,
-              {.verify_identity = [this] { return VerifyIdentity(); },
-               .is_corrupting_writes = [this] { return store.IsCorruptingWrites(); }}),
-      store(device, id, server.findings, server.limits.replica_cache) {}
+              {.verify_identity = [this] { return VerifyIdentity(); }}),
+      store(device, id, server.findings, monitor.GetCorruptionScore(),
+            server.limits.replica_cache) {}
 
 Task<absl::Status> ServedDisk::LoadState() {
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
@@ -87,6 +90,7 @@ Task<absl::Status> ServedDisk::VerifyIdentity() {
 void ServedDisk::StartBackgroundTasks() {
   device.GetRuntime().Spawn(monitor.RunChecks());
   device.GetRuntime().Spawn(store.RetryRemovals());
+  device.GetRuntime().Spawn(store.InspectDuplicatedReplicas(bandwidth / kInspectionRateDivisor));
 }
 
 Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,

@@ -61,6 +61,25 @@ Task<absl::StatusOr<std::vector<uint32_t>>> ChunkAssembler::WriteReplica() {
   co_return crc32cs_;
 }
 
+Task<absl::Status> ChunkAssembler::VerifyReplica(proto::ChunkSummary chunk) {
+  // The read is too long to reserve its rate without delaying a repair. Like a scrub, it is not
+  // charged to the budget.
+  const Resource disk = term_.GetBudget().ListResources({destination_}, std::nullopt).front();
+  proto::VerifyReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(destination_));
+  request.set_bytes_per_second(disk.capacity);
+  *request.add_chunks() = chunk;
+  CO_ASSIGN_OR_RETURN(const proto::ReplicaOutcomes reply,
+                      co_await context_.CallServerOfDisk(
+                          kVerifyReplicasMethod, destination_, request,
+                          GetTransferTimeout(chunk.length(), /*chunk_count=*/1, disk.capacity)));
+  const proto::ReplicaOutcome outcome = MatchOutcomes(request.chunks(), reply)[chunk_id_];
+  if (outcome == proto::REPLICA_OUTCOME_OK) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StrFormat(
+      "a new replica failed its verification: chunk_id=%016x disk_id=%016x outcome=%s", chunk_id_,
+      request.disk_id(), proto::ReplicaOutcome_Name(outcome)));
+}
+
 Task<absl::StatusOr<uint64_t>> ChunkAssembler::ReserveRate(const ResourceList& resources) {
   const auto capacity =
       static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
@@ -86,7 +105,7 @@ std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
   for (size_t index = source_index_;
        index < sources_.size() && max_bytes > 0 && request.pieces_size() < kMaxRequestPieceCount;
        ++index) {
-    const auto& [extent, disk] = sources_[index];
+    const auto& [extent, disk, required_chunk] = sources_[index];
     const uint64_t copied_bytes = index == source_index_ ? source_offset_ : 0;
     proto::AssembleReplicaRequest::Piece& piece = *request.add_pieces();
     piece.set_chunk_id(extent.chunk_id());
@@ -94,6 +113,7 @@ std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
     piece.set_length(std::min(extent.length() - copied_bytes, max_bytes));
     piece.mutable_source()->set_disk_id(context_.GetDiskId(disk));
     piece.mutable_source()->set_address(context_.GetServers().GetServerOfDisk(disk).address);
+    if (required_chunk) *piece.mutable_required_chunk() = *required_chunk;
     max_bytes -= piece.length();
     if (std::ranges::find(disks, disk) == disks.end()) disks.push_back(disk);
   }

@@ -28,6 +28,8 @@ class ChunkAssembler {
   struct Source {
     proto::Extent extent;
     DiskIndex disk = 0;
+    // If set, the replica is read only if its stored checksums yield this length and CRC.
+    std::optional<proto::ChunkSummary> required_chunk;
   };
 
   ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex destination,
@@ -36,6 +38,9 @@ class ChunkAssembler {
   // Returns the CRC32C of each source once the replica is synced. Returns Aborted as soon as
   // GetCompactionRateFraction() is zero.
   Task<absl::StatusOr<std::vector<uint32_t>>> WriteReplica();
+
+  // Reads the written replica from the device. Returns OK only if it matches `chunk`.
+  Task<absl::Status> VerifyReplica(proto::ChunkSummary chunk);
 
  private:
   // Waits until enough bandwidth is free on `resources`, and returns the reserved rate.

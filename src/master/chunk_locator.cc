@@ -66,6 +66,10 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
   grant.set_operation(proto::ChunkGrant::OPERATION_READ);
   grant.set_offset(extent.extent().chunk_offset());
   grant.set_length(extent.extent().length());
+  if (extent.extent().has_crc32c()) grant.set_range_crc32c(extent.extent().crc32c());
+  const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(chunk_id);
+  grant.mutable_committed_chunk()->set_length(chunk.length);
+  grant.mutable_committed_chunk()->set_crc32c(chunk.crc32c);
   extent.set_read_token(SignGrant(std::move(grant)));
 }
 

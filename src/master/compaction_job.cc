@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kMaxPendingCommitCount = 8;
 
 // Returns the CRC32C of `range` from those of its copied extents, or nullopt if one of them differs
-// from the committed CRC. An extent that has been split has only its block checksums.
+// from the committed CRC. The source of a split extent has matched the committed CRC of its chunk.
 std::optional<uint32_t> VerifyRange(const CompactionRange& range,
                                     std::span<const uint32_t> copied_crc32cs) {
   uint32_t crc32c = 0;
@@ -88,6 +88,9 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
   for (size_t index = 1; index < disks.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await CopyReplica(disks[index - 1], disks[index]));
   }
+  // Each copy has read its predecessor.
+  ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {});
+  CO_RETURN_IF_ERROR(co_await last_replica.VerifyReplica(chunk_));
   co_await SwapRanges(std::move(crc32cs));
   co_return absl::OkStatus();
 }
@@ -118,8 +121,13 @@ Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(Dis
   });
   std::vector<ChunkAssembler::Source> sources;
   for (const CompactionRange& range : ranges_) {
-    for (const proto::Extent& extent : range.extents)
-      sources.emplace_back(extent, *find_source(extent));
+    for (const proto::Extent& extent : range.extents) {
+      ChunkAssembler::Source& source = sources.emplace_back(extent, *find_source(extent));
+      if (extent.has_crc32c()) continue;
+      google::protobuf::RepeatedPtrField<proto::ChunkSummary> chunks;
+      context_.AddCommittedChunk(extent.chunk_id(), chunks);
+      source.required_chunk = chunks[0];
+    }
   }
   if (sources.empty()) co_return absl::AbortedError("no planned range is readable any more");
 

@@ -45,6 +45,7 @@ Task<absl::Status> DiskMonitor::LoadState() {
     // The process that created the file may have ended before its sync.
     is_quarantine_durable_ = (co_await PersistQuarantine()).ok();
   }
+  co_await corruption_score_.LoadScore();
   co_await RefreshSpace();
   co_return absl::OkStatus();
 }
@@ -52,10 +53,13 @@ Task<absl::Status> DiskMonitor::LoadState() {
 Task<> DiskMonitor::RunChecks() {
   next_probe_time_ = runtime_.GetTime() + kProbeIntervalFactor * settings_.stall_timeout;
   while (!device_.IsReplaced()) {
-    if (!is_quarantined_ && callbacks_.is_corrupting_writes()) QuarantineDisk();
+    if (!is_quarantined_ && corruption_score_.HasReachedLimit()) QuarantineDisk();
     if (is_quarantined_ && !is_quarantine_durable_) {
       is_quarantine_durable_ = (co_await PersistQuarantine()).ok();
     }
+    // Removing the quarantine file must suffice to return the disk to service.
+    if (is_quarantine_durable_) corruption_score_.ResetScore();
+    co_await corruption_score_.PersistScore();
     // The fence of a busy server changes every second, which is too often for the seeks of a probe.
     absl::Status fence_status;
     if (IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
@@ -114,6 +118,10 @@ absl::Status DiskMonitor::CheckResponsive() const {
 }
 
 absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, bool may_use_reserve) {
+  if (is_quarantined_ || corruption_score_.HasReachedLimit()) {
+    return absl::UnavailableError(
+        absl::StrFormat("disk is quarantined because it damages what it stores: path=%s", path_));
+  }
   // The last quarter of the reserve remains for seals.
   if (space_.available_bytes < bytes + GetReserveBytes() / (may_use_reserve ? 4 : 1)) {
     return WithReason(absl::ResourceExhaustedError(absl::StrFormat(

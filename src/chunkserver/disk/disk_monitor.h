@@ -6,6 +6,7 @@
 #include <string>
 
 #include "chunkserver/chunkserver_options.h"
+#include "chunkserver/disk/corruption_score.h"
 #include "chunkserver/disk/device.h"
 #include "chunkserver/disk/fence_file.h"
 #include "common/metrics.h"
@@ -27,7 +28,6 @@ class DiskMonitor {
   struct Callbacks {
     // Part of each probe.
     std::function<Task<absl::Status>()> verify_identity;
-    std::function<bool()> is_corrupting_writes;
   };
 
   DiskMonitor(Device& device, FenceFile& fence_file, const StampFence& fence, std::string path,
@@ -43,7 +43,10 @@ class DiskMonitor {
   // Returns Unavailable while an operation has been pending for longer than the stall timeout.
   absl::Status CheckResponsive() const;
 
+  CorruptionScore& GetCorruptionScore() { return corruption_score_; }
+
   // Accounts for `bytes` of new data, or returns ResourceExhausted if they would use the reserve.
+  // Returns Unavailable if the disk is quarantined, so that it acknowledges no write.
   // Compaction, which frees space, sets `may_use_reserve`.
   absl::Status ReserveSpace(uint64_t bytes, bool may_use_reserve = false);
 
@@ -71,6 +74,7 @@ class DiskMonitor {
   const Callbacks callbacks_;
   prometheus::Gauge& available_bytes_metric_;
   prometheus::Gauge& unhealthy_metric_;
+  CorruptionScore corruption_score_{device_};
   DiskSpace space_;
   Duration mean_wait_{};
   uint64_t probed_error_count_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "chunkserver/replica/replica_sealer.h"
+#include "chunkserver/replica/content_match.h"
 #include "chunkserver/service/client_handlers.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
@@ -12,47 +12,66 @@ namespace rackfs {
 namespace {
 
 Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& disk,
-                                            ChunkId chunk_id, uint64_t offset, uint64_t length,
-                                            TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
-                      co_await disk.store.GetReplica(chunk_id));
+                                            std::shared_ptr<ReplicaFile> replica, uint64_t offset,
+                                            uint64_t length, TimePoint deadline) {
   BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline);
   if (!range.data.empty()) co_return range;
   // This read classifies the error and records a finding. Beyond the end it needs no disk time.
   length = GetBlockLength(offset, length);
-  auto read = disk.store.ReadRange(chunk_id, offset, length, IoPriority::kBackground);
+  auto read = disk.store.ReadRange(replica, offset, length, IoPriority::kBackground);
   if (offset >= replica->length) co_return co_await read;
   const uint64_t bytes = EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));
   CO_ASSIGN_OR_RETURN(const auto slot, co_await disk.AdmitRepairIo(bytes, deadline));
   co_return co_await read;
 }
 
-Task<absl::Status> CheckRequiredChunk(ServedDisk& disk, proto::ChunkSummary committed) {
-  const auto replica = co_await disk.store.GetReplica(committed.chunk_id());
-  absl::Status status = replica.status();
-  if (status.ok()) status = co_await CheckStoredChecksums(**replica, committed);
-  if (absl::IsDataLoss(status) || (!status.ok() && disk.monitor.HasFailed())) {
-    co_return absl::NotFoundError(status.message());
+// Returns the files that may serve `request`, in order of preference. The result is not empty. The
+// arguments must outlive the task.
+Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
+                                                      const proto::FetchReplicaRequest& request) {
+  const proto::ChunkSummary& committed =
+      request.has_required_chunk() ? request.required_chunk() : request.committed_chunk();
+  DuplicateSet::Files files;
+  if (committed.length() > 0) {
+    CO_ASSIGN_OR_RETURN(const DuplicateSet::Files duplicates,
+                        co_await disk.store.OpenDuplicates(request.chunk_id()));
+    for (const std::shared_ptr<ReplicaFile>& file : duplicates) {
+      CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchCommittedChunk(*file, committed));
+      if (match == ContentMatch::kEqual) files.push_back(file);
+    }
   }
-  co_return status;
+  const auto replica = co_await disk.store.GetReplica(request.chunk_id());
+  absl::Status status = replica.status();
+  if (status.ok() && (request.has_required_chunk() || !files.empty())) {
+    CO_ASSIGN_OR_RETURN(const ContentMatch match,
+                        co_await MatchCommittedChunk(**replica, committed));
+    if (match == ContentMatch::kDifferent) disk.store.ReportDamage(**replica);
+    if (match == ContentMatch::kDifferent ||
+        (match == ContentMatch::kUnknown && request.has_required_chunk())) {
+      status = absl::DataLossError(absl::StrFormat(
+          "replica does not yield the committed CRC: chunk_id=%016x", request.chunk_id()));
+    }
+  }
+  if (status.ok()) files.insert(files.begin(), *replica);
+  if (files.empty()) co_return status;
+  co_return files;
 }
 
-Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReportReadError(
-    ServedDisk& disk, proto::FetchReplicaRequest request, absl::Status error) {
-  // A repair must not wait for a failed disk to recover.
-  if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
-    co_return absl::DataLossError(error.message());
-  }
-  if (!absl::IsDataLoss(error) || !request.reports_unreadable_end()) co_return error;
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
-                      co_await disk.store.GetReplica(request.chunk_id()));
+// Returns the next offset at which one of `files` may be intact.
+uint64_t FindUnreadableEnd(const DuplicateSet::Files& files, uint64_t offset) {
   uint64_t end = kMaxChunkBytes;
-  if (const std::optional<Block> block = replica->index.FindBlock(request.offset())) {
-    end = block->chunk_offset > request.offset() ? block->chunk_offset : block->GetChunkEnd();
+  for (const std::shared_ptr<ReplicaFile>& file : files) {
+    end = std::min(end, file->index.FindNextBlockBoundary(offset));
   }
-  Message<proto::ReadChunkResponse> reply;
-  reply.header.set_unreadable_end(end);
-  co_return reply;
+  return end;
+}
+
+// A repair must not wait for a failed disk to recover.
+absl::Status ConvertReadError(const ServedDisk& disk, absl::Status error) {
+  if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
+    return absl::DataLossError(error.message());
+  }
+  return error;
 }
 
 }  // namespace
@@ -76,13 +95,24 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   const Semaphore::Permit buffer_permit =
       co_await buffer_budget.Acquire(header.length(), context.deadline);
   if (!buffer_permit) co_return absl::DeadlineExceededError("deadline passed before the disk read");
-  if (header.has_required_chunk()) {
-    CO_RETURN_IF_ERROR(co_await CheckRequiredChunk(*disk, header.required_chunk()));
+  const absl::StatusOr<DuplicateSet::Files> files = co_await SelectFiles(*disk, header);
+  if (!files.ok()) {
+    const absl::Status error = ConvertReadError(*disk, files.status());
+    if (!absl::IsDataLoss(error) || !header.has_required_chunk()) co_return error;
+    co_return absl::NotFoundError(error.message());
   }
-  absl::StatusOr<BlockRange> range =
-      co_await ReadPrefix(server_.read_ahead_cache, *disk, header.chunk_id(), header.offset(),
-                          header.length(), context.deadline);
-  if (!range.ok()) co_return co_await ReportReadError(*disk, header, range.status());
+  absl::StatusOr<BlockRange> range;
+  for (const std::shared_ptr<ReplicaFile>& file : *files) {
+    range = co_await ReadPrefix(server_.read_ahead_cache, *disk, file, header.offset(),
+                                header.length(), context.deadline);
+    if (!absl::IsDataLoss(range.status())) break;
+  }
+  if (absl::IsDataLoss(range.status()) && header.reports_unreadable_end()) {
+    Message<proto::ReadChunkResponse> reply;
+    reply.header.set_unreadable_end(FindUnreadableEnd(*files, header.offset()));
+    co_return reply;
+  }
+  if (!range.ok()) co_return ConvertReadError(*disk, range.status());
   // A retransmitted segment has crossed the host link twice.
   const uint64_t sent_bytes =
       range->data.size() + server_.client_traffic_limiter.TakeAssuredRetransmittedBytes();

@@ -52,6 +52,8 @@ Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uin
   std::vector<Promise<std::vector<ChunkFragment>>> pieces;
   for (; offset < end; offset += options_.piece_bytes) {
     const uint64_t length = std::min(options_.piece_bytes, end - offset);
+    // Pacing a range that has no bytes would keep the rate of the job from other chunks.
+    if (sources_.IsKnownUnreadable(offset, length)) continue;
     absl::StatusOr<RateLimiter::Permit> permit = co_await options_.admit_piece(length);
     status = permit.status();
     if (!status.ok()) break;

@@ -34,6 +34,8 @@ class PartialCopy {
   // the complete copy has then failed on the committed CRC.
   Task<absl::Status> WriteFile(std::string path);
 
+  uint64_t GetCopiedBytes() const { return copied_bytes_; }
+
  private:
   Task<absl::StatusOr<std::vector<ChunkFragment>>> FetchFragments(uint64_t offset, uint64_t end);
 

@@ -27,10 +27,13 @@ uint64_t ChoosePieceBytes(const RateLimiter& limiter) {
   return limiter.GetTransferBytes(min_bytes, kMaxRecordBytes, 25ms);
 }
 
-Task<absl::StatusOr<Buffer>> ReadPiece(RepairSources& sources, uint64_t offset, uint64_t length,
+// Records an error in `copy_status` at once, so that the rest of the batch is not paced in vain.
+Task<absl::StatusOr<Buffer>> ReadPiece(RepairSources& sources, absl::Status& copy_status,
+                                       uint64_t offset, uint64_t length,
                                        RateLimiter::Permit request_permit) {
   absl::StatusOr<Buffer> piece = co_await sources.ReadRange(offset, length);
   request_permit.reset();
+  copy_status.Update(piece.status());
   co_return piece;
 }
 
@@ -83,14 +86,15 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
                          .is_sealed = true};
   const std::string path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom());
   RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, deadline_);
-  co_await sources.AddLocalReplica();
+  const std::optional<uint64_t> initial_generation = disk_.store.FindGeneration(name.chunk_id);
+  co_await sources.AddLocalReplica(committed);
 
   absl::Status status = co_await BuildReplica(committed, sources, path);
-  if (status.ok()) status = co_await InstallReplica(path, name, /*is_complete=*/true);
+  if (status.ok()) status = co_await InstallCompleteReplica(committed, path, name);
   if (status.ok()) co_return status;
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
-    const absl::Status partial_status =
-        co_await StorePartialReplica(committed, sources, path, name);
+    const absl::Status partial_status = co_await StorePartialReplica(
+        committed, sources, {path, name, ReplicaStore::CopyKind::kPartial, initial_generation});
     if (partial_status.ok()) {
       partial_chunk_ids_.insert(name.chunk_id);
     } else {
@@ -102,31 +106,73 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_return absl::UnavailableError(status.message());
 }
 
-Task<absl::Status> RepairJob::InstallReplica(std::string path, ReplicaName name, bool is_complete) {
+Task<absl::Status> RepairJob::InstallReplica(ReplicaStore::Installation installation) {
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
-  co_return co_await disk_.store.InstallReplica(std::move(path), name, is_complete,
+  co_return co_await disk_.store.InstallReplica(std::move(installation),
                                                 [this] { return CheckActive(); });
 }
 
+Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committed,
+                                                     std::string path, ReplicaName name) {
+  ReplicaStore::Installation installation{.temporary_path = path, .name = name};
+  const absl::Status status = co_await InstallReplica(installation);
+  if (!absl::IsAlreadyExists(status)) co_return status;
+  CO_ASSIGN_OR_RETURN(const Inspection inspection, co_await InspectTemporaryFile(path, name));
+  if (!inspection.damaged_ranges.empty() || inspection.has_damaged_metadata ||
+      inspection.crc32c != committed.crc32c()) {
+    co_return ReportDamagedWrite(path);
+  }
+  installation.kind = ReplicaStore::CopyKind::kVerified;
+  co_return co_await InstallReplica(std::move(installation));
+}
+
+Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& replica,
+                                                        uint64_t length) {
+  return InspectReplica(replica, 0, length,
+                        {.priority = IoPriority::kScrub,
+                         .buffer_budget = &disk_.background_read_buffers,
+                         .deadline = deadline_,
+                         .transfer_bytes = disk_.device.GetTransferBytes()});
+}
+
+Task<absl::StatusOr<Inspection>> RepairJob::InspectTemporaryFile(std::string path,
+                                                                 ReplicaName name) {
+  const auto replica = co_await LoadReplicaFromPath(disk_.device, name, std::move(path));
+  // DataLoss would mean that the sources lack a block.
+  if (!replica.ok()) co_return absl::UnavailableError(replica.status().message());
+  co_return co_await InspectFile(**replica, name.length);
+}
+
+absl::Status RepairJob::ReportDamagedWrite(const std::string& path) {
+  disk_.monitor.GetCorruptionScore().RecordDamagedWrite();
+  return absl::UnavailableError(absl::StrFormat(
+      "the disk returned other bytes than were written: disk=%s path=%s", disk_.path, path));
+}
+
 Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
-                                                  RepairSources& sources, std::string path,
-                                                  ReplicaName name) {
-  // An existing file is never replaced by one with gaps, because its damage may be transient.
-  if (const ReplicaFile* replica = sources.GetLocalReplica()) {
-    co_return co_await CheckStoredChecksums(*replica, committed);
-  }
-  if (sources.HasLocalFile()) {
-    co_return absl::DataLossError(
-        absl::StrFormat("the local replica cannot be opened: chunk_id=%016x", name.chunk_id));
-  }
-  PartialCopy copy(server_, disk_, sources, std::move(committed),
+                                                  RepairSources& sources,
+                                                  ReplicaStore::Installation installation) {
+  const std::string path = installation.temporary_path;
+  CO_RETURN_IF_ERROR(co_await sources.RemoveUnverifiedLocalFiles(request_.has_listed_replicas()));
+  PartialCopy copy(server_, disk_, sources, committed,
                    {.batch_bytes = ChooseBatchBytes(),
                     .record_bytes = record_bytes_,
                     .piece_bytes = piece_bytes_,
                     .deadline = deadline_,
                     .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this)});
   CO_RETURN_IF_ERROR(co_await copy.WriteFile(path));
-  co_return co_await InstallReplica(std::move(path), name, /*is_complete=*/false);
+  const uint64_t lost_bytes = committed.length() - copy.GetCopiedBytes();
+  if (const ReplicaFile* replica = sources.GetLocalReplica()) {
+    CO_ASSIGN_OR_RETURN(const Inspection inspection,
+                        co_await InspectFile(*replica, committed.length()));
+    if (inspection.CountDamagedBytes() <= lost_bytes) co_return absl::OkStatus();
+  }
+  if (installation.expected_generation) {
+    CO_ASSIGN_OR_RETURN(const Inspection inspection,
+                        co_await InspectTemporaryFile(path, installation.name));
+    if (inspection.CountDamagedBytes() != lost_bytes) co_return ReportDamagedWrite(path);
+  }
+  co_return co_await InstallReplica(std::move(installation));
 }
 
 Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(uint64_t length) {
@@ -271,8 +317,8 @@ Task<> RepairJob::StartRecord(Copy& copy, PendingRecord& pending) {
     auto permit = co_await AdmitPiece(length);
     copy.status.Update(permit.status());
     if (!copy.status.ok()) break;
-    pending.pieces.push_back(
-        StartTask(server_.runtime, ReadPiece(copy.sources, offset, length, *std::move(permit))));
+    pending.pieces.push_back(StartTask(
+        server_.runtime, ReadPiece(copy.sources, copy.status, offset, length, *std::move(permit))));
   }
 }
 
@@ -283,7 +329,6 @@ Task<> RepairJob::FinishBatch(Copy& copy, std::vector<PendingRecord> records,
     std::vector<Buffer> parts;
     for (const auto& pending_piece : pieces) {
       absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
-      copy.status.Update(piece.status());
       if (piece.ok()) parts.push_back(*std::move(piece));
     }
     if (copy.status.ok())

@@ -55,10 +55,19 @@ class RepairJob {
   Task<absl::Status> WaitUntilActive();
   Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
                                   std::string path);
-  Task<absl::Status> InstallReplica(std::string path, ReplicaName name, bool is_complete);
+  Task<absl::Status> InstallReplica(ReplicaStore::Installation installation);
+  // Reads the file back before it replaces another one.
+  Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
+                                            ReplicaName name);
+  // Reads `length` bytes of `replica`, which must outlive the call. Like every verification, it is
+  // scheduled as a scrub, so it yields to clients and leaves the repair share to the copies.
+  Task<absl::StatusOr<Inspection>> InspectFile(const ReplicaFile& replica, uint64_t length);
+  // Inspects the temporary file at `path` as the next process would find it.
+  Task<absl::StatusOr<Inspection>> InspectTemporaryFile(std::string path, ReplicaName name);
+  absl::Status ReportDamagedWrite(const std::string& path);
   // Returns OK once the disk durably holds a damaged replica of the committed chunk.
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
-                                         std::string path, ReplicaName name);
+                                         ReplicaStore::Installation installation);
   Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(uint64_t length);
   // A batch is one write to the disk. Returns a multiple of `record_bytes_`.
   uint64_t ChooseBatchBytes() const;

@@ -1,7 +1,9 @@
 #include "chunkserver/repair/repair_sources.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "chunkserver/replica/content_match.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -23,13 +25,34 @@ RepairSources::RepairSources(ServerContext& server, ServedDisk& disk, ChunkId ch
   for (RemoteSource& remote : remote_sources) sources_.push_back({.remote = &remote});
 }
 
-Task<> RepairSources::AddLocalReplica() {
+Task<> RepairSources::AddLocalReplica(proto::ChunkSummary committed) {
+  committed_ = std::move(committed);
+  const auto duplicates = co_await disk_.store.OpenDuplicates(chunk_id_);
+  has_skipped_source_ |= !duplicates.ok();
+  for (std::shared_ptr<ReplicaFile>& file : duplicates.value_or(DuplicateSet::Files())) {
+    sources_.insert(sources_.begin(), {.local_file = std::move(file)});
+  }
   const auto replica = co_await disk_.store.GetReplica(chunk_id_);
   has_skipped_source_ |= IsTransient(replica.status());
-  has_local_file_ = !absl::IsNotFound(replica.status());
   if (!replica.ok()) co_return;
   local_replica_ = *replica;
-  sources_.insert(sources_.begin(), Source{});
+  sources_.insert(sources_.begin(), {.local_file = local_replica_});
+}
+
+Task<absl::Status> RepairSources::RemoveUnverifiedLocalFiles(bool is_replica_listed) {
+  for (Source& source : sources_) {
+    if (!source.local_file) continue;
+    CO_ASSIGN_OR_RETURN(const ContentMatch match,
+                        co_await MatchCommittedChunk(*source.local_file, committed_));
+    const bool is_replica = source.local_file == local_replica_;
+    if (match == ContentMatch::kEqual ||
+        (match == ContentMatch::kUnknown && is_replica && is_replica_listed)) {
+      continue;
+    }
+    source.is_absent = true;
+    if (is_replica) local_replica_.reset();
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t length) {
@@ -50,10 +73,15 @@ Task<std::vector<ChunkFragment>> RepairSources::ReadIntactFragments(uint64_t off
   RateLimiter::Permit ingress_permit;
   std::vector<ChunkFragment> fragments;
   for (const uint64_t end = offset + length; offset < end;) {
-    uint64_t unreadable_end = end;
+    uint64_t unreadable_end = kMaxChunkBytes;
     absl::StatusOr<Buffer> data =
         co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
-    offset = data.ok() ? fragments.emplace_back(offset, *std::move(data)).GetEnd() : unreadable_end;
+    if (data.ok()) {
+      offset = fragments.emplace_back(offset, *std::move(data)).GetEnd();
+    } else {
+      unreadable_offset_ = std::exchange(offset, unreadable_end);
+      unreadable_end_ = unreadable_end;
+    }
   }
   co_return fragments;
 }
@@ -75,7 +103,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
     if (source.remote == nullptr || !source.remote->is_failing || is_late_attempt) {
       Task<absl::StatusOr<Buffer>> read =
           source.remote == nullptr
-              ? ReadLocal(offset, length)
+              ? ReadLocal(source.local_file, offset, length, unreadable_end)
               : ReadRemote(*source.remote, offset, length, ingress_permit, unreadable_end);
       absl::StatusOr<Buffer> data = co_await read;
       if (data.ok()) co_return data;
@@ -91,19 +119,21 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
                       chunk_id_, offset, last_error.ToString()));
 }
 
-Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(uint64_t offset, uint64_t length) {
-  BlockRange range = co_await server_.read_ahead_cache.ReadPrefix(disk_, local_replica_, offset,
-                                                                  length, deadline_);
-  if (range.data.empty() && offset < local_replica_->length) {
+Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFile> file,
+                                                      uint64_t offset, uint64_t length,
+                                                      uint64_t& unreadable_end) {
+  BlockRange range =
+      co_await server_.read_ahead_cache.ReadPrefix(disk_, file, offset, length, deadline_);
+  if (range.data.empty() && offset < file->length) {
     // One block suffices to classify the error.
     length = GetBlockLength(offset, length);
     CO_ASSIGN_OR_RETURN(const auto slot, co_await disk_.AdmitRepairIo(
                                              EstimateDiskReadBytes(offset, length), deadline_));
-    CO_ASSIGN_OR_RETURN(
-        range, co_await ReadBlocks(*local_replica_, offset, length, IoPriority::kBackground));
+    CO_ASSIGN_OR_RETURN(range, co_await ReadBlocks(*file, offset, length, IoPriority::kBackground));
   }
-  if (range.data.empty()) co_return absl::DataLossError("local replica is damaged or short");
-  co_return std::move(range.data);
+  if (!range.data.empty()) co_return std::move(range.data);
+  unreadable_end = std::min(unreadable_end, file->index.FindNextBlockBoundary(offset));
+  co_return absl::DataLossError("local replica is damaged or short");
 }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uint64_t offset,
@@ -120,7 +150,11 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   request.set_offset(offset);
   request.set_length(length);
   request.set_reports_unreadable_end(true);
-  if (committed_ && source.location.is_suspect()) *request.mutable_required_chunk() = *committed_;
+  if (requires_committed_checksums_ && source.location.is_suspect()) {
+    *request.mutable_required_chunk() = committed_;
+  } else if (committed_.length() > 0) {
+    *request.mutable_committed_chunk() = committed_;
+  }
   const TimePoint deadline =
       std::min(deadline_, server_.runtime.GetTime() + server_.options.settings.stall_timeout);
   const auto reply = co_await server_.rpc_client.Call(kFetchReplicaMethod,

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -35,8 +34,9 @@ class RepairSources {
   RepairSources(ServerContext& server, ServedDisk& disk, ChunkId chunk_id,
                 std::vector<RemoteSource>& remote_sources, TimePoint deadline);
 
-  // Makes the replica on the destination disk the first source, if there is one.
-  Task<> AddLocalReplica();
+  // Makes the files on the destination disk the first sources, and lets the other sources use their
+  // duplicates that match `committed`.
+  Task<> AddLocalReplica(proto::ChunkSummary committed);
 
   // Returns the whole range, each block from the first source that can supply it, or else DataLoss.
   // Stays within the background caps of this server.
@@ -45,14 +45,24 @@ class RepairSources {
   // Like ReadRange(), but omits the blocks that no source can supply.
   Task<std::vector<ChunkFragment>> ReadIntactFragments(uint64_t offset, uint64_t length);
 
-  // From now on, ignores a suspect source unless its stored checksums yield the committed CRC.
-  void RequireCommittedChecksums(const proto::ChunkSummary& committed) { committed_ = committed; }
+  // True if ReadIntactFragments() has found that no source has a block of the range.
+  bool IsKnownUnreadable(uint64_t offset, uint64_t length) const {
+    return offset >= unreadable_offset_ && offset + length <= unreadable_end_;
+  }
 
-  // Null unless the destination disk has a replica that could be opened.
+  // From now on, ignores a suspect remote source unless its stored checksums yield the committed
+  // CRC.
+  void RequireCommittedChecksums(const proto::ChunkSummary& committed) {
+    committed_ = committed;
+    requires_committed_checksums_ = true;
+  }
+
+  // Removes the local files whose stored checksums do not yield the committed CRC. If
+  // `is_replica_listed`, the replica is removed only if they contradict it. No read may be running.
+  Task<absl::Status> RemoveUnverifiedLocalFiles(bool is_replica_listed);
+
+  // Null unless the replica on the destination disk is a source.
   const ReplicaFile* GetLocalReplica() const { return local_replica_.get(); }
-
-  // False only if the destination disk is known to have no file of this chunk.
-  bool HasLocalFile() const { return has_local_file_; }
 
   // Moves the first source to the end. No read may be running.
   void RotateSources();
@@ -63,17 +73,19 @@ class RepairSources {
 
  private:
   struct Source {
-    // Null for the local replica.
+    // Exactly one of these two is set.
     RemoteSource* remote = nullptr;
+    std::shared_ptr<ReplicaFile> local_file;
     bool is_absent = false;
   };
 
-  // These return a non-empty verified prefix of the range. If a remote source cannot supply one,
-  // they lower `unreadable_end` to the next offset at which it may.
+  // These return a non-empty verified prefix of the range. If a source cannot supply one, they
+  // lower `unreadable_end` to the next offset at which it may.
   Task<absl::StatusOr<Buffer>> ReadPrefix(uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
-  Task<absl::StatusOr<Buffer>> ReadLocal(uint64_t offset, uint64_t length);
+  Task<absl::StatusOr<Buffer>> ReadLocal(std::shared_ptr<ReplicaFile> file, uint64_t offset,
+                                         uint64_t length, uint64_t& unreadable_end);
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
@@ -84,8 +96,12 @@ class RepairSources {
   const TimePoint deadline_;
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
-  std::optional<proto::ChunkSummary> committed_;
-  bool has_local_file_ = false;
+  // Empty if it is not known.
+  proto::ChunkSummary committed_;
+  bool requires_committed_checksums_ = false;
+  // The latest range that no source could supply.
+  uint64_t unreadable_offset_ = 0;
+  uint64_t unreadable_end_ = 0;
   bool has_skipped_source_ = false;
 };
 

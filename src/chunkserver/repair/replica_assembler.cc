@@ -84,6 +84,10 @@ Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer 
                                     RateLimiter::Permit permit) {
   std::vector<RemoteSource> remote_sources = {{piece.source()}};
   RepairSources sources(server_, disk_, piece.chunk_id(), remote_sources, deadline_);
+  if (piece.has_required_chunk()) {
+    remote_sources.front().location.set_is_suspect(true);
+    sources.RequireCommittedChecksums(piece.required_chunk());
+  }
   const absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, output.size());
   permit.reset();
   fetch_status_.Update(data.status());

@@ -1,6 +1,7 @@
 #include "chunkserver/replica/disk_audit.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 
 #include "chunkserver/disk/disk_identity.h"
@@ -12,9 +13,14 @@ namespace {
 // A seal and a repair each rename a replica once.
 constexpr int kMaxOpenAttemptCount = 3;
 
+// The duplicates of a chunk follow its replica.
 Task<absl::StatusOr<std::vector<ReplicaName>>> ListReplicaNames(Disk& disk) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await disk.ListDirectory(kReplicaDirectory));
-  co_return ParseReplicaDirectory(entries).replicas;
+  const ReplicaListing listing = ParseReplicaDirectory(entries);
+  std::vector<ReplicaName> names;
+  std::ranges::merge(listing.replicas, listing.duplicates, std::back_inserter(names), {},
+                     &ReplicaName::chunk_id, &ReplicaName::chunk_id);
+  co_return names;
 }
 
 Task<absl::StatusOr<ReplicaName>> FindReplicaName(Disk& disk, ChunkId chunk_id) {

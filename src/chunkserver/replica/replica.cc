@@ -62,9 +62,14 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint6
 
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
     Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors) {
+  return LoadReplicaFromPath(device, name, name.FormatPath(), std::move(bad_sectors));
+}
+
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
+    Device& device, ReplicaName name, std::string path, std::shared_ptr<BadSectorMap> bad_sectors) {
   auto replica = std::make_shared<ReplicaFile>(device, name.chunk_id);
   if (bad_sectors) replica->bad_sectors = std::move(bad_sectors);
-  CO_ASSIGN_OR_RETURN(replica->file, co_await device.OpenStoredFile(name.FormatPath()));
+  CO_ASSIGN_OR_RETURN(replica->file, co_await device.OpenStoredFile(std::move(path)));
   CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.GetFileSize(*replica->file));
   file_size = std::min(file_size, kMaxReplicaFileBytes);
   if (!name.is_sealed) {
@@ -73,6 +78,7 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
     co_return replica;
   }
   replica->length = name.length;
+  replica->has_sealed_name = true;
   CO_ASSIGN_OR_RETURN(std::optional<ReplicaIndex> index,
                       co_await ReadStoredIndex(*replica, file_size));
   if (index && index->GetChunkEnd() >= name.length) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include <absl/status/statusor.h>
 
@@ -30,6 +31,11 @@ struct ReplicaFile {
   // The file offset up to which a writer has preallocated space, or zero.
   uint64_t preallocated_end = 0;
   bool has_damaged_index = false;
+  // True if the file was opened under a sealed name.
+  bool has_sealed_name = false;
+  // The longest committed prefix that the stored checksums are known to yield, and its CRC32C.
+  uint64_t matched_length = 0;
+  uint32_t matched_crc32c = 0;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;
   std::shared_ptr<BadSectorMap> bad_sectors = std::make_shared<BadSectorMap>();
@@ -41,5 +47,10 @@ struct ReplicaFile {
 // ReplicaFile of the same file. `device` must outlive the result.
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
     Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors = nullptr);
+
+// Like LoadReplica(), for the file at `path` that is to be renamed to `name`.
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
+    Device& device, ReplicaName name, std::string path,
+    std::shared_ptr<BadSectorMap> bad_sectors = nullptr);
 
 }  // namespace rackfs

@@ -52,6 +52,12 @@ std::optional<Block> ReplicaIndex::FindBlock(uint64_t chunk_offset) const {
                    record_index)[start / kBlockBytes - record.chunk_offset / kBlockBytes]};
 }
 
+uint64_t ReplicaIndex::FindNextBlockBoundary(uint64_t chunk_offset) const {
+  const std::optional<Block> block = FindBlock(chunk_offset);
+  if (!block) return kMaxChunkBytes;
+  return block->chunk_offset > chunk_offset ? block->chunk_offset : block->GetChunkEnd();
+}
+
 uint64_t ReplicaIndex::GetMemoryBytes() const {
   return records_.capacity() * sizeof(Record) +
          (first_blocks_.capacity() + checksums_.capacity()) * sizeof(uint32_t);

@@ -78,6 +78,10 @@ class ReplicaIndex {
   // Returns the first block that ends beyond `chunk_offset`. After a gap it starts beyond it too.
   std::optional<Block> FindBlock(uint64_t chunk_offset) const;
 
+  // Returns the end of the block or gap that contains `chunk_offset`. The gap after the last record
+  // ends at kMaxChunkBytes.
+  uint64_t FindNextBlockBoundary(uint64_t chunk_offset) const;
+
   uint64_t GetChunkEnd() const { return records_.empty() ? 0 : records_.back().GetChunkEnd(); }
   uint64_t GetFileEnd() const { return records_.empty() ? 0 : records_.back().GetFileEnd(); }
   uint64_t GetMemoryBytes() const;

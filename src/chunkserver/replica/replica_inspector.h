@@ -12,6 +12,12 @@
 namespace rackfs {
 
 struct Inspection {
+  uint64_t CountDamagedBytes() const {
+    uint64_t byte_count = 0;
+    for (const DamagedRange& range : damaged_ranges) byte_count += range.length;
+    return byte_count;
+  }
+
   // The CRC32C of the bytes before the first damaged range.
   uint32_t crc32c = 0;
   // Includes bytes that the replica lacks.

@@ -46,7 +46,7 @@ ReplicaListing ParseReplicaDirectory(const std::vector<DirectoryEntry>& entries)
   ReplicaListing listing;
   for (const DirectoryEntry& entry : entries) {
     if (entry.name.ends_with(kTemporarySuffix))
-      listing.obsolete_paths.push_back(GetEntryPath(entry));
+      listing.temporary_paths.push_back(GetEntryPath(entry));
     std::optional<ReplicaName> name = ParseReplicaName(entry);
     if (!name) continue;
     if (listing.replicas.empty() || listing.replicas.back().chunk_id != name->chunk_id) {
@@ -58,7 +58,7 @@ ReplicaListing ParseReplicaDirectory(const std::vector<DirectoryEntry>& entries)
         std::tie(name->is_sealed, name->placement_index)) {
       std::swap(current, *name);
     }
-    listing.obsolete_paths.push_back(name->FormatPath());
+    listing.duplicates.push_back(*name);
   }
   return listing;
 }

@@ -32,10 +32,13 @@ struct ReplicaName {
 std::string FormatTemporaryPath(ChunkId chunk_id, uint64_t nonce);
 
 struct ReplicaListing {
-  // One for each chunk, in chunk id order.
+  // One for each chunk, in chunk id order: the sealed file with the highest placement index, if
+  // any.
   std::vector<ReplicaName> replicas;
-  // Files that an interrupted repair left: its temporary file, or the replica that it replaced.
-  std::vector<std::string> obsolete_paths;
+  // The other files of those chunks. A name does not show which file of a chunk is intact.
+  std::vector<ReplicaName> duplicates;
+  // The files of interrupted repairs.
+  std::vector<std::string> temporary_paths;
 };
 
 // Classifies the sorted `entries` of kReplicaDirectory. Ignores names that it does not recognize.

@@ -17,30 +17,32 @@ constexpr Duration kRemovalRetryInterval = 5s;
 // Further obsolete files stay until the next start-up.
 constexpr size_t kMaxDeferredRemovalCount = 1024;
 
-// The corruption score at which a disk counts as corrupting writes.
-constexpr uint32_t kMaxCorruptionScore = 8;
-
 }  // namespace
 
 ReplicaStore::ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
-                           ReplicaCacheLimits cache_limits)
+                           CorruptionScore& corruption_score, ReplicaCacheLimits cache_limits)
     : device_(device),
       runtime_(device.GetRuntime()),
       disk_id_(disk_id),
       findings_(findings),
+      corruption_score_(corruption_score),
+      duplicates_(device),
       writable_replicas_(cache_limits),
       readable_replicas_(cache_limits),
       chunk_unlocked_(runtime_) {}
 
 Task<absl::Status> ReplicaStore::LoadInventory() {
   // The previous process may have left renames that are visible but not durable. If they cannot be
-  // synced, the disk still serves reads, and keeps the files that those renames superseded.
+  // synced, the disk still serves reads.
   const absl::Status sync_status = co_await device_.SyncReplicaDirectory();
   CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
                       co_await device_.Run(device_.GetDisk().ListDirectory(kReplicaDirectory)));
   const ReplicaListing listing = ParseReplicaDirectory(entries);
-  for (const ReplicaName& name : listing.replicas) inventory_[name.chunk_id] = {name};
-  for (const std::string& path : listing.obsolete_paths) {
+  for (const ReplicaName& name : listing.replicas) {
+    inventory_[name.chunk_id] = {.name = name, .generation = ++last_generation_};
+  }
+  for (const ReplicaName& name : listing.duplicates) duplicates_.AddFile(name);
+  for (const std::string& path : listing.temporary_paths) {
     if (sync_status.ok()) {
       co_await RemoveObsoleteFile(path);
     } else {
@@ -91,9 +93,9 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::ReloadReplica(C
   co_return co_await LoadLockedReplica(chunk_id);
 }
 
-Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint64_t offset,
-                                                         uint64_t length, IoContext context) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica, co_await GetReplica(chunk_id));
+Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(std::shared_ptr<ReplicaFile> replica,
+                                                         uint64_t offset, uint64_t length,
+                                                         IoContext context) {
   // Bytes beyond the end are not damage: they can be in flight, or discarded by a seal.
   const uint64_t expected_end = std::min(offset + length, replica->length);
   CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, context));
@@ -101,7 +103,7 @@ Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(ChunkId chunk_id, uint6
   if (!range.data.empty()) co_return range;
   co_return absl::DataLossError(absl::StrFormat(
       "replica is damaged or short: chunk_id=%016x disk_id=%016x offset=%d replica_length=%d",
-      chunk_id, disk_id_, offset, replica->length));
+      replica->chunk_id, disk_id_, offset, replica->length));
 }
 
 Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& replica,
@@ -117,14 +119,12 @@ Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& r
   if (inspection->has_damaged_metadata ||
       (!ranges.empty() && ranges.front().offset < std::min(initial_length, replica.length))) {
     ReportDamage(replica);
-  } else if (corruption_score_ > 0 && !IsCorruptingWrites() && length == replica.length &&
-             IsCurrent(replica) && inventory_.at(replica.chunk_id).is_scored) {
-    --corruption_score_;
+  } else if (length == replica.length && IsCurrent(replica) &&
+             inventory_.at(replica.chunk_id).is_scored) {
+    corruption_score_.RecordIntactCopy();
   }
   co_return inspection;
 }
-
-bool ReplicaStore::IsCorruptingWrites() const { return corruption_score_ >= kMaxCorruptionScore; }
 
 void ReplicaStore::ReportDamage(const ReplicaFile& replica) {
   if (!IsCurrent(replica)) return;
@@ -186,44 +186,102 @@ Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deleti
   }
   const std::string path = entry->second.name.FormatPath();
   co_await StopWriter(chunk_id, "deleted");
+  const std::vector<ReplicaName> duplicate_names = duplicates_.ListFiles(chunk_id);
+  for (const ReplicaName& name : duplicate_names) {
+    CO_RETURN_IF_ERROR(co_await device_.RemoveFile(name.FormatPath()));
+    duplicates_.EraseFile(name);
+  }
   CO_RETURN_IF_ERROR(co_await device_.RemoveFile(path));
   ForgetReplica(chunk_id);
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ReplicaStore::InstallReplica(std::string temporary_path, ReplicaName name,
-                                                bool is_complete,
+Task<absl::Status> ReplicaStore::InstallReplica(Installation installation,
                                                 std::function<absl::Status()> check_active) {
+  ReplicaName& name = installation.name;
   const ChunkId chunk_id = name.chunk_id;
   const ChunkLock lock = co_await LockChunk(chunk_id);
   CO_RETURN_IF_ERROR(check_active());
   std::optional<ReplicaName> old_name;
   if (const auto entry = inventory_.find(chunk_id); entry != inventory_.end()) {
-    if (!is_complete && !entry->second.is_missing) {
-      co_return absl::AbortedError(
-          absl::StrFormat("replica was created during its partial copy: chunk_id=%016x", chunk_id));
-    }
     old_name = entry->second.name;
     name.placement_index = std::max(name.placement_index, old_name->placement_index);
   }
-  if (tombstones_.FindTombstone(chunk_id, runtime_.GetTime()) > name.placement_index) {
-    co_return absl::AbortedError(
-        absl::StrFormat("replica was deleted during its repair: chunk_id=%016x placement_index=%d",
-                        chunk_id, name.placement_index));
-  }
+  CO_RETURN_IF_ERROR(CheckInstallation(installation));
   co_await StopWriter(chunk_id, "replaced by a repair");
   CO_RETURN_IF_ERROR(co_await device_.Run(
-      device_.GetDisk().RenameFile(std::move(temporary_path), name.FormatPath())));
+      device_.GetDisk().RenameFile(std::move(installation.temporary_path), name.FormatPath())));
   ForgetReplica(chunk_id);
-  inventory_[chunk_id] = {.name = name, .generation = ++last_generation_, .is_scored = is_complete};
-  const absl::Status status = co_await device_.SyncReplicaDirectory();
-  if (!old_name || old_name == name) co_return status;
-  if (status.ok()) {
-    co_await RemoveObsoleteFile(old_name->FormatPath());
-  } else {
-    DeferRemoval(old_name->FormatPath());
+  inventory_[chunk_id] = {.name = name,
+                          .generation = ++last_generation_,
+                          .is_scored = installation.kind != CopyKind::kPartial};
+  if (old_name) duplicates_.AddFile(*old_name);
+  duplicates_.EraseFile(name);
+  if (installation.kind == CopyKind::kVerified) co_return co_await RemoveLockedDuplicates(chunk_id);
+  co_return co_await device_.SyncReplicaDirectory();
+}
+
+absl::Status ReplicaStore::CheckInstallation(const Installation& installation) {
+  const ReplicaName& name = installation.name;
+  if (tombstones_.FindTombstone(name.chunk_id, runtime_.GetTime()) > name.placement_index) {
+    return absl::AbortedError(
+        absl::StrFormat("replica was deleted during its repair: chunk_id=%016x placement_index=%d",
+                        name.chunk_id, name.placement_index));
   }
-  co_return status;
+  const auto entry = inventory_.find(name.chunk_id);
+  if (entry == inventory_.end() || installation.kind == CopyKind::kVerified)
+    return absl::OkStatus();
+  const InventoryEntry& existing = entry->second;
+  // The higher placement index makes the next process choose the partial copy too.
+  if (installation.kind == CopyKind::kPartial &&
+      existing.generation == installation.expected_generation &&
+      (!existing.name.is_sealed || existing.name.placement_index < name.placement_index)) {
+    return absl::OkStatus();
+  }
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "the copy must not supersede the existing replica: path=%s", existing.name.FormatPath()));
+}
+
+Task<absl::StatusOr<DuplicateSet::Files>> ReplicaStore::OpenDuplicates(ChunkId chunk_id) {
+  if (duplicates_.ListFiles(chunk_id).empty()) co_return DuplicateSet::Files();
+  const ChunkLock lock = co_await LockChunk(chunk_id);
+  co_return co_await duplicates_.OpenFiles(chunk_id);
+}
+
+Task<> ReplicaStore::RemoveDuplicates(const ReplicaFile& replica) {
+  if (duplicates_.ListFiles(replica.chunk_id).empty()) co_return;
+  const ChunkLock lock = co_await LockChunk(replica.chunk_id);
+  // The next verification repeats a failed attempt.
+  if (IsCurrent(replica)) (co_await RemoveLockedDuplicates(replica.chunk_id)).IgnoreError();
+}
+
+Task<absl::Status> ReplicaStore::RemoveLockedDuplicates(ChunkId chunk_id) {
+  CO_RETURN_IF_ERROR(co_await device_.SyncReplicaDirectory());
+  const std::vector<ReplicaName> names = duplicates_.ListFiles(chunk_id);
+  for (const ReplicaName& name : names) {
+    if ((co_await device_.RemoveFile(name.FormatPath())).ok()) duplicates_.EraseFile(name);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> ReplicaStore::InspectDuplicatedReplicas(uint64_t bytes_per_second) {
+  RateLimiter limiter(runtime_, {.bytes_per_second = bytes_per_second});
+  const InspectionOptions options{.priority = IoPriority::kScrub,
+                                  .rate_limiter = &limiter,
+                                  .transfer_bytes = device_.GetTransferBytes()};
+  for (ChunkId cursor = 0;
+       const std::optional<ChunkId> chunk_id = duplicates_.FindNextChunk(cursor);) {
+    cursor = *chunk_id;
+    // Scrubbing repeats an inspection that fails.
+    const auto replica = co_await GetReplica(cursor);
+    if (!replica.ok()) continue;
+    (co_await InspectRange(**replica, 0, (*replica)->length, options)).IgnoreError();
+  }
+}
+
+std::optional<uint64_t> ReplicaStore::FindGeneration(ChunkId chunk_id) const {
+  const auto entry = inventory_.find(chunk_id);
+  return entry == inventory_.end() ? std::nullopt : std::optional(entry->second.generation);
 }
 
 Task<> ReplicaStore::RemoveObsoleteFile(std::string path) {
@@ -300,7 +358,8 @@ std::shared_ptr<ReplicaFile> ReplicaStore::FindCachedReplica(ChunkId chunk_id) {
 
 void ReplicaStore::RecordDamage(ChunkId chunk_id) {
   findings_.AddFinding(disk_id_, chunk_id, proto::REPLICA_OUTCOME_DAMAGED);
-  if (std::exchange(inventory_.at(chunk_id).is_scored, false)) ++corruption_score_;
+  if (std::exchange(inventory_.at(chunk_id).is_scored, false))
+    corruption_score_.RecordDamagedCopy();
 }
 
 void ReplicaStore::RecordOpenResult(ChunkId chunk_id, const absl::Status& status) {

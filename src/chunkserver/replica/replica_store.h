@@ -4,13 +4,16 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
+#include "chunkserver/disk/corruption_score.h"
 #include "chunkserver/finding_queue.h"
+#include "chunkserver/replica/duplicate_set.h"
 #include "chunkserver/replica/replica_cache.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/replica/replica_reader.h"
@@ -28,9 +31,27 @@ namespace rackfs {
 // Thread ownership: belongs to the device's runtime. Lifetime: must outlive Runtime::Shutdown().
 class ReplicaStore {
  public:
+  // What is known about the file that InstallReplica() installs.
+  enum class CopyKind {
+    // Its checksums were computed in memory. It does not replace an existing file.
+    kUnread,
+    // It was read from the device and has the committed CRC. It replaces all files of the chunk.
+    kVerified,
+    // It has gaps that are no fault of the disk. An existing replica becomes a duplicate.
+    kPartial,
+  };
+
+  struct Installation {
+    std::string temporary_path;
+    ReplicaName name;
+    CopyKind kind = CopyKind::kUnread;
+    // For kPartial, the result of FindGeneration() when the copy started.
+    std::optional<uint64_t> expected_generation;
+  };
+
   // `cache_limits` applies separately to writable and to other replicas.
   ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
-               ReplicaCacheLimits cache_limits);
+               CorruptionScore& corruption_score, ReplicaCacheLimits cache_limits);
 
   void SetDiskId(DiskId disk_id) { disk_id_ = disk_id; }
 
@@ -45,17 +66,28 @@ class ReplicaStore {
   // Like GetReplica(), but opens the file again, and reloads the index unless it is being written.
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReloadReplica(ChunkId chunk_id);
 
+  // Like DuplicateSet::OpenFiles().
+  Task<absl::StatusOr<DuplicateSet::Files>> OpenDuplicates(ChunkId chunk_id);
+
+  // Removes the duplicates of `replica`, which was read from the device and has the committed CRC.
+  // `replica` must outlive the call.
+  Task<> RemoveDuplicates(const ReplicaFile& replica);
+
+  // Reads each replica that has a duplicate at `bytes_per_second`, so that damage becomes a
+  // finding.
+  Task<> InspectDuplicatedReplicas(uint64_t bytes_per_second);
+
+  // Returns nullopt if the disk has no replica of the chunk.
+  std::optional<uint64_t> FindGeneration(ChunkId chunk_id) const;
+
   // Returns a non-empty intact prefix of the range, and records damage as a finding.
-  Task<absl::StatusOr<BlockRange>> ReadRange(ChunkId chunk_id, uint64_t offset, uint64_t length,
-                                             IoContext context);
+  Task<absl::StatusOr<BlockRange>> ReadRange(std::shared_ptr<ReplicaFile> replica, uint64_t offset,
+                                             uint64_t length, IoContext context);
 
   // Like InspectReplica(), and records damage as a finding, which reaches the leader even if a slow
   // bad sector has delayed the call beyond its deadline. `replica` must outlive the call.
   Task<absl::StatusOr<Inspection>> InspectRange(const ReplicaFile& replica, uint64_t offset,
                                                 uint64_t length, InspectionOptions options);
-
-  // True from the time that the disk has damaged most of the replicas that repair wrote to it.
-  bool IsCorruptingWrites() const;
 
   // Records a finding, unless `replica` has been replaced or deleted.
   void ReportDamage(const ReplicaFile& replica);
@@ -66,14 +98,15 @@ class ReplicaStore {
   // Stops writes and seals the replica at the committed length. A damaged replica is not modified.
   Task<absl::Status> SealReplica(proto::ChunkSummary committed);
 
-  // Removes the replica, unless its placement index is at least `deletion_index`.
+  // Removes the replica and its duplicates, unless its placement index is at least
+  // `deletion_index`.
   Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index);
 
-  // Makes the synced and sealed file at `temporary_path` the replica of `name.chunk_id`, durably.
-  // The placement index never decreases. Returns Aborted if a later deletion covers this placement.
-  // `check_active` can refuse the installation at the moment that it starts. Unless `is_complete`,
-  // the file has gaps that are no fault of the disk, and an existing file also causes Aborted.
-  Task<absl::Status> InstallReplica(std::string temporary_path, ReplicaName name, bool is_complete,
+  // Makes a synced and sealed temporary file the replica of its chunk, durably. The placement index
+  // never decreases. Returns Aborted if a later deletion covers this placement, and AlreadyExists
+  // if a file of its kind must not supersede the existing one. `check_active` can refuse the
+  // installation at the moment that it starts.
+  Task<absl::Status> InstallReplica(Installation installation,
                                     std::function<absl::Status()> check_active);
 
   // Waits for the seals, deletions and installations that have started.
@@ -116,17 +149,20 @@ class ReplicaStore {
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetLockedReplica(ChunkId chunk_id);
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadLockedReplica(ChunkId chunk_id);
   Task<> StopWriter(ChunkId chunk_id, const char* cause);
+  absl::Status CheckInstallation(const Installation& installation);
+  // The replica must be verified. Makes its name durable first.
+  Task<absl::Status> RemoveLockedDuplicates(ChunkId chunk_id);
 
   Device& device_;
   Runtime& runtime_;
   DiskId disk_id_;
   FindingQueue& findings_;
+  CorruptionScore& corruption_score_;
   absl::btree_map<ChunkId, InventoryEntry> inventory_;
   uint64_t last_generation_ = 0;
   // Outlives the cache entries of the damaged replicas.
   absl::btree_map<ChunkId, std::shared_ptr<BadSectorMap>> bad_sectors_;
-  // Of the scored replicas, each damaged one adds 1 and each intact one subtracts 1.
-  uint32_t corruption_score_ = 0;
+  DuplicateSet duplicates_;
   std::deque<std::string> deferred_removals_;
   // Separate caches, so that reads of many replicas cannot end a write stream.
   ReplicaCache writable_replicas_;

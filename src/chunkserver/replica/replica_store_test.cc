@@ -115,6 +115,8 @@ TEST(PowerCutTest, RepairKeepsTheOldReplicaUntilTheNewOneIsDurable) {
     sweep.RunForEvents(repair);
     sweep.CyclePower(node);
     const bool is_confirmed = sweep.Await(repair.TakeValue()) == kOk;
+    // The old file stays until the new one is verified.
+    EXPECT_NE(sweep.Await(sweep.Verify(node, chunk)), kRetry);
     EXPECT_THAT(node.FindReplicaPath(chunk), EndsWith(".sealed"));
     EXPECT_TRUE(sweep.HasContent(node, is_confirmed ? chunk : chunk.GetPrefix(kBlockBytes)));
   });

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
 #include "protocol/chunkserver_methods.h"
@@ -18,7 +19,7 @@ constexpr Duration kMaxStreamQueueDelay = 15s;
 
 struct AdmittedRead {
   ServedDisk* disk;
-  ChunkId chunk_id;
+  proto::ChunkGrant grant;
   BufferTicket buffer_ticket;
 };
 
@@ -29,17 +30,30 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
                                              const Request& request, uint64_t max_length,
                                              uint64_t buffer_bytes) {
   CO_RETURN_IF_ERROR(ValidateRange(request.offset(), request.length(), max_length));
-  CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
+  CO_ASSIGN_OR_RETURN(proto::ChunkGrant grant,
                       CheckToken(server, request.read_token(), proto::ChunkGrant::OPERATION_READ,
                                  request.offset(), request.length()));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
   if (buffer_bytes == 0) {
     CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
-    co_return AdmittedRead{disk, grant.chunk_id()};
+    co_return AdmittedRead{disk, std::move(grant)};
   }
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,
                       co_await disk->AdmitClientRequest(server, context, buffer_bytes));
-  co_return AdmittedRead{disk, grant.chunk_id(), std::move(ticket)};
+  co_return AdmittedRead{disk, std::move(grant), std::move(ticket)};
+}
+
+// Returns DataLoss if `replica` contradicts the token of `read`. The
+// arguments must outlive the task.
+Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
+  CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
+  if (match != ContentMatch::kDifferent) co_return absl::OkStatus();
+  // A longer prefix may belong to a token from before a restore of the masters.
+  if (replica.length >= read.grant.committed_chunk().length())
+    read.disk->store.ReportDamage(replica);
+  co_return absl::DataLossError(
+      absl::StrFormat("replica differs from the committed chunk: chunk_id=%016x disk_id=%016x",
+                      replica.chunk_id, read.disk->id));
 }
 
 uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
@@ -70,11 +84,14 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
   CO_ASSIGN_OR_RETURN(const AdmittedRead read,
                       co_await AdmitRead(server, context, header, kMaxFrameBytes,
                                          context.has_own_pool ? 0 : EstimateReadBytes(header)));
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await read.disk->store.GetReplica(read.grant.chunk_id()));
+  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
   CO_ASSIGN_OR_RETURN(BlockRange range, co_await read.disk->store.ReadRange(
-                                            read.chunk_id, header.offset(), header.length(),
+                                            replica, header.offset(), header.length(),
                                             IoContext(context.team_id, context.deadline)));
   server.client_reads.AddBytes(range.data.size());
-  co_return MakeReadReply(*read.disk, read.chunk_id, header.offset(), std::move(range));
+  co_return MakeReadReply(*read.disk, replica->chunk_id, header.offset(), std::move(range));
 }
 
 Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
@@ -84,9 +101,10 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
       const AdmittedRead read,
       co_await AdmitRead(server, context, header, kMaxChunkBytes, EstimateCheckBytes(header)));
   ReplicaStore& store = read.disk->store;
-  auto load =
-      header.verify_data() ? store.ReloadReplica(read.chunk_id) : store.GetReplica(read.chunk_id);
+  const ChunkId chunk_id = read.grant.chunk_id();
+  auto load = header.verify_data() ? store.ReloadReplica(chunk_id) : store.GetReplica(chunk_id);
   CO_ASSIGN_OR_RETURN(const auto replica, co_await load);
+  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
   Message<proto::CheckRangeResponse> reply;
   if (!header.verify_data()) {
     const auto crc32c = co_await CombineStoredChecksums(*replica, header.offset(), header.length());

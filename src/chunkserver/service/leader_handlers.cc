@@ -223,7 +223,9 @@ Task<absl::Status> VerifyReplica(ServerContext& server, ServedDisk& disk, Inspec
         "replica was replaced during verification: chunk_id=%016x", committed.chunk_id()));
   }
   if (inspection.damaged_ranges.empty() && !inspection.has_damaged_metadata) {
-    co_return CheckCommittedCrc(committed, inspection.crc32c);
+    CO_RETURN_IF_ERROR(CheckCommittedCrc(committed, inspection.crc32c));
+    co_await disk.store.RemoveDuplicates(*replica);
+    co_return absl::OkStatus();
   }
   co_return absl::DataLossError(absl::StrFormat(
       "replica is damaged: chunk_id=%016x path=%s damaged_range_count=%d has_damaged_metadata=%d",

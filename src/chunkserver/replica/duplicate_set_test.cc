@@ -1,0 +1,83 @@
+#include "chunkserver/replica/replica_name.h"
+#include "chunkserver/testing.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr uint64_t kChunkBytes = 4 * kBlockBytes;
+constexpr uint64_t kDataFileOffset = 4096;
+
+class DuplicateTest : public ChunkserverTest {
+ protected:
+  // Gives `first_` a second file of the chunk, which its next process takes for the replica.
+  std::string AddFile(const std::string& bytes) {
+    const ReplicaName name{
+        .chunk_id = chunk_.id, .placement_index = 5, .length = kChunkBytes, .is_sealed = true};
+    first_.process->Kill();
+    SimulatedProcess& process = first_.host->StartProcess();
+    const auto write_file = [&]() -> Task<absl::Status> {
+      CO_ASSIGN_OR_RETURN(const auto disk, process.GetRuntime().OpenDisk("/data"));
+      CO_ASSIGN_OR_RETURN(const auto file,
+                          co_await disk->OpenFile(name.FormatPath(), {OpenMode::kCreateNew}));
+      co_return co_await file->WriteAndSync(0, {Buffer::CopyFrom(bytes)});
+    };
+    EXPECT_OK(world_.RunTask(process, write_file()));
+    process.Kill();
+    EXPECT_OK(StartNode(first_));
+    return name.FormatPath();
+  }
+
+  std::string MakeDamagedBytes() const {
+    std::string bytes = first_.disk->ReadFile(original_path_).value();
+    bytes[kDataFileOffset] ^= 1;
+    return bytes;
+  }
+
+  const TestChunk chunk_ = WriteSealedChunk({&first_}, kChunkBytes);
+  const std::string original_path_ = first_.FindReplicaPath(chunk_);
+};
+
+TEST_F(DuplicateTest, DamagedFileIsReportedAndRepairedFromTheFileThatItHides) {
+  AddFile(MakeDamagedBytes());
+  world_.RunFor(1s);
+  EXPECT_EQ(GetFindings(first_)[chunk_.id], kDamaged);
+  EXPECT_EQ(Await(Verify(first_, chunk_)), kDamaged);
+  EXPECT_EQ(Await(Repair(first_, chunk_, {})), kOk);
+  EXPECT_THAT(first_.FindReplicaPath(chunk_), ::testing::EndsWith(".12.sealed"));
+  EXPECT_TRUE(HasContent(first_, chunk_));
+}
+
+TEST_F(DuplicateTest, FetchMergesTheBlocksOfBothFiles) {
+  AddFile(MakeDamagedBytes());
+  ASSERT_OK(first_.disk->FlipBit(original_path_, kDataFileOffset + kBlockBytes));
+  EXPECT_EQ(Await(Repair(second_, chunk_, {&first_})), kOk);
+  EXPECT_TRUE(HasContent(second_, chunk_));
+}
+
+TEST_F(DuplicateTest, FetchSkipsAFileOfAnotherCluster) {
+  const TestChunk other = WriteChunk({&third_}, {chunk_.id, MakeChunk(kChunkBytes).data});
+  ASSERT_EQ(Await(Seal(third_, other)), kOk);
+  AddFile(third_.disk->ReadFile(third_.FindReplicaPath(other)).value());
+  EXPECT_EQ(Await(Repair(second_, chunk_, {&first_})), kOk);
+  EXPECT_TRUE(HasContent(second_, chunk_));
+}
+
+TEST_F(DuplicateTest, IsRemovedOnlyAfterTheReplicaHasMatchedTheCommittedCrc) {
+  const std::string path = AddFile(first_.disk->ReadFile(original_path_).value());
+  world_.RunFor(1min);
+  EXPECT_EQ(Await(Verify(first_, {chunk_.id, MakeChunk(kChunkBytes).data})), kDamaged);
+  EXPECT_OK(first_.disk->ReadFile(original_path_));
+  EXPECT_EQ(Await(Verify(first_, chunk_)), kOk);
+  EXPECT_EQ(first_.FindReplicaPath(chunk_), path);
+}
+
+TEST_F(DuplicateTest, IsDeletedWithTheReplica) {
+  AddFile(MakeDamagedBytes());
+  EXPECT_EQ(Await(Delete(first_, chunk_)), kOk);
+  EXPECT_THAT(first_.disk->ListFiles(), ElementsAre("fence", "identity"));
+}
+
+}  // namespace
+}  // namespace rackfs
