@@ -91,7 +91,10 @@ struct Datagram {
   std::string bytes;
 };
 
-// Unreliable and unauthenticated datagrams of at most 8 KiB.
+// The largest payload of UDP over IPv4.
+inline constexpr size_t kMaxDatagramBytes = 65'507;
+
+// Unreliable and unauthenticated datagrams of at most kMaxDatagramBytes.
 class DatagramSocket {
  public:
   virtual ~DatagramSocket() = default;

@@ -134,10 +134,10 @@ TEST_F(LinuxNetworkTest, ResolvesHostNames) {
 TEST_F(LinuxNetworkTest, ExchangesDatagramsAndDropsOversizedOnes) {
   ASSERT_OK_AND_ASSIGN(const auto server, network_.OpenDatagramSocket(port_.address));
   ASSERT_OK_AND_ASSIGN(const auto client, network_.OpenDatagramSocket(""));
-  client->Send(port_.address, std::string(8 * kKiB + 1, 'x'));
-  client->Send(port_.address, "request");
+  client->Send(port_.address, std::string(kMaxDatagramBytes + 1, 'x'));
+  client->Send(port_.address, std::string(kMaxDatagramBytes, 'x'));
   const Datagram request = Await(server->Receive());
-  EXPECT_EQ(request.bytes, "request");
+  EXPECT_EQ(request.bytes, std::string(kMaxDatagramBytes, 'x'));
 
   server->Send(request.peer, "reply");
   const Datagram reply = Await(client->Receive());

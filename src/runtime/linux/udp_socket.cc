@@ -10,7 +10,6 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxDatagramBytes = 8 * kKiB;
 // Holds a burst of heartbeats. The kernel reduces it to net.core.rmem_max.
 constexpr int kSocketBufferBytes = 8 * kMiB;
 // A socket that always has data would otherwise never suspend its reader.

@@ -12,7 +12,6 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kConnectRetryInterval = 200ms;
-constexpr size_t kMaxDatagramBytes = 8 << 10;
 constexpr size_t kMaxQueuedDatagrams = 4096;
 
 std::string GetHost(const Address& address) { return address.substr(0, address.rfind(':')); }
