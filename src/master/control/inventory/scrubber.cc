@@ -33,6 +33,8 @@ constexpr Duration kPollIntervalPerDisk = 5ms;
 
 // A failover repeats at most one such part of the period.
 constexpr int kLogCommandsPerPeriod = 64;
+// Likewise, of the term's duration.
+constexpr int kLogCommandsPerTermAge = 4;
 
 }  // namespace
 
@@ -46,7 +48,7 @@ void Scrubber::AddDisk(DiskIndex disk) {
   while (disks_.size() <= disk) {
     queue_.Schedule(disks_.size(),
                     Duration(context_.runtime.GetRandomBelow(GetPollInterval().count())));
-    disks_.push_back({.log_time = context_.GetTime()});
+    disks_.emplace_back();
   }
 }
 
@@ -143,12 +145,11 @@ Task<absl::Status> Scrubber::RecordProgress(DiskIndex disk, Batch batch) {
   progress.visited_count += batch.visited_count;
   progress.expedited_count -=
       std::min(progress.expedited_count, std::max<size_t>(batch.visited_count, 1));
-  if (!batch.is_pass_complete &&
-      context_.GetTime() <
-          progress.log_time + context_.settings.scrub_period / kLogCommandsPerPeriod) {
-    co_return absl::OkStatus();
-  }
-  progress.log_time = context_.GetTime();
+  const TimePoint now = context_.GetTime();
+  if (!batch.is_pass_complete && now < progress.next_log_time) co_return absl::OkStatus();
+  // The intervals grow with the term, so a short term keeps most of its progress too.
+  progress.next_log_time = now + std::min((now - start_time_) / kLogCommandsPerTermAge,
+                                          context_.settings.scrub_period / kLogCommandsPerPeriod);
   proto::ClusterCommand command;
   command.mutable_advance_scrub()->set_disk_id(context_.GetDiskId(disk));
   command.mutable_advance_scrub()->set_cursor_chunk_id(batch.cursor);

@@ -40,7 +40,7 @@ class Scrubber {
     // The replicas up to `cursor`, counted when the disk had `counted_size` replicas.
     size_t visited_count = 0;
     size_t counted_size = 0;
-    TimePoint log_time;
+    TimePoint next_log_time = TimePoint::min();
     // Until this time, the pass yields to copies.
     TimePoint yield_end_time = TimePoint::min();
     // The replicas that are still to be visited ahead of schedule.
@@ -78,6 +78,7 @@ class Scrubber {
   ReplicaChecker& checker_;
   const BandwidthBudget& budget_;
   std::vector<DiskProgress> disks_;
+  const TimePoint start_time_ = context_.GetTime();
   uint64_t bad_replica_count_ = 0;
   WorkQueue<DiskIndex> queue_;
 };
