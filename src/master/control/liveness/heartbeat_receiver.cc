@@ -129,8 +129,13 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
   Sender& sender =
       senders_.try_emplace(heartbeat->name(), Sender{.index = senders_.size()}).first->second;
   if (sender.boot_id == heartbeat->boot_id() && sender.sequence >= heartbeat->sequence()) return;
-  if (heartbeat->boot_id() != sender.boot_id) {
+  // A restart misses the whole interval. Two boots that alternate are clones, which miss nothing.
+  double missed_fraction = 0;
+  if (heartbeat->boot_id() == sender.boot_id) {
+    missed_fraction = 1 - 1 / static_cast<double>(heartbeat->sequence() - sender.sequence);
+  } else {
     if (heartbeat->boot_id() != sender.previous_boot_id) {
+      missed_fraction = sender.heartbeat == nullptr ? 0 : 1;
       sender.new_boot_time = runtime_.GetTime();
     } else if (runtime_.GetTime() < sender.new_boot_time + kNewBootExposureTime) {
       return;
@@ -147,7 +152,7 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
   sender.boot_id = heartbeat->boot_id();
   sender.sequence = heartbeat->sequence();
   UpdateHeartbeat(sender, *heartbeat, *bytes);
-  RecordArrival(sender);
+  RecordArrival(sender, missed_fraction);
 }
 
 void HeartbeatReceiver::UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat,
@@ -166,14 +171,17 @@ void HeartbeatReceiver::UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartb
   sender.heartbeat_time = now;
 }
 
-void HeartbeatReceiver::RecordArrival(Sender& sender) {
+void HeartbeatReceiver::RecordArrival(Sender& sender, double missed_fraction) {
   const MutexLock lock(mutex_);
+  const Duration interval = arrivals_.listening_time - sender.listening_time;
+  sender.missed_time += FromSeconds(missed_fraction * ToSeconds(interval));
+  sender.listening_time = arrivals_.listening_time;
   if (std::exchange(sender.take_count, take_count_) != take_count_) {
     sender.arrival_index = arrivals_.latest.size();
     arrivals_.latest.emplace_back();
   }
   arrivals_.latest[sender.arrival_index] = {sender.heartbeat, arrivals_.listening_time,
-                                            sender.index};
+                                            sender.index, sender.missed_time};
 }
 
 void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heartbeat& heartbeat) {

@@ -34,6 +34,8 @@ class HeartbeatReceiver {
     Duration listening_time{};
     // Numbers the names consecutively, in the order of their first heartbeat.
     size_t sender_index = 0;
+    // The total listening time that the sender has spent restarting or losing heartbeats.
+    Duration missed_time{};
   };
 
   struct Arrivals {
@@ -75,6 +77,9 @@ class HeartbeatReceiver {
     TimePoint heartbeat_time;
     uint64_t boot_id = 0;
     uint64_t sequence = 0;
+    // As in its latest Arrival.
+    Duration listening_time{};
+    Duration missed_time{};
     // The boot before `boot_id`, and when a boot other than these two last appeared.
     uint64_t previous_boot_id = 0;
     TimePoint new_boot_time;
@@ -88,7 +93,8 @@ class HeartbeatReceiver {
   void HandleDatagram(const Datagram& datagram);
   // Clears the counters of `heartbeat`, which was parsed from `bytes`.
   void UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat, std::string_view bytes);
-  void RecordArrival(Sender& sender);
+  // `missed_fraction` applies to the time since the previous arrival.
+  void RecordArrival(Sender& sender, double missed_fraction);
   void SendReply(const Address& destination, const proto::Heartbeat& heartbeat);
 
   Runtime& runtime_;

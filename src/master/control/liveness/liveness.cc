@@ -170,23 +170,35 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
   }
   ServerIndex& server_index = server_indexes_[arrival.sender_index];
   if (IsLatestHeartbeat(server_index, arrival.heartbeat.get())) {
-    UpdateOutageBalance(server_index,
-                        arrival.listening_time - arrivals_[server_index].listening_time);
+    AccountInterval(server_index, arrival);
     arrivals_[server_index].listening_time = arrival.listening_time;
+    arrivals_[server_index].missed_time = arrival.missed_time;
     return;
   }
   const std::string& name = arrival.heartbeat->name();
   const std::optional<ServerIndex> index = context_.GetClusterState().GetServers().FindServer(name);
   if (index && *index < arrivals_.size()) {
     server_index = *index;
-    UpdateOutageBalance(*index, arrival.listening_time - arrivals_[*index].listening_time);
+    AccountInterval(*index, arrival);
     arrivals_[*index] = std::move(arrival);
   } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
     unregistered_arrivals_[name] = arrival;
   }
 }
 
-void LivenessMonitor::UpdateOutageBalance(ServerIndex server_index, Duration interval) {
+void LivenessMonitor::AccountInterval(ServerIndex server_index,
+                                      const HeartbeatReceiver::Arrival& arrival) {
+  const Duration interval = arrival.listening_time - arrivals_[server_index].listening_time;
+  // A paused process skips no sequence number.
+  const Duration missed_time = interval < settings_.GetSuspectTimeout()
+                                   ? arrival.missed_time - arrivals_[server_index].missed_time
+                                   : interval;
+  const bool is_excused =
+      missed_time > Duration() &&
+      context_.GetClusterState().GetServers().GetServer(server_index).maintenance_until_unix_ms >
+          GetClusterTimeMs();
+  reliability_.AddInterval(server_index, interval, is_excused ? Duration() : missed_time);
+
   const Duration change =
       interval < settings_.GetSuspectTimeout()
           ? -std::max(interval, Duration())
@@ -251,6 +263,8 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   view.request_time = request_time;
   view.release_version = reply->release_version();
   view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
+  view.unreliable_servers.assign(reply->unreliable_server_indexes().begin(),
+                                 reply->unreliable_server_indexes().end());
   view.silences.assign(arrivals_.size(), Duration());
   for (int index = 0; index < reply->server_indexes_size(); ++index) {
     if (reply->server_indexes(index) >= view.silences.size()) continue;
@@ -275,7 +289,9 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     fresh_views.push_back(&view->second);
   }
   const size_t majority = members.size() / 2 + 1;
+  AdoptPeerSilences(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
+  UpdateUnreliableServers(fresh_views, majority);
   UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
   const auto previous = has_cluster_time_ ? std::optional(clock_offsets_) : std::nullopt;
@@ -285,6 +301,39 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   }
   if (has_cluster_time_) reply_content.clock_offset_ms = clock_offsets_.median_ms;
   receiver_.SetReplyContent(std::move(reply_content));
+}
+
+void LivenessMonitor::AdoptPeerSilences(const std::vector<const PeerView*>& views,
+                                        size_t majority) {
+  const size_t required_count = majority - 1;
+  if (required_count == 0 || views.size() < required_count) return;
+  std::vector<Duration> silences;
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (arrivals_[index].heartbeat != nullptr ||
+        GetLocalSilence(index) < settings_.GetSuspectTimeout() || IsHeardByPeer(index)) {
+      continue;
+    }
+    silences.clear();
+    for (const PeerView* view : views) silences.push_back(GetSilence(view->silences, index));
+    std::ranges::sort(silences, std::greater());
+    Duration& start_time = arrivals_[index].listening_time;
+    start_time = std::min(start_time, listening_time_ - silences[required_count - 1]);
+  }
+}
+
+void LivenessMonitor::UpdateUnreliableServers(const std::vector<const PeerView*>& views,
+                                              size_t majority) {
+  absl::btree_map<ServerIndex, size_t> vote_counts;
+  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (reliability_.IsUnreliable(index)) ++vote_counts[index];
+  }
+  for (const PeerView* view : views) {
+    for (const ServerIndex index : view->unreliable_servers) ++vote_counts[index];
+  }
+  unreliable_servers_.clear();
+  for (const auto& [index, vote_count] : vote_counts) {
+    if (vote_count >= majority) unreliable_servers_.insert(index);
+  }
 }
 
 void LivenessMonitor::UpdateMajoritySilences(const std::vector<const PeerView*>& views,
@@ -322,6 +371,7 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   view.set_max_feature_level(kMaxFeatureLevel);
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
   for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
+    if (reliability_.IsUnreliable(index)) view.add_unreliable_server_indexes(index);
     if (GetLocalSilence(index) < kMinReportedSilence) continue;
     view.add_server_indexes(index);
     view.add_silences_ms(ToMilliseconds(GetLocalSilence(index)));

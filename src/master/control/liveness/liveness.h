@@ -7,11 +7,13 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "master/control/cluster_clock.h"
 #include "master/control/control_settings.h"
 #include "master/control/liveness/heartbeat_receiver.h"
+#include "master/control/liveness/reliability_tracker.h"
 #include "master/control/master_context.h"
 #include "proto/liveness.pb.h"
 #include "rpc/rpc_client.h"
@@ -22,7 +24,8 @@ namespace rackfs {
 
 // Tracks, on every master, the latest heartbeat of each chunkserver and how long the masters have
 // been without one. It reports observations, refreshed every 100 ms; the controller draws the
-// conclusions. Silence never includes time during which a master was stalled or not running.
+// conclusions. Silence never includes time during which a master was stalled or not running,
+// unless a master that has not heard the server since its start continues the silence of its peers.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Shutdown() of both runtimes.
 class LivenessMonitor {
@@ -68,6 +71,9 @@ class LivenessMonitor {
   // It is zero unless there were several, and the server has lately been silent most of the time.
   Duration GetCarriedOutageTime(ServerIndex server_index) const;
 
+  // The servers that a majority of the masters finds unreliable; see ReliabilityTracker.
+  const absl::btree_set<ServerIndex>& GetUnreliableServers() const { return unreliable_servers_; }
+
   // Returns a time within which this master has heard every other master, and every server for
   // which `is_selected` holds.
   Duration GetObservationAge(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
@@ -94,6 +100,7 @@ class LivenessMonitor {
     int64_t clock_offset_ms = 0;
     // Indexed by ServerIndex. An omitted server is not silent.
     std::vector<Duration> silences;
+    std::vector<ServerIndex> unreliable_servers;
     std::string release_version;
     bool is_request_pending = false;
   };
@@ -101,12 +108,14 @@ class LivenessMonitor {
   Task<> RefreshPeriodically();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
-  // Accounts for the `interval` between two heartbeats.
-  void UpdateOutageBalance(ServerIndex server_index, Duration interval);
+  // Accounts for the interval between the stored arrival of the server and `arrival`.
+  void AccountInterval(ServerIndex server_index, const HeartbeatReceiver::Arrival& arrival);
   void PublishServerCounts();
   void RequestPeerViews(const std::vector<MemberStatus>& members);
   Task<> FetchPeerView(Member member);
   void CombineViews(const std::vector<MemberStatus>& members);
+  void AdoptPeerSilences(const std::vector<const PeerView*>& views, size_t majority);
+  void UpdateUnreliableServers(const std::vector<const PeerView*>& views, size_t majority);
   void UpdateMajoritySilences(const std::vector<const PeerView*>& views, size_t majority);
   void UpdateReachability(bool has_answering_peers);
   proto::LivenessView BuildLocalView() const;
@@ -129,6 +138,8 @@ class LivenessMonitor {
   std::vector<Duration> majority_silences_;
   // Ended outages, of at most one dead timeout each, minus the uptime. At most two dead timeouts.
   std::vector<Duration> outage_balances_;
+  ReliabilityTracker reliability_{settings_.dead_timeout};
+  absl::btree_set<ServerIndex> unreliable_servers_;
   // By Arrival::sender_index: the server under which the latest arrival was stored.
   std::vector<ServerIndex> server_indexes_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;

@@ -99,6 +99,7 @@ Task<> ServerMonitor::RefreshContinuously() {
 Task<> ServerMonitor::RefreshAllServers() {
   // Precedes the deaths that this refresh may declare.
   UpdateRepairHold();
+  UpdateUnreliableDrain();
   host_server_counts_.assign(context_.GetServers().GetHostCount(), 0);
   for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
     const ServerRecord& server = context_.GetServers().GetServer(index);
@@ -217,9 +218,12 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   // This drain is not logged, so it ends when the disk works again.
   const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
                           !context_.IsFrozen() && !IsInMaintenance(record);
+  const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
+                             context_.liveness.GetUnreliableServers().contains(disk.server_index);
   const bool is_evacuated =
       TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
-      context_.settings.GetFailureTimeout();
+          context_.settings.GetFailureTimeout() ||
+      is_unreliable;
   view.is_draining = disk.is_draining || is_evacuated;
   view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
   if (view.is_flapping) RACKFS_COVERAGE_PROBE("control.flapping_server");
@@ -321,32 +325,56 @@ Task<absl::Status> ServerMonitor::SealOpenChunks(DiskIndex disk_index) {
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
-void ServerMonitor::UpdateRepairHold() {
+bool ServerMonitor::IsMassFault(absl::FunctionRef<bool(ServerIndex)> is_selected) const {
   const ServerTable& servers = context_.GetServers();
-  const ControlSettings& settings = context_.settings;
-  std::vector<size_t> silent_counts(servers.GetRackCount());
+  std::vector<size_t> selected_counts(servers.GetRackCount());
   size_t server_count = 0;
-  size_t silent_count = 0;
+  size_t selected_count = 0;
   size_t worst_rack_count = 0;
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
     ++server_count;
+    if (!is_selected(index)) continue;
+    ++selected_count;
+    worst_rack_count = std::max(worst_rack_count, ++selected_counts[server.rack_index]);
+  }
+  return static_cast<double>(selected_count - worst_rack_count) >
+         context_.settings.mass_silence_fraction * static_cast<double>(server_count);
+}
+
+void ServerMonitor::UpdateRepairHold() {
+  const ControlSettings& settings = context_.settings;
+  size_t silent_count = 0;
+  const bool is_held = IsMassFault([&](ServerIndex index) {
     // The hold follows from the silences alone, so a new leader continues it.
     const Duration silence = context_.liveness.GetLocalSilence(index);
-    if (silence < settings.GetSuspectTimeout() ||
-        silence > settings.dead_timeout + settings.mass_silence_hold) {
-      continue;
-    }
-    ++silent_count;
-    worst_rack_count = std::max(worst_rack_count, ++silent_counts[server.rack_index]);
-  }
-  const bool is_held = static_cast<double>(silent_count - worst_rack_count) >
-                       settings.mass_silence_fraction * static_cast<double>(server_count);
+    const bool is_silent = silence >= settings.GetSuspectTimeout() &&
+                           silence <= settings.dead_timeout + settings.mass_silence_hold;
+    silent_count += is_silent ? 1 : 0;
+    return is_silent;
+  });
   if (std::exchange(is_repair_held_, is_held) != is_held) {
-    spdlog::warn("restriction of repair to last replicas {}: silent_servers={} servers={}",
-                 is_held ? "starts" : "ends", silent_count, server_count);
+    spdlog::warn("restriction of repair to last replicas {}: silent_servers={}",
+                 is_held ? "starts" : "ends", silent_count);
   }
+}
+
+// A fault of the whole network must not start a storm, and an unreliable rack is better than none.
+void ServerMonitor::UpdateUnreliableDrain() {
+  const absl::btree_set<ServerIndex>& unreliable = context_.liveness.GetUnreliableServers();
+  can_drain_unreliable_servers_ = false;
+  if (unreliable.empty() || context_.IsFrozen()) return;
+  absl::btree_set<RackIndex> other_racks;
+  const DiskCatalog& catalog = context_.GetCatalog();
+  for (DiskIndex disk = 0; disk < catalog.GetDiskCount() && other_racks.size() < kReplicaCount;
+       ++disk) {
+    const DiskView& view = catalog.GetDisk(disk);
+    if (view.IsWritable() && !unreliable.contains(view.server)) other_racks.insert(view.rack);
+  }
+  can_drain_unreliable_servers_ =
+      other_racks.size() >= kReplicaCount &&
+      !IsMassFault([&](ServerIndex index) { return unreliable.contains(index); });
 }
 
 void ServerMonitor::UpdateTraffic() {

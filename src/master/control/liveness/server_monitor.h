@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "master/control/liveness/server_registrar.h"
 #include "proto/administration.pb.h"
@@ -79,7 +80,11 @@ class ServerMonitor {
   bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
+  // True if `is_selected` holds for more than ControlSettings::mass_silence_fraction of the
+  // servers, not counting the rack with the most of them.
+  bool IsMassFault(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
   void UpdateRepairHold();
+  void UpdateUnreliableDrain();
   void UpdateTraffic();
 
   LeaderContext& context_;
@@ -95,6 +100,7 @@ class ServerMonitor {
   std::vector<uint32_t> host_server_counts_;
   bool is_ready_ = false;
   bool is_repair_held_ = false;
+  bool can_drain_unreliable_servers_ = false;
 
   // The bytes since `traffic_start_time_`, and the rates of the interval before it.
   std::array<uint64_t, 4> traffic_bytes_ = {};

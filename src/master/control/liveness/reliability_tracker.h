@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "common/clock.h"
+#include "metadata/cluster/server_table.h"
+
+namespace rackfs {
+
+// Finds the chunkservers that keep failing and returning, or that lose many heartbeats, although no
+// single silence reaches the dead timeout. The time that a server misses adds up, and a tenth of
+// all time is forgiven. It is unreliable while that balance is at least two dead timeouts.
+//
+// Performs no I/O. Not thread-safe.
+class ReliabilityTracker {
+ public:
+  explicit ReliabilityTracker(Duration dead_timeout) : dead_timeout_(dead_timeout) {}
+
+  // The server was absent for `missed_time` of the `interval` since the previous call for it.
+  void AddInterval(ServerIndex server_index, Duration interval, Duration missed_time);
+
+  bool IsUnreliable(ServerIndex server_index) const;
+
+ private:
+  const Duration dead_timeout_;
+  // Indexed by ServerIndex.
+  std::vector<Duration> balances_;
+};
+
+}  // namespace rackfs
