@@ -25,6 +25,9 @@ constexpr Duration kMaxStallTime = 10s;
 // A gap of this fraction of a payload's transfer time does not count as an idle connection.
 constexpr int kPayloadGapDivisor = 8;
 
+// More than the pings of one sample interval.
+constexpr uint64_t kMinRequestProgressBytes = 512;
+
 constexpr uint64_t kMaxUnsentBytes = 256 * kMiB;
 // Calls that wait in socket buffers are invisible to admission control. This bounds their delay
 // when the server's loop is saturated, with a refusal that costs the server nothing.
@@ -59,6 +62,7 @@ void ClientConnection::SubmitCall(ClientCall& call) {
   call.submit_time = runtime_.GetTime();
   call.call_id = ++last_call_id_;
   ++pending_call_count_;
+  call.undelivered_bytes = pending_request_bytes_ += call.request_bytes;
   unsent_bytes_ += call.request_bytes;
   unsent_calls_.push_back(call);
   writer_wakeup_.NotifyOne();
@@ -80,9 +84,23 @@ void ClientConnection::CheckCall(ClientCall& call) {
     CloseIfDrained();
     return;
   }
+  if (options.on_request_progress) TrackRequestProgress(call);
   const TimePoint now = runtime_.GetTime();
   const bool is_delivering = payload_end_time_ > now - options.silence_timeout;
   if (now - (is_delivering ? options.max_extension : 0s) >= options.deadline) ExpireCall(call);
+}
+
+void ClientConnection::TrackRequestProgress(ClientCall& call) const {
+  const TimePoint now = runtime_.GetTime();
+  const uint64_t acknowledged_bytes = sampled_state_.acknowledged_bytes;
+  if (!call.checked_acknowledged_bytes) call.progress_time = now;
+  const uint64_t byte_count =
+      acknowledged_bytes - std::exchange(call.checked_acknowledged_bytes, acknowledged_bytes)
+                               .value_or(acknowledged_bytes);
+  if (byte_count < kMinRequestProgressBytes || call.undelivered_bytes == 0) return;
+  call.undelivered_bytes -= std::min(byte_count, call.undelivered_bytes);
+  call.options.deadline += now - std::exchange(call.progress_time, now);
+  call.options.on_request_progress();
 }
 
 void ClientConnection::SampleProgress() {
@@ -166,6 +184,8 @@ Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcCl
   if (is_closed_) co_return;
   stream_ = options.wrap_stream(*std::move(stream));
   silence_detector_->RecordResponse();
+  // For the connections of other lanes, which may be opened when the server is already silent.
+  silence_detector_->SetRoundTripTime(stream_->GetTransportState().round_trip_time);
   runtime_.Spawn(RunReader(self));
 
   while (!is_closed_) {
@@ -294,6 +314,7 @@ ClientCall* ClientConnection::FindSentCall(uint64_t call_id) {
 void ClientConnection::CompleteCall(ClientCall& call, absl::StatusOr<Buffer> result) {
   if (!call.is_sent) unsent_bytes_ -= call.request_bytes;
   --pending_call_count_;
+  pending_request_bytes_ -= call.request_bytes;
   call.unlink();
   call.result = std::move(result);
   call.completion.NotifyOne();

@@ -33,6 +33,11 @@ struct ClientCall
   uint64_t call_id = 0;
   TimePoint submit_time;
   bool is_sent = false;
+  // An upper bound of what the connection must deliver up to the end of the request.
+  uint64_t undelivered_bytes = 0;
+  // TransportState::acknowledged_bytes at the last check.
+  std::optional<uint64_t> checked_acknowledged_bytes;
+  TimePoint progress_time;
 
   // The payload of the reply, or an error. Empty while the call is pending.
   std::optional<absl::StatusOr<Buffer>> result;
@@ -87,6 +92,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void ExpireCall(ClientCall& call);
   // Pings the server if the connection has made no progress, and probes it if that is unanswered.
   void SampleProgress();
+  void TrackRequestProgress(ClientCall& call) const;
   absl::Status CheckLiveness(Duration silence_timeout);
   bool HasStalledFor(Duration duration) const;
   std::vector<Buffer> EncodeUnsentCalls();
@@ -113,6 +119,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   CallSet unsent_calls_;
   CallSet sent_calls_;
   size_t pending_call_count_ = 0;
+  uint64_t pending_request_bytes_ = 0;
   uint64_t unsent_bytes_ = 0;
   uint64_t last_call_id_ = 0;
   // Since when the connection has waited for the server without progress.

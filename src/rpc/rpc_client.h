@@ -27,7 +27,8 @@ struct RpcClientOptions {
 inline constexpr Duration kDefaultSilenceTimeout = 500ms;
 
 struct CallOptions {
-  // Required. The server receives the remaining time and drops the request once it has expired.
+  // Required. The server receives the remaining time, counts it from the end of the payload, and
+  // drops the request once it has expired.
   TimePoint deadline;
   // Calls to one address with equal `lane` share a connection. Their handlers start in the order in
   // which the calls started, among the kClient calls of one team and among the kServer calls, until
@@ -42,6 +43,9 @@ struct CallOptions {
   // The time for which the call outlives `deadline` while its connection keeps delivering reply
   // payloads. Requires `silence_timeout`.
   Duration max_extension{};
+  // If set, `deadline` is postponed for as long as the link keeps delivering the request or the
+  // ones ahead of it, and this is called at each step. Requires `silence_timeout`.
+  std::function<void()> on_request_progress;
   // Set by RpcClient::Call() for kServer methods.
   bool is_assured = false;
 };

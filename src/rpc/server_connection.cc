@@ -143,6 +143,8 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
   }
   if (prefix.payload_bytes > 0) {
     CO_ASSIGN_OR_RETURN(call->payload, co_await reader_.ReadPayload(prefix.payload_bytes));
+    // A payload that has crossed a slow link must not be discarded for the time that this took.
+    call->context.deadline += runtime_.GetTime() - now;
   }
   ScheduleCall(std::move(call));
   co_return absl::OkStatus();

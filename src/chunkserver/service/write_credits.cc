@@ -48,6 +48,10 @@ absl::StatusOr<std::shared_ptr<WriteCredits::Credit>> WriteCredits::RequestCredi
   for (const std::shared_ptr<Credit>& credit : waiting_) {
     if (counts[credit->burst.team_id]++ <= team_count) preceding_bytes += credit->burst.length;
   }
+  // These streams are served too before the second credit of a new one.
+  for (const std::shared_ptr<const Credit>& credit : provisional_) {
+    if (credit->burst.team_id == burst.team_id) preceding_bytes += credit->max_frame_bytes;
+  }
   if (team_count + waiting_.size() >= options_.max_waiting_count ||
       (!is_continuation && GetTransferTime(preceding_bytes) > options_.max_queue_time)) {
     return MakeOverloadedError(
@@ -56,7 +60,7 @@ absl::StatusOr<std::shared_ptr<WriteCredits::Credit>> WriteCredits::RequestCredi
         GetTransferTime(capacity_bytes_));
   }
   burst.length = std::min(burst.length, burst_bytes_);
-  auto credit = std::make_shared<Credit>(burst, ConditionVariable(runtime_));
+  auto credit = std::make_shared<Credit>(burst, runtime_);
   waiting_.push_back(credit);
   GrantCredits();
   return credit;
@@ -75,9 +79,11 @@ Task<absl::Status> WriteCredits::WaitForGrant(Credit& credit, TimePoint deadline
 
 void WriteCredits::MarkProvisional(Credit& credit) {
   credit.expiry = runtime_.GetTime() + options_.burst_time;
+  provisional_.push_back(credit.shared_from_this());
 }
 
 void WriteCredits::RenewCredit(const std::shared_ptr<Credit>& credit, uint64_t length) {
+  std::erase(provisional_, credit);
   StartLifetime(*credit);
   if (std::exchange(credit->burst.length, length) == 0) {
     credit->is_waiting = credit->is_renewal = true;
@@ -88,6 +94,7 @@ void WriteCredits::RenewCredit(const std::shared_ptr<Credit>& credit, uint64_t l
 
 void WriteCredits::CancelCredit(const std::shared_ptr<Credit>& credit) {
   credit->burst.length = 0;
+  std::erase(provisional_, credit);
   std::erase(waiting_, credit);
   GrantCredits();
 }

@@ -21,7 +21,8 @@ struct WriteCreditOptions {
   Duration max_granted_time = 2s;
   // A credit covers about this much transfer time, and at most kWriteBurstBytes.
   Duration burst_time = 60ms;
-  // A new stream is refused if its first credit would wait longer.
+  // A new stream is refused if one burst of each stream that waits here, or further down its chain,
+  // takes longer.
   Duration max_queue_time = 20s;
   // A team may have half of the waiting requests that the others leave.
   size_t max_waiting_count = 4096;
@@ -44,7 +45,10 @@ class WriteCredits {
     uint64_t length = 0;
   };
 
-  struct Credit {
+  struct Credit : std::enable_shared_from_this<Credit> {
+    Credit(const Burst& requested_burst, Runtime& runtime)
+        : burst(requested_burst), grant(runtime) {}
+
     // The part whose frames have not arrived. It is no longer reserved after `expiry`.
     Burst burst;
     // Notified when `is_waiting` becomes false.
@@ -97,6 +101,8 @@ class WriteCredits {
   std::list<std::shared_ptr<Credit>> granted_;
   // In round-robin order of the teams.
   std::list<std::shared_ptr<Credit>> waiting_;
+  // The credits whose holders wait for another server, expired or not.
+  std::list<std::shared_ptr<const Credit>> provisional_;
 };
 
 }  // namespace rackfs

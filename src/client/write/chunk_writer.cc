@@ -20,6 +20,9 @@ constexpr uint64_t kMaxFanOutBytes = kBlockBytes;
 // For a frame without a credit, whose servers may be too old to report a stalled disk.
 constexpr Duration kWriteCallTimeout = 30s;
 
+// A new write fails with a refusal that it cannot retry within this fraction of its timeout.
+constexpr int kRefusalTimeDivisor = 4;
+
 }  // namespace
 
 ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
@@ -35,11 +38,14 @@ ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
 std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation,
                                                            bool may_defer_sync) {
   if (frames_.empty()) progress_time_ = context_.runtime.GetTime();
-  is_continuation_ = is_continuation;
+  is_continuation_ = is_continuation || has_credit_;
   frames_.push_back(std::make_shared<ChunkFrame>(
       ChunkFrame{.data = std::move(data), .offset = length_, .may_defer_sync = may_defer_sync}));
   length_ = frames_.back()->GetEnd();
-  needs_credit_ |= GetPendingBytes() >= context_.write_tuning.burst_bytes;
+  // A refusal comes too late to keep a frame off the link, so a credit is skipped only on evidence.
+  needs_credit_ |=
+      GetPendingBytes() >= context_.write_tuning.burst_bytes ||
+      (GetPendingBytes() > kMaxUnpacedBytes && !context_.send_window.IsKnownUncongested());
   if (!std::exchange(is_sender_running_, true)) {
     context_.runtime.Spawn(RunSender(shared_from_this()));
   }
@@ -51,6 +57,13 @@ bool ChunkWriter::CanAppend(uint64_t byte_count) const {
   return status_.ok() && length_ + byte_count <= chunk_.capacity() &&
          session_id_ == context_.session.GetSessionId() &&
          !context_.write_health.HasFailedSince(chunk_.replicas(), allocation_time_ + 1ns);
+}
+
+TimePoint ChunkWriter::GetDeliveryTime() const {
+  if (credit_queue_deadline_) return std::min(context_.runtime.GetTime(), *credit_queue_deadline_);
+  return is_waiting_for_send_window_
+             ? std::max(delivery_time_, context_.send_window.GetProgressTime())
+             : delivery_time_;
 }
 
 void ChunkWriter::Abandon(const absl::Status& cause) {
@@ -100,7 +113,11 @@ Task<> ChunkWriter::SendBurst() {
     uint64_t bytes_in_flight = 0;
     // A small frame does not queue behind the bulk data of other chunks.
     if (frame->data.size() > kMaxUnpacedBytes || frame->offset > durable_length_) {
+      const TimePoint wait_start_time = context_.runtime.GetTime();
+      is_waiting_for_send_window_ = true;
       bytes_in_flight = co_await context_.send_window.AcquireBytes(frame->data.size());
+      if (context_.runtime.GetTime() > wait_start_time) delivery_time_ = GetDeliveryTime();
+      is_waiting_for_send_window_ = false;
       if (!status_.ok() || !refusal_.ok()) {
         context_.send_window.ReleaseBytes(frame->data.size());
         break;
@@ -138,9 +155,17 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
       StartTask(context_.runtime,
                 context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(),
                                   std::move(request), MakeCallOptions(/*is_stream=*/true, {})));
+  // The servers admit a request only into a queue that advances, and report a stalled disk, so the
+  // wait counts as progress. For a first credit it does so for one timeout.
+  credit_queue_deadline_ = has_credit_ ? kNoDeadline : context_.GetDeadline();
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
   const auto reply = *co_await call.TakeValue();
+  credit_queue_deadline_.reset();
   has_credit_ = reply.ok();
+  if (has_credit_) {
+    delivery_time_ = context_.runtime.GetTime();
+    is_continuation_ = true;
+  }
   bursts_per_sync_ =
       reply.ok() && (reply->header.has_slow_syncs() || reply->header.length() < byte_count)
           ? context_.write_tuning.bursts_per_sync
@@ -175,15 +200,19 @@ void ChunkWriter::ComputeChecksums(ChunkFrame& frame) {
   frame.chunk_crc32c = crc32c_ = CombineCrc32c(crc32c_, frame.crc32c, frame.data.size());
 }
 
-CallOptions ChunkWriter::MakeCallOptions(bool is_stream, Buffer payload) const {
-  // For a stream, the pipeline's timeout, which any progress restarts, ends the wait first.
+CallOptions ChunkWriter::MakeCallOptions(bool is_stream, Buffer payload) {
+  // A stream can wait for a full queue at each server of its chain.
   const Duration timeout =
       std::max<Duration>(kWriteCallTimeout, is_stream ? 2 * context_.config.timeout : 0s);
   const uint32_t first_lane = kFirstWriteLane + (is_stream ? kWriteLaneCount : 0);
   return {.deadline = context_.runtime.GetTime() + timeout,
           .lane = static_cast<uint32_t>(first_lane + chunk_.chunk_id() % kWriteLaneCount),
           .payload = std::move(payload),
-          .silence_timeout = kDefaultSilenceTimeout};
+          .silence_timeout = kDefaultSilenceTimeout,
+          .on_request_progress = [self = shared_from_this()] {
+            self->delivery_time_ = self->context_.runtime.GetTime();
+            self->context_.send_window.RecordProgress();
+          }};
 }
 
 Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self,
@@ -203,8 +232,13 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   --pending_call_count_;
   if (reply.ok()) context_.retry_budget.RecordSuccess();
   if (bytes_in_flight > 0) {
-    if (reply.ok())
-      context_.send_window.RecordLatency(bytes_in_flight, context_.runtime.GetTime() - send_time);
+    const Duration latency = context_.runtime.GetTime() - send_time;
+    if (reply.ok()) {
+      context_.send_window.RecordLatency(bytes_in_flight, latency);
+      context_.send_window.RecordProgress();
+    } else {
+      context_.send_window.RecordFailure(bytes_in_flight, latency);
+    }
     ReleaseSendWindow(frame->data.size());
   }
   if (!status_.ok()) co_return;
@@ -286,7 +320,12 @@ void ChunkWriter::HandleError(const absl::Status& error) {
 
 Task<> ChunkWriter::PrepareResend() {
   const absl::Status refusal = std::exchange(refusal_, absl::OkStatus());
-  if (!IsOverloaded(refusal) || (!is_continuation_ && !context_.retry_budget.TryConsumeToken())) {
+  const TimePoint resend_time =
+      context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
+  const bool is_persistent =
+      resend_time - progress_time_ >= context_.config.timeout / kRefusalTimeDivisor;
+  if (!IsOverloaded(refusal) ||
+      (!is_continuation_ && (is_persistent || !context_.retry_budget.TryConsumeToken()))) {
     Abandon(refusal);
     co_return;
   }
@@ -295,7 +334,7 @@ Task<> ChunkWriter::PrepareResend() {
   sent_length_ = acknowledged_length_;
   window_bytes_ = std::max(kFrameBytes, window_bytes_ / 4);
   needs_credit_ |= GetPendingBytes() > kMaxUnpacedBytes;
-  co_await context_.runtime.Sleep(backoff_.GetNextDelay(context_.runtime, refusal));
+  co_await context_.runtime.SleepUntil(resend_time);
 }
 
 }  // namespace rackfs

@@ -44,7 +44,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk, TimePoint allocation_time);
 
   // Requires CanAppend(data.size()). An overload refusal makes the chunk fail with that refusal if
-  // the retry budget is empty, unless `is_continuation` is set.
+  // the retry budget is empty or the refusals persist, unless `is_continuation` is set.
   std::shared_ptr<const ChunkFrame> AppendFrame(Buffer data, bool is_continuation,
                                                 bool may_defer_sync);
 
@@ -67,6 +67,9 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Whether a server of the chain was congested at the last credit. Empty until there is one.
   std::optional<bool> GetCongestion() const { return needs_credit_ ? is_congested_ : false; }
   TimePoint GetProgressTime() const { return progress_time_; }
+  // The last progress short of an acknowledgement: a credit was granted or is queued,
+  // or a slow link delivered bytes of these frames or of those for which they wait.
+  TimePoint GetDeliveryTime() const;
 
  private:
   Task<> RunSender(std::shared_ptr<ChunkWriter> self);
@@ -76,7 +79,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   Task<uint64_t> AcquireCredit(uint64_t byte_count);
   bool ShouldFanOut(const ChunkFrame& frame) const;
   void ComputeChecksums(ChunkFrame& frame);
-  CallOptions MakeCallOptions(bool is_stream, Buffer payload) const;
+  CallOptions MakeCallOptions(bool is_stream, Buffer payload);
   // `bytes_in_flight` is the result of SendWindow::AcquireBytes(), or zero for an exempt frame.
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, std::shared_ptr<ChunkFrame> frame,
                    proto::WriteChunkRequest request, uint64_t bytes_in_flight);
@@ -111,7 +114,12 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   size_t pending_call_count_ = 0;
   // What the sent frames hold of the send window.
   uint64_t send_window_bytes_ = 0;
-  // Set from a backlog of one burst, or from a refusal, until all frames are durable.
+  bool is_waiting_for_send_window_ = false;
+  // Set while a credit request is pending.
+  std::optional<TimePoint> credit_queue_deadline_;
+  TimePoint delivery_time_ = TimePoint::min();
+  // Set from a backlog that could congest the chain, or from a refusal, until all frames are
+  // durable.
   bool needs_credit_ = false;
   bool has_credit_ = false;
   // Empty until the first credit request of that period has returned.

@@ -7,6 +7,10 @@ namespace {
 
 constexpr uint64_t kMinWindowBytes = 4 * kMiB;
 constexpr Duration kTargetLatency = 2s;
+// The window falls below kMinWindowBytes, down to one frame, rather than take longer than this.
+// Otherwise its connections would each be so slow that the servers close them as stalled.
+constexpr Duration kMaxLatency = 10s;
+constexpr Duration kLatencyLifetime = 10s;
 
 }  // namespace
 
@@ -22,11 +26,24 @@ void SendWindow::ReleaseBytes(uint64_t byte_count) {
 }
 
 void SendWindow::RecordLatency(uint64_t bytes_in_flight, Duration latency) {
-  const auto deliverable_bytes = static_cast<uint64_t>(
-      static_cast<double>(bytes_in_flight) * ToSeconds(kTargetLatency) / ToSeconds(latency + 1us));
-  // A frame that met the target gives only a lower bound.
-  limit_bytes_ =
-      std::max(deliverable_bytes, latency <= kTargetLatency ? limit_bytes_ : kMinWindowBytes);
+  const auto get_deliverable_bytes = [&](Duration duration) {
+    return static_cast<uint64_t>(static_cast<double>(bytes_in_flight) * ToSeconds(duration) /
+                                 ToSeconds(latency + 1us));
+  };
+  if (latency <= kTargetLatency) {
+    // A frame that met the target gives only a lower bound.
+    limit_bytes_ = std::max(limit_bytes_, get_deliverable_bytes(kTargetLatency));
+    uncongested_until_ = runtime_.GetTime() + kLatencyLifetime;
+  } else {
+    limit_bytes_ =
+        std::max(get_deliverable_bytes(kTargetLatency),
+                 std::clamp(get_deliverable_bytes(kMaxLatency), kMinChunkBytes, kMinWindowBytes));
+    uncongested_until_ = TimePoint::min();
+  }
+}
+
+void SendWindow::RecordFailure(uint64_t bytes_in_flight, Duration latency) {
+  if (latency > kMaxLatency) RecordLatency(bytes_in_flight, latency);
 }
 
 }  // namespace rackfs

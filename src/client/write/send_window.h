@@ -13,22 +13,34 @@ namespace rackfs {
 // Thread ownership: belongs to `runtime`.
 class SendWindow {
  public:
-  explicit SendWindow(Runtime& runtime) : order_(runtime, 1), release_(runtime) {}
+  explicit SendWindow(Runtime& runtime)
+      : runtime_(runtime), order_(runtime, 1), release_(runtime) {}
 
   // Returns the bytes that are then in flight. Calls complete in order.
   Task<uint64_t> AcquireBytes(uint64_t byte_count);
   void ReleaseBytes(uint64_t byte_count);
 
-  // Records the acknowledgement of a frame for which AcquireBytes() returned `bytes_in_flight`.
+  // Record the end of a frame for which AcquireBytes() returned `bytes_in_flight`.
   void RecordLatency(uint64_t bytes_in_flight, Duration latency);
+  void RecordFailure(uint64_t bytes_in_flight, Duration latency);
+
+  // Records that some bytes in the window have been delivered.
+  void RecordProgress() { progress_time_ = runtime_.GetTime(); }
+  TimePoint GetProgressTime() const { return progress_time_; }
+
+  // Returns true if the last frame is recent and met the target latency.
+  bool IsKnownUncongested() const { return runtime_.GetTime() < uncongested_until_; }
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
 
  private:
+  Runtime& runtime_;
   Semaphore order_;
   ConditionVariable release_;
   uint64_t acquired_bytes_ = 0;
   uint64_t limit_bytes_ = kWriteBurstBytes;
+  TimePoint progress_time_ = TimePoint::min();
+  TimePoint uncongested_until_ = TimePoint::min();
 };
 
 }  // namespace rackfs

@@ -103,11 +103,19 @@ Task<absl::Status> WritePipeline::DispatchFrames() {
       failure_count = 0;
       backoff = {};
     }
+    // Bytes that are sent again and again are no progress.
+    if (failure_count <= kImmediateRetryCount) {
+      for (const Frame& frame : frames_) {
+        if (!frame.lease) continue;
+        deadline =
+            std::max(deadline, frame.lease->writer->GetDeliveryTime() + context_.config.timeout);
+      }
+    }
     if (context_.runtime.GetTime() >= deadline) {
       co_return MakeTimeoutError(context_.config.timeout, cause);
     }
     if (const absl::Status failure = ReclaimFailedFrames(); !failure.ok()) {
-      // A chunk fails with an overload refusal only if the retry budget is empty.
+      // A chunk fails with an overload refusal only after it has given up on retries.
       if (IsOverloaded(failure) && acknowledged_bytes == 0) co_return failure;
       cause = failure;
       if (++failure_count > kImmediateRetryCount) {

@@ -1,0 +1,80 @@
+// Writes that are slow but advance must finish, and excess ones must be refused early.
+
+#include <vector>
+
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+using Upload = Promise<absl::StatusOr<FileInfo>>;
+
+// With the default timeouts of the masters, since keep-alives share the link.
+class SlowClientLinkTest : public ClientCoreTest {
+ protected:
+  static SimulatedClusterOptions MakeClusterOptions() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.master.chunk_idle_timeout = options.master.session_timeout = 1min;
+    return options;
+  }
+
+  SlowClientLinkTest() : ClientCoreTest(MakeClusterOptions()) {}
+};
+
+TEST_F(SlowClientLinkTest, FrameThatTakesLongerThanTheTimeoutIsSentOnce) {
+  GetClientInterface().egress.bytes_per_second = 15'000;
+
+  const Buffer data = WriteRandomFile("/file", kMiB);
+
+  EXPECT_LT(GetClientInterface().egress.transferred_bytes, data.size() * 3 / 2);
+}
+
+TEST_F(SlowClientLinkTest, FilesThatWaitForTheSendWindowDoNotTimeOut) {
+  GetClientInterface().egress.bytes_per_second = 200'000;
+  const Buffer data = GenerateData(kMiB);
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  std::vector<Upload> uploads;
+  for (int index = 0; index < 20; ++index) {
+    writers.push_back(core_.CreateFile({.path = absl::StrFormat("/file%d", index)}));
+    ASSERT_OK(RunTask(writers.back()->Write(data)));
+    uploads.push_back(StartInBackground(writers.back()->Close({})));
+  }
+
+  for (const Upload& upload : uploads) EXPECT_OK(WaitForResult(upload));
+}
+
+class SlowServerLinkTest : public ClientCoreTest {
+ protected:
+  static constexpr uint64_t kLinkBytesPerSecond = 600'000;
+
+  static SimulatedClusterOptions MakeSlowCluster() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.rack_count = 3;
+    options.chunkservers_per_rack = 1;
+    options.bandwidth.host_bandwidth = kLinkBytesPerSecond;
+    return options;
+  }
+
+  SlowServerLinkTest() : ClientCoreTest(MakeSlowCluster()) {}
+};
+
+TEST_F(SlowServerLinkTest, ConcurrentUploadsBelowOneBurstSucceedOrAreRefusedEarly) {
+  const Buffer data = GenerateData(2 * kMiB);
+  std::vector<Upload> uploads;
+  for (int index = 0; index < 30; ++index) {
+    const std::string name = absl::StrFormat("writer%d", index);
+    const ClientNode client = cluster_.StartClient(name);
+    uploads.push_back(StartTask(client.process->GetRuntime(),
+                                client.core->WriteFile({.path = "/" + name}, data)));
+  }
+  world_.RunFor(30s);
+  const auto is_pending = [](const Upload& upload) { return !upload.IsSet(); };
+  std::erase_if(uploads, std::not_fn(is_pending));
+  while (std::ranges::any_of(uploads, is_pending)) world_.RunFor(1s);
+
+  EXPECT_FALSE(uploads.empty());
+  for (const Upload& upload : uploads) EXPECT_OK(WaitForResult(upload));
+}
+
+}  // namespace
+}  // namespace rackfs
