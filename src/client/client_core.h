@@ -157,14 +157,28 @@ class ClientCore {
   Task<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
       proto::AdministrationRequest request);
 
+  // These two may be called on any thread. See MasterClient::GetRollbackCount().
+  uint64_t GetRollbackCount() const;
+  Duration GetTimeout() const;
+
  private:
+  // An exclusive lock that the caller keeps asking for.
+  struct RefusedLock {
+    // From then on, it revokes the locks of readers.
+    TimePoint revocation_time;
+    TimePoint refusal_time;
+    uint64_t conflicting_owner = 0;
+  };
+
+  // Returns true if `lock` has been blocked for the timeout.
+  bool RecordRefusal(const FileReference& file, const FileLock& lock, uint64_t conflicting_owner);
+
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
   std::unique_ptr<DelegationHolder> delegation_holder_;
-  // When each refused exclusive lock starts to revoke those of readers, by path, file id and
-  // offset.
-  std::map<std::tuple<std::string, uint64_t, uint64_t>, TimePoint> lock_revocation_times_;
+  // By path, file id and offset.
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, RefusedLock> refused_locks_;
 };
 
 }  // namespace rackfs

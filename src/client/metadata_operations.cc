@@ -11,6 +11,8 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kMaxRefusedLockCount = 4096;
+// Attempts that are closer together count as one wait, even if the conflicting lock changes.
+constexpr Duration kMaxLockPollInterval = 1s;
 
 Task<absl::Status> MutateForStatus(ClientContext& context, proto::MutationRequest request) {
   co_return (co_await context.session.ApplyMutation(std::move(request))).status();
@@ -166,6 +168,27 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t
   return MutateForFile(*context_, std::move(request));
 }
 
+uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRollbackCount(); }
+
+Duration ClientCore::GetTimeout() const { return context_->config.timeout; }
+
+bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
+                               uint64_t conflicting_owner) {
+  if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
+  const auto [entry, is_new] =
+      refused_locks_.try_emplace({file.path, file.file_id, lock.first_byte});
+  RefusedLock& refused = entry->second;
+  const TimePoint now = context_->runtime.GetTime();
+  const Duration interval = now - std::exchange(refused.refusal_time, now);
+  const bool is_same_owner =
+      std::exchange(refused.conflicting_owner, conflicting_owner) == conflicting_owner;
+  if (is_new ||
+      (interval > kMaxLockPollInterval && (!is_same_owner || interval > 2 * GetTimeout()))) {
+    refused.revocation_time = context_->GetDeadline();
+  }
+  return now >= refused.revocation_time;
+}
+
 Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLock lock,
                                                      LockOptions options) {
   proto::MutationRequest request;
@@ -173,22 +196,20 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   *operation.mutable_file() = EncodeFileReference(file);
   operation.set_is_test(options.is_test);
   const bool is_exclusive = lock.mode == LockMode::kExclusive && !options.is_test;
-  const std::tuple key(file.path, file.file_id, lock.first_byte);
-  operation.set_revokes_readers(is_exclusive && lock_revocation_times_.contains(key) &&
-                                context_->runtime.GetTime() >= lock_revocation_times_[key]);
   proto::FileLock& encoded = *operation.mutable_lock();
   encoded.set_mode(static_cast<proto::FileLock::Mode>(lock.mode));
   encoded.set_owner(lock.owner);
   encoded.set_is_flock(lock.is_flock);
   encoded.set_first_byte(lock.first_byte);
   encoded.set_last_byte(lock.last_byte);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await context_->session.ApplyMutation(std::move(request)));
-  if (is_exclusive && response.has_conflicting_lock()) {
-    if (lock_revocation_times_.size() > kMaxRefusedLockCount) lock_revocation_times_.clear();
-    lock_revocation_times_.emplace(key, context_->GetDeadline());
-  } else if (is_exclusive) {
-    lock_revocation_times_.erase(key);
+  CO_ASSIGN_OR_RETURN(auto response, co_await context_->session.ApplyMutation(request));
+  if (is_exclusive && response.has_conflicting_lock() &&
+      RecordRefusal(file, lock, response.conflicting_lock().owner())) {
+    operation.set_revokes_readers(true);
+    CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
+  }
+  if (is_exclusive && !response.has_conflicting_lock()) {
+    refused_locks_.erase({file.path, file.file_id, lock.first_byte});
   }
   LockResult result = {.session_id = response.session_id(),
                        .had_locks = response.had_locks(),

@@ -1,13 +1,30 @@
 #include "fuse/advisory_locks.h"
 
+#include <iterator>
+
 #include "common/status.h"
 
 namespace rackfs {
+namespace {
+
+void RemoveRange(const FileLock& lock, std::map<uint64_t, uint64_t>& ranges) {
+  auto range = ranges.upper_bound(lock.first_byte);
+  if (range != ranges.begin() && std::prev(range)->second >= lock.first_byte) --range;
+  while (range != ranges.end() && range->first <= lock.last_byte) {
+    const auto [first_byte, last_byte] = *range;
+    range = ranges.erase(range);
+    if (first_byte < lock.first_byte) ranges[first_byte] = lock.first_byte - 1;
+    if (last_byte > lock.last_byte) ranges[lock.last_byte + 1] = last_byte;
+  }
+}
+
+}  // namespace
 
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SetLock(const FileLock& lock,
                                                                uint64_t handle_id) {
+  const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
-  return SendLock(lock, handle_id);
+  return SendLock(lock, handle_id, start_time);
 }
 
 absl::Status AdvisoryLocks::ReleaseProcessLocks(uint64_t owner) {
@@ -15,20 +32,22 @@ absl::Status AdvisoryLocks::ReleaseProcessLocks(uint64_t owner) {
 }
 
 absl::Status AdvisoryLocks::ReleaseDescriptorLocks(uint64_t handle_id) {
+  const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
   // A copy, because SendLock() erases entries.
-  for (const auto& [key, lock_handle_id] : std::map(handle_ids_)) {
-    if (lock_handle_id != handle_id) continue;
-    RETURN_IF_ERROR(SendLock({.owner = key.first, .is_flock = key.second}, handle_id).status());
+  for (const auto& [key, owner] : std::map(owners_)) {
+    if (owner.handle_id != handle_id) continue;
+    RETURN_IF_ERROR(
+        SendLock({.owner = key.first, .is_flock = key.second}, handle_id, start_time).status());
   }
   return absl::OkStatus();
 }
 
 absl::Status AdvisoryLocks::VerifyLocks(const std::optional<ContentState>& state) {
+  const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
   if (has_locks_ && !has_lost_locks_ && !(state && state->version == verified_version_)) {
-    ASSIGN_OR_RETURN(const LockResult result,
-                     WaitForResult(client_.SetLock(writes_.GetReference(), {}, {.is_test = true})));
+    ASSIGN_OR_RETURN(const LockResult result, SendRequest({}, {.is_test = true}, start_time));
     RecordResult(result);
     if (state) verified_version_ = state->version;
   }
@@ -37,31 +56,46 @@ absl::Status AdvisoryLocks::VerifyLocks(const std::optional<ContentState>& state
                                             writes_.GetReference().file_id));
 }
 
+absl::StatusOr<LockResult> AdvisoryLocks::SendRequest(const FileLock& lock, LockOptions options,
+                                                      TimePoint start_time) {
+  if (timeout_time_ > start_time) {
+    return absl::UnavailableError("the preceding lock request for the file has timed out");
+  }
+  auto result = WaitForResult(client_.SetLock(writes_.GetReference(), lock, options));
+  if (absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status()) ||
+      GetReason(result.status()) == ErrorReason::kOutcomeUnknown) {
+    timeout_time_ = TimePoint::clock::now();
+  }
+  return result;
+}
+
 void AdvisoryLocks::RecordResult(const LockResult& result) {
-  has_owner_ = !handle_ids_.empty();
+  has_owner_ = !owners_.empty();
   has_lost_locks_ = has_owner_ && (has_lost_locks_ || (has_locks_ && !result.had_locks));
   has_locks_ = result.has_locks;
 }
 
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& lock,
-                                                                uint64_t handle_id) {
+                                                                uint64_t handle_id,
+                                                                TimePoint start_time) {
   const std::pair key(lock.owner, lock.is_flock);
-  const bool had_locks = handle_ids_.contains(key);
+  const bool had_locks = owners_.contains(key);
   const bool is_release = lock.mode == LockMode::kUnlocked;
   if (is_release && !had_locks) return std::nullopt;
   // The next holder must see the writes that the lock protected.
   writes_.Drain();
+  Owner& owner = owners_[key];
+  if (!is_release) owner.handle_id = handle_id;
+  const absl::StatusOr<LockResult> reply = SendRequest(lock, {}, start_time);
   // A lock with an unknown outcome must be released too.
-  if (!is_release) handle_ids_[key] = handle_id;
-  ASSIGN_OR_RETURN(const LockResult result,
-                   WaitForResult(client_.SetLock(writes_.GetReference(), lock)));
-  if (result.conflicting_lock
-          ? !had_locks
-          : is_release && lock.first_byte == 0 && lock.last_byte == kToEndOfFile) {
-    handle_ids_.erase(key);
+  if (reply.ok() ? !reply->conflicting_lock : !is_release) {
+    RemoveRange(lock, owner.ranges);
+    if (!is_release) owner.ranges[lock.first_byte] = lock.last_byte;
   }
+  if (owner.ranges.empty()) owners_.erase(key);
+  ASSIGN_OR_RETURN(const LockResult result, reply);
   RecordResult(result);
-  if (handle_ids_.empty()) {
+  if (owners_.empty()) {
     writes_.SetLockSession(0);
   } else if (!is_release) {
     writes_.SetLockSession(result.session_id);

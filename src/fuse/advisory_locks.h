@@ -35,7 +35,20 @@ class AdvisoryLocks {
   absl::Status VerifyLocks(const std::optional<ContentState>& state);
 
  private:
-  absl::StatusOr<std::optional<FileLock>> SendLock(const FileLock& lock, uint64_t handle_id)
+  struct Owner {
+    // The descriptor through which it has last set a lock.
+    uint64_t handle_id = 0;
+    // The last byte of each range that it may have locked, by the first byte. They do not overlap.
+    std::map<uint64_t, uint64_t> ranges;
+  };
+
+  absl::StatusOr<std::optional<FileLock>> SendLock(const FileLock& lock, uint64_t handle_id,
+                                                   TimePoint start_time)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Fails without a request if another one has timed out since `start_time`, so that the calls that
+  // wait for the mutex do not each add a timeout.
+  absl::StatusOr<LockResult> SendRequest(const FileLock& lock, LockOptions options,
+                                         TimePoint start_time)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -43,13 +56,14 @@ class AdvisoryLocks {
   WriteQueue& writes_;
   FifoMutex mutex_;
   // By FileLock::owner and FileLock::is_flock.
-  std::map<std::pair<uint64_t, bool>, uint64_t> handle_ids_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::pair<uint64_t, bool>, Owner> owners_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_owner_ = false;
   // From the last reply of the masters.
   bool has_locks_ ABSL_GUARDED_BY(mutex_) = false;
   // Stays set until every owner has released its locks.
   bool has_lost_locks_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t verified_version_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint timeout_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
 };
 
 }  // namespace rackfs

@@ -33,7 +33,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
     fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
     return absl::OkStatus();
   }
-  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  RETURN_IF_ERROR(CheckNode(request, inode));
   // Only lseek() passes a handle. It returns the size of the inode even if the reply is discarded.
   const bool is_seek = file != nullptr;
   const auto locked_request = is_seek ? sizes_.BeginLockedRequest(inode) : nullptr;
@@ -61,8 +61,8 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
       send_reply(absl::OkStatus());
     }
   };
-  replies_.AddReply(request, client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode))),
-                    handle_result);
+  replies_.AddNodeReply(
+      request, client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode))), handle_result);
   return absl::OkStatus();
 }
 
@@ -76,11 +76,11 @@ absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t 
   }
   const bool may_be_cached_size = sizes_.MatchSize(inode, size) != SizeMatch::kNone;
   const Descriptor& descriptor = descriptors_.GetHandle(file);
-  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  RETURN_IF_ERROR(FlushWrites(descriptor));
   if (!may_be_cached_size || IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity)) {
     return true;
   }
-  ASSIGN_OR_RETURN(const FileInfo info, WaitForResult(client_.GetFileInfo(GetReference(inode))));
+  ASSIGN_OR_RETURN(const FileInfo info, WaitForNode(client_.GetFileInfo(GetReference(inode))));
   if (info.size == size) return false;
   return WithReason(
       absl::AbortedError(absl::StrFormat(
@@ -90,7 +90,7 @@ absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t 
 
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
                                        int field_mask, fuse_file_info* file) {
-  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  RETURN_IF_ERROR(CheckNode(request, inode));
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
   bool changes_size = is_truncation;
@@ -107,12 +107,12 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   // no refusal follows the removal of data.
   FileUpdate update = BuildUpdate(*values, field_mask);
   if (!update.set_attributes.empty() || update.modification_time_unix_ns) {
-    ASSIGN_OR_RETURN(info, WaitForResult(client_.UpdateFile(reference, std::move(update))));
+    ASSIGN_OR_RETURN(info, WaitForNode(client_.UpdateFile(reference, std::move(update))));
   } else if (!changes_size) {
-    ASSIGN_OR_RETURN(info, WaitForResult(client_.GetFileInfo(reference)));
+    ASSIGN_OR_RETURN(info, WaitForNode(client_.GetFileInfo(reference)));
   }
   if (changes_size) {
-    ASSIGN_OR_RETURN(info, WaitForResult(client_.Truncate(reference, values->st_size)));
+    ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
   }
   // A recall after this point must wait until the kernel has applied the reply.
   locked_request.reset();

@@ -33,13 +33,13 @@ class BackgroundTasks {
     return absl::CancelledError("the mount is ending");
   }
 
+  bool IsStopping();
+
   // Waits for the running tasks.
   void Stop();
 
  private:
   static constexpr Duration kStopCheckInterval = 100ms;
-
-  bool IsStopping();
 
   Mutex mutex_;
   std::condition_variable stop_request_;

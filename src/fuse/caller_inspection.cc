@@ -73,13 +73,19 @@ std::string ReadThreadFile(pid_t thread_id, const std::string& name) {
   }
 }
 
-// AT_STATX_DONT_SYNC sends no request to the file system of the descriptor.
-bool IsDescriptorOf(pid_t thread_id, int descriptor, FileIdentity file) {
-  const std::string path = GetThreadFilePath(thread_id, "fd/" + std::to_string(descriptor));
+// Follows a link of /proc. AT_STATX_DONT_SYNC sends no request to the file system of its target.
+std::optional<FileIdentity> IdentifyTarget(pid_t thread_id, const std::string& link_name) {
   struct statx attributes = {};
-  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0 &&
-         attributes.stx_ino == file.inode &&
-         makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == file.device;
+  if (statx(AT_FDCWD, GetThreadFilePath(thread_id, link_name).c_str(), AT_STATX_DONT_SYNC,
+            STATX_INO, &attributes) != 0) {
+    return std::nullopt;
+  }
+  return FileIdentity{makedev(attributes.stx_dev_major, attributes.stx_dev_minor),
+                      attributes.stx_ino};
+}
+
+bool IsDescriptorOf(pid_t thread_id, int descriptor, FileIdentity file) {
+  return IdentifyTarget(thread_id, "fd/" + std::to_string(descriptor)) == file;
 }
 
 // Returns nullopt unless `descriptor` of the thread is `file`.
@@ -91,7 +97,7 @@ std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, FileIde
   return fields >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
 }
 
-std::vector<int> ListDescriptors(pid_t thread_id, FileIdentity file) {
+std::vector<int> ListAllDescriptors(pid_t thread_id) {
   const PrivateDescriptor directory(AT_FDCWD, GetThreadFilePath(thread_id, "fd"), O_RDONLY);
   std::vector<int> descriptors;
   alignas(dirent64) std::array<char, kReadBytes + sizeof(dirent64)> buffer{};
@@ -101,12 +107,18 @@ std::vector<int> ListDescriptors(pid_t thread_id, FileIdentity file) {
     for (int64_t offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
       offset += entry->d_reclen;
-      if (int descriptor = 0; absl::SimpleAtoi(entry->d_name, &descriptor) &&
-                              IsDescriptorOf(thread_id, descriptor, file)) {
+      if (int descriptor = 0; absl::SimpleAtoi(entry->d_name, &descriptor)) {
         descriptors.push_back(descriptor);
       }
     }
   }
+}
+
+std::vector<int> ListDescriptors(pid_t thread_id, FileIdentity file) {
+  std::vector<int> descriptors = ListAllDescriptors(thread_id);
+  std::erase_if(descriptors,
+                [&](int descriptor) { return !IsDescriptorOf(thread_id, descriptor, file); });
+  return descriptors;
 }
 
 struct SystemCall {
@@ -247,6 +259,20 @@ bool HasIoUringTransferAtPosition(pid_t thread_id, FileIdentity file) {
 
 bool HasDescriptor(pid_t thread_id, FileIdentity file) {
   return RunInspection([=] { return !ListDescriptors(thread_id, file).empty(); }).value_or(false);
+}
+
+bool MayHoldDirectory(pid_t thread_id, dev_t device, std::set<uint64_t> inodes) {
+  const auto inspect = [=, inodes = std::move(inodes)] {
+    const auto is_listed = [&](const std::optional<FileIdentity>& file) {
+      return file && file->device == device && inodes.contains(file->inode);
+    };
+    const std::optional<FileIdentity> current_directory = IdentifyTarget(thread_id, "cwd");
+    return !current_directory || is_listed(current_directory) ||
+           std::ranges::any_of(ListAllDescriptors(thread_id), [&](int descriptor) {
+             return is_listed(IdentifyTarget(thread_id, "fd/" + std::to_string(descriptor)));
+           });
+  };
+  return RunInspection(inspect).value_or(true);
 }
 
 bool IsInTruncateCall(pid_t thread_id, FileIdentity file) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 // What FUSE requests do not tell about the thread that sent them, from /proc.
@@ -17,6 +18,8 @@ namespace rackfs {
 
 // The st_dev and st_ino of a file of the mount.
 struct FileIdentity {
+  bool operator==(const FileIdentity&) const = default;
+
   dev_t device = 0;
   ino_t inode = 0;
 };
@@ -36,6 +39,10 @@ bool HasIoUringTransferAtPosition(pid_t thread_id, FileIdentity file);
 
 // Returns false if the thread has no descriptor of `file`, or if that is unknown.
 bool HasDescriptor(pid_t thread_id, FileIdentity file);
+
+// Returns false if it is known that neither the current directory nor a descriptor of the thread is
+// one of `inodes` on `device`.
+bool MayHoldDirectory(pid_t thread_id, dev_t device, std::set<uint64_t> inodes);
 
 // Returns true if the thread is known to be blocked in ftruncate() of `file`.
 bool IsInTruncateCall(pid_t thread_id, FileIdentity file);

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
+#include "fuse/caller_inspection.h"
 
 namespace rackfs {
 namespace {
@@ -28,7 +29,8 @@ bool IsAtPath(const NodeTable::Node& node, std::span<const FileInfo> path, uint6
 
 }  // namespace
 
-absl::Status DirectoryTracker::Start() {
+absl::Status DirectoryTracker::Start(dev_t device) {
+  device_ = device;
   ASSIGN_OR_RETURN(const DirectoryChanges changes,
                    client_.ListDirectoryChanges(root_file_id_, 0).Get());
   applied_version_ = changes.version;
@@ -107,7 +109,8 @@ absl::Status DirectoryTracker::ApplyChanges() {
   ASSIGN_OR_RETURN(DirectoryChanges changes, tasks_.WaitForResult(client_.ListDirectoryChanges(
                                                  root_file_id_, applied_version_)));
   const bool is_full_check = needs_full_check_.exchange(false);
-  changes.is_incomplete |= is_full_check;
+  const uint64_t rollback_count = count_rollbacks_();
+  changes.is_incomplete |= is_full_check || rollback_count != applied_rollback_count_;
   std::set<uint64_t> file_ids;
   if (changes.is_incomplete || !changes.directory_ids.empty()) {
     const MutexLock lock(mutex_);
@@ -125,14 +128,15 @@ absl::Status DirectoryTracker::ApplyChanges() {
     bool has_failed = false;
     for (Mismatch& mismatch : *mismatches) {
       const std::set<uint64_t> former_ancestor_ids = ListFormerAncestors(mismatch);
-      FenceFormerAncestors(former_ancestor_ids);
+      FenceFormerAncestors(mismatch, former_ancestor_ids);
       has_failed |= !CorrectMismatch(mismatch, deadline);
-      FenceFormerAncestors(former_ancestor_ids);
+      FenceFormerAncestors(mismatch, former_ancestor_ids);
       file_ids.insert(mismatch.nodes.front().file_id);
     }
     if (has_failed) tasks_.Sleep(kMoveRetryDelay);
   }
   applied_version_ = changes.version;
+  applied_rollback_count_ = rollback_count;
   const MutexLock lock(mutex_);
   delegation_->ConfirmVersion(changes.version);
   return absl::OkStatus();
@@ -164,7 +168,9 @@ bool DirectoryTracker::CorrectMismatch(Mismatch& mismatch, TimePoint deadline) {
 }
 
 std::set<uint64_t> DirectoryTracker::GetChangedIds(const DirectoryChanges& changes) const {
-  if (changes.is_incomplete) return nodes_.ListDirectoryFileIds();
+  if (changes.is_incomplete || count_rollbacks_() != applied_rollback_count_) {
+    return nodes_.ListDirectoryFileIds();
+  }
   return {changes.directory_ids.begin(), changes.directory_ids.end()};
 }
 
@@ -203,7 +209,7 @@ absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMi
   return mismatches;
 }
 
-absl::Status DirectoryTracker::CheckNode(uint64_t node_id) {
+absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
   if (HasExpired() && nodes_.HasSubdirectory(node_id)) {
     ASSIGN_OR_RETURN(const DirectoryChanges changes,
                      WaitForResult(client_.ListDirectoryChanges(root_file_id_, applied_version_)));
@@ -211,23 +217,40 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id) {
     if (HasExpired()) {
       ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
       for (const Mismatch& mismatch : mismatches)
-        FenceFormerAncestors(ListFormerAncestors(mismatch));
+        FenceFormerAncestors(mismatch, ListFormerAncestors(mismatch));
     }
   }
-  const MutexLock lock(mutex_);
-  if (nodes_.GetState(node_id) == NodeTable::State::kRevoked ||
-      (fenced_node_ids_.contains(node_id) && TimePoint::clock::now() < fence_end_time_)) {
+  if (nodes_.GetState(node_id) == NodeTable::State::kRevoked || IsFenced(node_id, thread_id)) {
     return WithReason(absl::AbortedError("another client has moved a directory"),
                       ErrorReason::kFileChanged);
   }
   return absl::OkStatus();
 }
 
-void DirectoryTracker::FenceFormerAncestors(const std::set<uint64_t>& node_ids) {
+bool DirectoryTracker::IsFenced(uint64_t node_id, pid_t thread_id) {
+  MutexLock lock(mutex_);
+  if (!fenced_node_ids_.contains(node_id) || TimePoint::clock::now() >= fence_end_time_)
+    return false;
+  std::set<uint64_t> file_ids = moved_file_ids_;
+  lock.unlock();
+  // Any other path looks up the moved directory by name before it can leave it.
+  return MayHoldDirectory(thread_id, device_, std::move(file_ids));
+}
+
+void DirectoryTracker::FenceFormerAncestors(const Mismatch& mismatch,
+                                            const std::set<uint64_t>& node_ids) {
   if (node_ids.empty() || !HasExpired()) return;
   const MutexLock lock(mutex_);
   const TimePoint now = TimePoint::clock::now();
-  if (now >= fence_end_time_) fenced_node_ids_.clear();
+  if (now >= fence_end_time_) {
+    fenced_node_ids_.clear();
+    moved_file_ids_.clear();
+  }
+  for (const NodeTable::Node& node : mismatch.nodes) {
+    for (const uint64_t id : nodes_.ListSubtree(node.node_id)) {
+      if (const auto directory = nodes_.FindNode(id)) moved_file_ids_.insert(directory->file_id);
+    }
+  }
   fenced_node_ids_.insert(node_ids.begin(), node_ids.end());
   fence_end_time_ = now + kFenceDuration;
 }

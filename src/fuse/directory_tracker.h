@@ -27,11 +27,16 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   };
 
   DirectoryTracker(Client& client, NodeTable& nodes, KernelDirectories& kernel, KernelProbe& probe,
-                   BackgroundTasks& tasks)
-      : client_(client), nodes_(nodes), kernel_(kernel), probe_(probe), tasks_(tasks) {}
+                   BackgroundTasks& tasks, RollbackCounter count_rollbacks)
+      : client_(client),
+        nodes_(nodes),
+        kernel_(kernel),
+        probe_(probe),
+        tasks_(tasks),
+        count_rollbacks_(std::move(count_rollbacks)) {}
 
-  // Must precede the first lookup.
-  absl::Status Start();
+  // Must precede the first lookup. `device` is the st_dev of the mount.
+  absl::Status Start(dev_t device);
   // Must follow BackgroundTasks::Stop().
   void Stop();
 
@@ -43,9 +48,10 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   // Checks the location of every directory, after a change with an unknown outcome.
   void RequestFullCheck();
 
-  // Fails for a revoked directory, and for one that a caller may have reached through an outdated
-  // "..". Blocks only while the delegation has lapsed.
-  absl::Status CheckNode(uint64_t node_id);
+  // Fails for a revoked directory, and for one that `thread_id` may have reached through an
+  // outdated
+  // "..". Blocks only during a lapse of the delegation and shortly after it.
+  absl::Status CheckNode(uint64_t node_id, pid_t thread_id);
 
  private:
   // A directory that the kernel holds at a wrong location.
@@ -67,7 +73,8 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   std::set<uint64_t> GetChangedIds(const DirectoryChanges& changes) const;
   absl::StatusOr<std::vector<Mismatch>> FindMismatches(const std::set<uint64_t>& file_ids);
   // After a lapse, makes CheckNode() fail for the ancestors that ".." should no longer reach.
-  void FenceFormerAncestors(const std::set<uint64_t>& node_ids);
+  void FenceFormerAncestors(const Mismatch& mismatch, const std::set<uint64_t>& node_ids);
+  bool IsFenced(uint64_t node_id, pid_t thread_id);
   std::set<uint64_t> ListFormerAncestors(const Mismatch& mismatch) const;
 
   Client& client_;
@@ -75,10 +82,13 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   KernelDirectories& kernel_;
   KernelProbe& probe_;
   BackgroundTasks& tasks_;
+  const RollbackCounter count_rollbacks_;
+  dev_t device_ = 0;
   const uint64_t root_file_id_ = nodes_.GetFileId(NodeTable::kRootNodeId);
 
   // The kernel has all changes up to this version.
   std::atomic<uint64_t> applied_version_ = 0;
+  std::atomic<uint64_t> applied_rollback_count_ = 0;
   // The calls of RequestUpdate() that no task has answered yet.
   std::atomic<uint64_t> update_count_ = 0;
   std::atomic<bool> needs_full_check_ = false;
@@ -91,6 +101,8 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   std::shared_ptr<ChangeBatch> last_batch_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<ChangeBatch>();
   std::set<uint64_t> fenced_node_ids_ ABSL_GUARDED_BY(mutex_);
+  // The directories from which ".." can lead to the fenced nodes.
+  std::set<uint64_t> moved_file_ids_ ABSL_GUARDED_BY(mutex_);
   TimePoint fence_end_time_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -105,7 +105,7 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
   const auto send_reply = [=, this](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
     if (!opened.ok()) {
       ForgetLookups(inode, 1);
-      ReplyWithError(request, opened.status());
+      ReplyWithError(request, MarkStaleNode(opened.status()));
       return;
     }
     AttachDescriptor(*std::move(opened), file);
@@ -141,10 +141,10 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
       OpenNode(request, inode, file, GetContentState(info));
     }
   };
-  replies_.AddReply(request,
-                    client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode)),
-                                        {.requires_write_access = is_writable}),
-                    open_node);
+  replies_.AddNodeReply(request,
+                        client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode)),
+                                            {.requires_write_access = is_writable}),
+                        open_node);
   return absl::OkStatus();
 }
 
@@ -154,7 +154,7 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
   const auto handle_result =
       [=, this, file = file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
         if (!opened.ok()) {
-          ReplyWithError(request, opened.status());
+          ReplyWithError(request, MarkStaleNode(opened.status()));
           return;
         }
         AttachDescriptor(*std::move(opened), file);
@@ -179,6 +179,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
     RETURN_IF_ERROR(
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
+  RETURN_IF_ERROR(CheckHistory(descriptor));
   // A writer must not take the content without its failed writes for the whole.
   const absl::Status write_status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
   if (descriptor.is_writable) RETURN_IF_ERROR(write_status);
@@ -199,6 +200,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
     RETURN_IF_ERROR(locks.VerifyLocks(delegation ? delegation->GetCurrentState() : std::nullopt));
   }
   if (parts) {
+    // The query for these bytes can be the first to show a restore.
+    RETURN_IF_ERROR(CheckHistory(descriptor));
     ReplyWithData(request, *std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size, state),
@@ -247,6 +250,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
+    RETURN_IF_ERROR(CheckHistory(descriptor));
     ASSIGN_OR_RETURN(const WritePlacement placement,
                      GetWritePlacement(descriptor, thread_id, file->flags, offset,
                                        sizes_.MatchSize(inode, offset, size)));
@@ -260,7 +264,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
                                  placement.options, {data, size}));
   }
-  if (is_synchronous) RETURN_IF_ERROR(writes.Flush(descriptor.initial_failure_count));
+  if (is_synchronous) RETURN_IF_ERROR(FlushWrites(descriptor));
   static prometheus::Counter& written_bytes = GetByteCounter("write");
   written_bytes.Increment(static_cast<double>(size));
 
@@ -291,7 +295,7 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
     if (descriptor.is_writable) {
       const BlockingLock lock(descriptor.write_order_mutex);
       descriptor.may_be_closed = true;
-      status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+      status = FlushWrites(descriptor);
     }
     status.Update(descriptor.file->locks.ReleaseProcessLocks(file->lock_owner));
     RETURN_IF_ERROR(status);
@@ -306,7 +310,7 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   {
     const BlockingLock lock(descriptor.write_order_mutex);
-    RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+    RETURN_IF_ERROR(FlushWrites(descriptor));
   }
   SynchronizeSize(
       descriptor.file->file_id,
@@ -383,6 +387,17 @@ absl::Status FileSystem::CompleteOperations() {
   return open_files_->CloseAll();
 }
 
+absl::Status FileSystem::CheckHistory(const Descriptor& descriptor) const {
+  if (descriptor.initial_rollback_count == count_rollbacks_()) return absl::OkStatus();
+  return absl::AbortedError(absl::StrFormat(
+      "the masters were restored while the file was open: file_id=%d", descriptor.file->file_id));
+}
+
+absl::Status FileSystem::FlushWrites(const Descriptor& descriptor) const {
+  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+  return CheckHistory(descriptor);
+}
+
 void FileSystem::DrainWrites(fuse_ino_t inode) {
   if (const auto file = open_files_->FindFile(nodes_.GetFileId(inode))) file->writes.Drain();
 }
@@ -392,8 +407,9 @@ void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_
   const bool is_writable = IsWritable(file);
   if (is_writable) shared_file->has_writer = true;
   const FileIdentity identity = {device_, shared_file->file_id};
-  descriptors_.AddHandle(
-      std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_, identity), file);
+  descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_,
+                                                      identity, count_rollbacks_()),
+                         file);
 }
 
 void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {

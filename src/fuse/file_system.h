@@ -19,6 +19,7 @@
 #include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
+#include "fuse/recent_lookups.h"
 #include "fuse/replies.h"
 #include "fuse/request_loop.h"
 #include "rackfs/client.h"
@@ -34,10 +35,12 @@ class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
   FileSystem(Client& client, std::string root_path, const FileInfo& root, bool has_feature_level_2,
-             Duration metadata_cache_timeout)
+             Duration metadata_cache_timeout, Duration timeout, RollbackCounter count_rollbacks)
       : client_(client),
         has_feature_level_2_(has_feature_level_2),
         cache_seconds_(ToSeconds(metadata_cache_timeout)),
+        timeout_(timeout),
+        count_rollbacks_(std::move(count_rollbacks)),
         nodes_(std::move(root_path), root.file_id) {}
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
@@ -48,14 +51,16 @@ class FileSystem {
   absl::Status AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
     device_ = device;
     probe_.SetMountPath(std::move(mount_path));
-    if (has_feature_level_2_) RETURN_IF_ERROR(tracker_->Start());
+    if (has_feature_level_2_) RETURN_IF_ERROR(tracker_->Start(device));
     open_files_->Start(session);
     return absl::OkStatus();
   }
 
   RequestAdmission GetAdmission() {
     return {.has_capacity = [this] { return replies_.HasCapacity(); },
-            .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); }};
+            .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); },
+            .timeout = timeout_,
+            .get_failure_time = GetLastFailureTime};
   }
 
   // Names, in namespace_operations.cc.
@@ -124,6 +129,7 @@ class FileSystem {
     bool is_writable;
     Client& client;
     FileIdentity identity;
+    uint64_t initial_rollback_count;
     uint64_t initial_failure_count = file->writes.GetFailureCount();
     ReadCursor reads{client, FileReference::FromId(file->file_id)};
     PositionGuard position_guard{identity};
@@ -136,7 +142,18 @@ class FileSystem {
     bool may_be_closed ABSL_GUARDED_BY(write_order_mutex) = false;
   };
 
+  // Fails if the masters were restored after the descriptor was opened. What it has read, written
+  // or locked may be lost then.
+  absl::Status CheckHistory(const Descriptor& descriptor) const;
+  // Returns OK if every write to the file since the descriptor was opened is stored.
+  absl::Status FlushWrites(const Descriptor& descriptor) const;
+
+  // Allows changes in the trash: a file that has been replaced since the kernel's lookup gets them
+  // as if the call had come first.
   FileReference GetReference(fuse_ino_t inode) const;
+
+  // Like WaitForResult(), with MarkStaleNode().
+  static absl::StatusOr<FileInfo> WaitForNode(Future<absl::StatusOr<FileInfo>> future);
 
   // Returns the path of `link` in its own directory, even if that has been renamed.
   absl::StatusOr<std::string> GetPath(const NodeTable::Link& link);
@@ -178,6 +195,16 @@ class FileSystem {
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
                bool may_block);
 
+  // The kernel marks the directory that it has found at `link` as removed after a successful
+  // rmdir() or rename(). Returns the id of that directory, or nullopt if it has found none. Fails
+  // unless the directory is still there and is empty.
+  absl::StatusOr<std::optional<uint64_t>> CheckRemovedDirectory(fuse_req_t request,
+                                                                const NodeTable::Link& link,
+                                                                const std::string& path);
+  absl::Status CheckNode(fuse_req_t request, fuse_ino_t inode) {
+    return tracker_->CheckNode(inode, fuse_req_ctx(request)->pid);
+  }
+
   absl::Status WaitForNameChange(Future<absl::Status> change);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
@@ -190,15 +217,18 @@ class FileSystem {
   Client& client_;
   const bool has_feature_level_2_;
   const double cache_seconds_;
+  const Duration timeout_;
+  const RollbackCounter count_rollbacks_;
   NodeTable nodes_;
+  RecentLookups lookups_;
   PendingReplies replies_;
   BackgroundTasks tasks_;
   KernelProbe probe_;
-  KernelSizes sizes_{probe_};
+  KernelSizes sizes_{probe_, count_rollbacks_};
   KernelPages pages_{probe_};
   KernelDirectories dentries_{nodes_, sizes_, probe_};
-  const std::shared_ptr<DirectoryTracker> tracker_ =
-      std::make_shared<DirectoryTracker>(client_, nodes_, dentries_, probe_, tasks_);
+  const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
+      client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);
   const std::shared_ptr<OpenFileTable> open_files_ = std::make_shared<OpenFileTable>(
       client_, has_feature_level_2_, sizes_, pages_, tasks_, replies_);
   HandleTable<Descriptor> descriptors_;

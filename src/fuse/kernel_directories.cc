@@ -14,6 +14,8 @@ namespace {
 // Even after the deadline, a lookup that no lock delays gets the time to complete.
 constexpr Duration kMinLookupTimeout = 100ms;
 constexpr Duration kLookupPollInterval = 2ms;
+// Covers the time that a thread needs to apply a reply.
+constexpr Duration kMoveRecordLifetime = 5s;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ bool KernelDirectories::MoveNode(const NodeTable::Node& node, std::span<const Fi
     nodes_.DetachLink(destination);
     // Waits for a rename that has found the node under the old name, and must not find it again.
     if (complete_lookup(new_path) && nodes_.MoveNode(node.node_id, node.link, destination)) {
+      RecordMove(node.node_id, node.link);
       if (LookUpPath(new_path, node, old_path, deadline).ok()) return true;
       nodes_.RestoreLink(node.node_id, node.link);
     }
@@ -81,6 +84,29 @@ void KernelDirectories::RevokeOtherNodes(uint64_t node_id) {
   for (const NodeTable::Node& other : nodes_.ListDirectoryNodes(node->file_id)) {
     if (other.node_id == node_id) continue;
     RetireNode(other.node_id, NodeTable::State::kRevoked, TimePoint::clock::now());
+  }
+}
+
+void KernelDirectories::RecordMove(uint64_t node_id, const NodeTable::Link& former_link) {
+  const auto node = nodes_.FindNode(node_id);
+  if (!node || !node->may_be_current_directory) return;
+  const TimePoint now = TimePoint::clock::now();
+  const MutexLock lock(mutex_);
+  std::erase_if(moves_, [&](const auto& entry) {
+    return entry.second.expiry_time <= now ||
+           (entry.first == former_link && entry.second.node_id == node_id);
+  });
+  moves_.emplace(former_link, Move{node_id, now + kMoveRecordLifetime});
+}
+
+void KernelDirectories::RelinkMovedDirectory(const NodeTable::Link& link) {
+  const MutexLock lock(mutex_);
+  for (auto [entry, end] = moves_.equal_range(link); entry != end; ++entry) {
+    const auto node = nodes_.FindNode(entry->second.node_id);
+    if (TimePoint::clock::now() < entry->second.expiry_time && node && node->link != link &&
+        node->state == NodeTable::State::kTracked && nodes_.GetPath(node->node_id).ok()) {
+      probe_.StartLookup(GetDentryPath(node->node_id));
+    }
   }
 }
 

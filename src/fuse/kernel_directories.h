@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -20,7 +21,7 @@ namespace rackfs {
 // FUSE_NOTIFY_INVAL_ENTRY cannot move a dentry. It also waits uninterruptibly for the parent's
 // lock while it holds the FUSE device, so a killed mount might never exit.
 //
-// Thread ownership: thread-safe; all calls but BeginOwnChange() may block.
+// Thread ownership: thread-safe; MoveNode(), RetireNode() and RevokeOtherNodes() may block.
 // Lifetime: the constructor's arguments must outlive it.
 class KernelDirectories {
  public:
@@ -42,7 +43,18 @@ class KernelDirectories {
   // rename or removal changes only `node_id`, and holds the locks that a move of the others needs.
   void RevokeOtherNodes(uint64_t node_id);
 
+  // A lookup of the former name of a directory can get its negative reply after the dentry has
+  // moved. The kernel then unlinks that dentry, so that getcwd() fails, and looks the name up once
+  // more. Call RelinkMovedDirectory() for every lookup, to undo that.
+  void RecordMove(uint64_t node_id, const NodeTable::Link& former_link);
+  void RelinkMovedDirectory(const NodeTable::Link& link);
+
  private:
+  struct Move {
+    uint64_t node_id = 0;
+    TimePoint expiry_time;
+  };
+
   // Returns the path of the node's dentry from the root of the mount.
   std::string GetDentryPath(uint64_t node_id) const;
   void UnlinkDentry(const NodeTable::Node& node, TimePoint deadline);
@@ -56,6 +68,8 @@ class KernelDirectories {
   KernelSizes& sizes_;
   KernelProbe& probe_;
   std::atomic<int> own_change_count_ = 0;
+  Mutex mutex_;
+  std::multimap<NodeTable::Link, Move> moves_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs

@@ -11,8 +11,9 @@ uint64_t KernelSizes::File::GetSize() const {
   return std::max(state.size + unsubmitted_append_bytes, pending_end);
 }
 
-bool KernelSizes::File::Observe(const ContentState& observed) {
-  if (observed.version <= state.version) return false;
+bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_rollback_count) {
+  if (observed.version <= state.version && rollback_count == current_rollback_count) return false;
+  rollback_count = current_rollback_count;
   state = observed;
   return true;
 }
@@ -49,7 +50,7 @@ std::vector<uint64_t> KernelSizes::ListOpenNodes(uint64_t file_id) {
 void KernelSizes::ObserveState(uint64_t file_id, const ContentState& state) {
   const MutexLock lock(mutex_);
   bool is_newer = false;
-  UpdateFile(file_id, [&](File& file) { is_newer = file.Observe(state); });
+  UpdateFile(file_id, [&](File& file) { is_newer = file.Observe(state, count_rollbacks_()); });
   if (is_newer) StartLockingProbes(file_id);
 }
 
@@ -59,8 +60,9 @@ struct stat KernelSizes::OfferAttributes(uint64_t node_id, const FileInfo& file,
   if (S_ISLNK(attributes.st_mode)) return attributes;
   const MutexLock lock(mutex_);
   bool is_newer = false;
-  UpdateFile(file.file_id,
-             [&](File& open_file) { is_newer = open_file.Observe(GetContentState(file)); });
+  UpdateFile(file.file_id, [&](File& open_file) {
+    is_newer = open_file.Observe(GetContentState(file), count_rollbacks_());
+  });
   Node& node = nodes_[node_id];
   node.attributes = attributes;
   OfferCurrentSize(node);
@@ -141,7 +143,7 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
   const MutexLock lock(mutex_);
   const uint64_t old_sequence = sequence_;
   UpdateFile(file_id, [&](File& file) {
-    file.Observe(state);
+    file.Observe(state, count_rollbacks_());
     file.pending_end = pending_end;
     file.unsubmitted_append_bytes = 0;
   });

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -17,6 +18,10 @@
 #include "rackfs/types.h"
 
 namespace rackfs {
+
+// Returns a count that increases when the masters are restored. Versions and sizes can then
+// decrease.
+using RollbackCounter = std::function<uint64_t()>;
 
 // How an offset in a request relates to the kernel's size of the file when it created the request.
 enum class SizeMatch {
@@ -40,7 +45,8 @@ class KernelSizes {
   // Kept until the reply to a request for which the kernel holds the lock of the inode.
   using LockedRequest = std::shared_ptr<void>;
 
-  explicit KernelSizes(KernelProbe& probe) : probe_(probe) {}
+  KernelSizes(KernelProbe& probe, RollbackCounter count_rollbacks)
+      : probe_(probe), count_rollbacks_(std::move(count_rollbacks)) {}
 
   void AddDescriptor(uint64_t file_id, uint64_t node_id);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
@@ -96,10 +102,12 @@ class KernelSizes {
 
   struct File {
     uint64_t GetSize() const;
-    // Returns false, without a change, unless `observed` is newer than `state`.
-    bool Observe(const ContentState& observed);
+    // Returns false, without a change, unless `observed` is newer than `state` or is the first
+    // state after a rollback.
+    bool Observe(const ContentState& observed, uint64_t current_rollback_count);
 
     ContentState state;
+    uint64_t rollback_count = 0;
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
     uint64_t pending_end = 0;
     uint64_t unsubmitted_append_bytes = 0;
@@ -120,6 +128,7 @@ class KernelSizes {
                      const absl::StatusOr<uint64_t>& size);
 
   KernelProbe& probe_;
+  const RollbackCounter count_rollbacks_;
   Mutex mutex_;
   std::condition_variable change_;
   std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);

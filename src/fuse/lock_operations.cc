@@ -31,6 +31,7 @@ FileLock ConvertRecordLock(const struct flock& range, uint64_t owner) {
 
 void ReplyWithLockError(fuse_req_t request, const absl::Status& error) {
   spdlog::error("lock operation failed: {}", error.ToString());
+  RecordFailure();
   fuse_reply_err(request, ENOLCK);
 }
 

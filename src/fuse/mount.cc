@@ -10,6 +10,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "client/client_loop.h"
 #include "common/constants.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
@@ -134,8 +135,10 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   } else {
     RETURN_IF_ERROR(relative_status);
   }
+  const ClientCore& core = ClientLoop::FromClient(client).GetCore();
   FileSystem file_system(client, options.root_path, root, relative_status.ok(),
-                         options.metadata_cache_timeout);
+                         options.metadata_cache_timeout, core.GetTimeout(),
+                         [&core] { return core.GetRollbackCount(); });
 
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };

@@ -26,7 +26,16 @@ constexpr double kProbeDirectoryCacheSeconds = 1e9;
 FileReference FileSystem::GetReference(fuse_ino_t inode) const {
   const uint64_t file_id = nodes_.GetFileId(inode);
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(file_id);
-  return file ? file->writes.GetReference() : FileReference::FromId(file_id);
+  if (file) return file->writes.GetReference();
+  FileReference reference = FileReference::FromId(file_id);
+  reference.allows_deleted = has_feature_level_2_;
+  return reference;
+}
+
+absl::StatusOr<FileInfo> FileSystem::WaitForNode(Future<absl::StatusOr<FileInfo>> future) {
+  absl::StatusOr<FileInfo> file = WaitForResult(std::move(future));
+  RETURN_IF_ERROR(MarkStaleNode(file.status()));
+  return file;
 }
 
 absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
@@ -52,10 +61,12 @@ fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInf
 }
 
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  if (probe_.IsProbeThread(fuse_req_ctx(request)->pid))
-    return LookUpForProbe(request, parent, name);
-  RETURN_IF_ERROR(tracker_->CheckNode(parent));
   const NodeTable::Link link(parent, name);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  dentries_.RelinkMovedDirectory(link);
+  if (probe_.IsProbeThread(thread_id)) return LookUpForProbe(request, parent, name);
+  lookups_.RecordLookup(thread_id, link, /*file_id=*/0);
+  RETURN_IF_ERROR(CheckNode(request, parent));
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   StartLookup(request, link, path);
   return absl::OkStatus();
@@ -69,6 +80,7 @@ void FileSystem::StartLookup(fuse_req_t request, const NodeTable::Link& link,
       ForgetLookups(entry.ino, 1);
       StartLookup(request, link, path);
     } else {
+      if (file.is_directory) lookups_.RecordLookup(fuse_req_ctx(request)->pid, link, file.file_id);
       fuse_reply_entry(request, &entry);
     }
   };
@@ -114,8 +126,11 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
     FileUpdate update;
     SetModeAttribute(mode, update.set_attributes);
-    ASSIGN_OR_RETURN(directory, WaitForResult(client_.UpdateFile(
-                                    FileReference::FromId(directory.file_id), update)));
+    const absl::StatusOr<FileInfo> updated =
+        WaitForResult(client_.UpdateFile(FileReference::FromId(directory.file_id), update));
+    // Another client can already have removed the directory.
+    if (!updated.ok() && !absl::IsNotFound(updated.status())) return updated.status();
+    directory = updated.value_or(directory);
   }
   const fuse_entry_param entry = AddEntry(link, directory);
   fuse_reply_entry(request, &entry);
@@ -135,7 +150,7 @@ absl::Status FileSystem::CreateSymlink(fuse_req_t request, const char* target, f
 }
 
 absl::Status FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t inode) {
-  ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(GetReference(inode))));
+  ASSIGN_OR_RETURN(const FileInfo file, WaitForNode(client_.GetFileInfo(GetReference(inode))));
   const auto target = file.attributes.find(kSymlinkAttribute);
   if (target == file.attributes.end()) return absl::InvalidArgumentError("not a symbolic link");
   fuse_reply_readlink(request, target->second.c_str());
@@ -150,6 +165,24 @@ absl::Status FileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t parent, 
   return RemoveEntry(request, {parent, name}, EntryKind::kDirectory);
 }
 
+absl::StatusOr<std::optional<uint64_t>> FileSystem::CheckRemovedDirectory(
+    fuse_req_t request, const NodeTable::Link& link, const std::string& path) {
+  std::optional<uint64_t> file_id = lookups_.FindDirectoryId(fuse_req_ctx(request)->pid, link);
+  if (!file_id) file_id = nodes_.FindDirectoryId(link);
+  if (file_id.value_or(0) == 0) return std::nullopt;
+  const absl::StatusOr<ListPage> page = WaitForResult(client_.ListDirectory(path, {.limit = 1}));
+  ASSIGN_OR_RETURN(const FileInfo current,
+                   WaitForNode(client_.GetFileInfo(path, {.requires_write_access = true})));
+  if (current.file_id != file_id) {
+    return WithReason(absl::AbortedError("another client has replaced the directory: " + path),
+                      ErrorReason::kFileChanged);
+  }
+  RETURN_IF_ERROR(MarkStaleNode(page.status()));
+  if (page->entries.empty()) return file_id;
+  return WithReason(absl::FailedPreconditionError("directory is not empty: " + path),
+                    ErrorReason::kDirectoryNotEmpty);
+}
+
 absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
   const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
   const absl::Status status = WaitForResult(std::move(change));
@@ -160,6 +193,9 @@ absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
 absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
+  if (kind == EntryKind::kDirectory) {
+    RETURN_IF_ERROR(CheckRemovedDirectory(request, link, path).status());
+  }
   RETURN_IF_ERROR(WaitForNameChange(client_.Remove(path, {.expected_kind = kind})));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
@@ -174,23 +210,26 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   const NodeTable::Link source(parent, name);
   const NodeTable::Link destination(new_parent, new_name);
   // After ENOENT the kernel would unlink the dentry of the source, and getcwd() would fail there.
-  if (nodes_.GetState(new_parent) == NodeTable::State::kRemoved && nodes_.IsDirectoryLink(source)) {
+  if (nodes_.GetState(new_parent) == NodeTable::State::kRemoved && nodes_.FindDirectoryId(source)) {
     return WithReason(absl::AbortedError("the new parent was removed"), ErrorReason::kFileChanged);
   }
   ASSIGN_OR_RETURN(const std::string source_path, GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> replaced_id, CheckRemovedDirectory(request, destination, destination_path));
   RETURN_IF_ERROR(
       WaitForNameChange(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
-  dentries_.RevokeOtherNodes(nodes_.MoveLink(source, destination));
+  const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);
+  dentries_.RecordMove(node_id, source);
+  dentries_.RevokeOtherNodes(node_id);
   fuse_reply_err(request, 0);
   return absl::OkStatus();
 }
 
 absl::Status FileSystem::CheckAccess(fuse_req_t request, fuse_ino_t inode, int mask) {
-  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  RETURN_IF_ERROR(CheckNode(request, inode));
   // The kernel executes only files that have an execute bit.
   if ((mask & (W_OK | X_OK)) != 0) {
-    ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(client_.GetFileInfo(
+    ASSIGN_OR_RETURN(const FileInfo file, WaitForNode(client_.GetFileInfo(
                                               FileReference::FromId(nodes_.GetFileId(inode)),
                                               {.requires_write_access = (mask & W_OK) != 0})));
     if ((mask & X_OK) != 0 && !file.is_directory &&
@@ -207,7 +246,7 @@ absl::Status FileSystem::CheckAccess(fuse_req_t request, fuse_ino_t inode, int m
 }
 
 absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  RETURN_IF_ERROR(CheckNode(request, inode));
   directories_.AddHandle(std::make_unique<DirectoryCursor>(client_), *file);
   // The kernel sends no release for an open that it has abandoned.
   if (fuse_reply_open(request, file) != 0) directories_.RemoveHandle(*file);
@@ -218,7 +257,7 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
                                        off_t offset, fuse_file_info* file) {
   DirectoryCursor& cursor = directories_.GetHandle(*file);
   if (offset == 0) cursor.Rewind();
-  RETURN_IF_ERROR(tracker_->CheckNode(inode));
+  RETURN_IF_ERROR(CheckNode(request, inode));
   ASSIGN_OR_RETURN(const std::string path, GetPath({inode, ""}));
   std::vector<char> reply(size);
   size_t reply_size = 0;

@@ -81,10 +81,11 @@ std::vector<uint64_t> NodeTable::ListSubtree(uint64_t node_id) const {
   return node_ids;
 }
 
-bool NodeTable::IsDirectoryLink(const Link& link) const {
+std::optional<uint64_t> NodeTable::FindDirectoryId(const Link& link) const {
   const MutexLock lock(mutex_);
   const auto entry = attached_ids_.find(link);
-  return entry != attached_ids_.end() && nodes_.at(entry->second).is_directory;
+  if (entry == attached_ids_.end() || !nodes_.at(entry->second).is_directory) return std::nullopt;
+  return nodes_.at(entry->second).file_id;
 }
 
 bool NodeTable::HasSubdirectory(uint64_t node_id) const {
@@ -176,12 +177,13 @@ uint64_t NodeTable::RemoveLink(const Link& link) {
   return node->node_id;
 }
 
-uint64_t NodeTable::MoveLink(const Link& source, const Link& destination) {
+uint64_t NodeTable::MoveLink(const Link& source, const Link& destination, std::optional<uint64_t> replaced_file_id) {
   const MutexLock lock(mutex_);
   Node* node = FindAttachedNode(source);
   if (node == nullptr) return 0;
+  // Any other directory at `destination` has been moved or removed by another client.
   if (Node* replaced = FindAttachedNode(destination);
-      replaced != nullptr && replaced->is_directory && replaced->file_id != node->file_id) {
+      replaced != nullptr && replaced->file_id == replaced_file_id && replaced->file_id != node->file_id) {
     replaced->state = State::kRemoved;
   }
   AttachNode(*node, destination);

@@ -62,7 +62,8 @@ class NodeTable {
   std::vector<Node> ListAncestry(uint64_t node_id) const;
   // Returns the directory and those below it, each before its parent.
   std::vector<uint64_t> ListSubtree(uint64_t node_id) const;
-  bool IsDirectoryLink(const Link& link) const;
+  // Returns the file id of the directory that is attached at `link`.
+  std::optional<uint64_t> FindDirectoryId(const Link& link) const;
   bool HasSubdirectory(uint64_t node_id) const;
   // Returns the tracked nodes of a directory, oldest first.
   std::vector<Node> ListDirectoryNodes(uint64_t file_id) const;
@@ -84,7 +85,7 @@ class NodeTable {
 
   // The changes of this mount. These return the node id, or zero for an unknown link.
   uint64_t RemoveLink(const Link& link);
-  uint64_t MoveLink(const Link& source, const Link& destination);
+  uint64_t MoveLink(const Link& source, const Link& destination, std::optional<uint64_t> replaced_file_id = std::nullopt);
 
   // Attaches the node at `destination`. Returns false, without a change, unless it is at `source`.
   bool MoveNode(uint64_t node_id, const Link& source, const Link& destination);

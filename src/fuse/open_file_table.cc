@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <thread>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kWriteBackInterval = 1s;
 constexpr Duration kInodePollInterval = 1ms;
+// Each worker waits for one commit at a time.
+constexpr size_t kMaxWorkerCount = 128;
 
 }  // namespace
 
@@ -97,11 +100,23 @@ absl::Status OpenFileTable::DropPages(const SharedFile& file, uint64_t skipped_n
 }
 
 absl::Status OpenFileTable::CloseAll() {
-  absl::Status status;
-  for (const auto& file : ListFiles()) {
-    status.Update(file->writes.Flush(file->writes.GetFailureCount()));
+  std::vector<std::shared_ptr<SharedFile>> files = ListFiles();
+  std::erase_if(files, [](const auto& file) { return !file->writes.MayHaveRuns(); });
+  std::vector<absl::Status> results(files.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> workers(std::min(files.size(), kMaxWorkerCount));
+  for (std::jthread& worker : workers) {
+    worker = std::jthread([&] {
+      for (size_t index = next_index++; index < files.size(); index = next_index++) {
+        results[index] = files[index]->writes.Flush(files[index]->writes.GetFailureCount());
+      }
+    });
   }
+  workers.clear();
+  absl::Status status;
+  for (const absl::Status& result : results) status.Update(result);
   const MutexLock lock(mutex_);
+  write_back_queue_.clear();
   files_.clear();
   return status;
 }
@@ -119,6 +134,7 @@ void OpenFileTable::ReceiveRecall(uint64_t file_id) {
 
 void OpenFileTable::AnswerRecall(SharedFile& file) {
   const ContentState state = file.delegation->GetLatestState();
+  sizes_.ObserveState(file.file_id, state);
   // A negative offset invalidates only the attributes, which waits for no request. The inode is
   // missing until the kernel has completed a create.
   for (bool is_inode_missing = true; is_inode_missing;) {
@@ -129,7 +145,6 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
     }
     if (is_inode_missing && !tasks_.Sleep(kInodePollInterval)) return;
   }
-  sizes_.ObserveState(file.file_id, state);
   absl::Status status = DropPages(file);
   if (status.ok()) status = sizes_.Synchronize(file.file_id);
   if (status.ok()) {
@@ -141,8 +156,28 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
 
 void OpenFileTable::RunWriteBack() {
   while (tasks_.Sleep(kWriteBackInterval)) {
-    for (const auto& file : ListFiles()) file->writes.WriteBack();
+    const MutexLock lock(mutex_);
+    for (const auto& [file_id, entry] : files_) {
+      if (!entry.file->writes.MayHaveRuns() || entry.file->has_write_back.exchange(true)) continue;
+      write_back_queue_.push_back(entry.file);
+      if (write_back_worker_count_ == kMaxWorkerCount) continue;
+      ++write_back_worker_count_;
+      tasks_.StartTask([this] { RunWriteBackWorker(); });
+    }
   }
+}
+
+void OpenFileTable::RunWriteBackWorker() {
+  MutexLock lock(mutex_);
+  while (!write_back_queue_.empty() && !tasks_.IsStopping()) {
+    const std::shared_ptr<SharedFile> file = std::move(write_back_queue_.front());
+    write_back_queue_.pop_front();
+    lock.unlock();
+    file->writes.WriteBack();
+    file->has_write_back = false;
+    lock.lock();
+  }
+  --write_back_worker_count_;
 }
 
 }  // namespace rackfs

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <set>
@@ -40,6 +41,8 @@ struct SharedFile {
   std::atomic<bool> has_writer = false;
   // Set before the first read into the page cache.
   std::atomic<bool> has_cached_pages = false;
+  // Set while the file waits for a write-back, and during it.
+  std::atomic<bool> has_write_back = false;
 
   Mutex mutex;
   // Threads that have asked for security.capability and not yet sent the request that follows it.
@@ -92,6 +95,7 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   void ReceiveRecall(uint64_t file_id);
   void AnswerRecall(SharedFile& file);
   void RunWriteBack();
+  void RunWriteBackWorker();
 
   Client& client_;
   const bool has_feature_level_2_;
@@ -103,6 +107,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
 
   Mutex mutex_;
   std::unordered_map<uint64_t, Entry> files_ ABSL_GUARDED_BY(mutex_);
+  std::deque<std::shared_ptr<SharedFile>> write_back_queue_ ABSL_GUARDED_BY(mutex_);
+  size_t write_back_worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace rackfs

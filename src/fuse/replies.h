@@ -7,6 +7,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "common/clock.h"
 #include "common/mutex.h"
 #include "rackfs/future.h"
 
@@ -14,6 +15,14 @@ namespace rackfs {
 
 // Replies with the errno of `error`, and counts it.
 void ReplyWithError(fuse_req_t request, const absl::Status& error);
+
+// Records a request that has failed with EIO or ENOLCK, as one does after the timeout.
+void RecordFailure();
+TimePoint GetLastFailureTime();
+
+// For the result of an operation on the file id of a node. If that file no longer exists, its name
+// can have another one, which the kernel looks up after ESTALE.
+absl::Status MarkStaleNode(const absl::Status& status);
 
 // The requests that are answered from a callback of the client.
 //
@@ -32,15 +41,22 @@ class PendingReplies {
 
   // Passes the value of `future` to `send_reply`, or replies to `request` with its error.
   template <typename Value, typename Callback>
-  void AddReply(fuse_req_t request, Future<absl::StatusOr<Value>> future, Callback send_reply) {
-    AddCallback(std::move(future),
-                [request, send_reply = std::move(send_reply)](absl::StatusOr<Value> value) mutable {
-                  if (value.ok()) {
-                    send_reply(*std::move(value));
-                  } else {
-                    ReplyWithError(request, value.status());
-                  }
-                });
+  void AddReply(fuse_req_t request, Future<absl::StatusOr<Value>> future, Callback send_reply,
+                bool is_node_operation = false) {
+    AddCallback(std::move(future), [request, is_node_operation, send_reply = std::move(send_reply)](
+                                       absl::StatusOr<Value> value) mutable {
+      if (value.ok()) {
+        send_reply(*std::move(value));
+      } else {
+        ReplyWithError(request, is_node_operation ? MarkStaleNode(value.status()) : value.status());
+      }
+    });
+  }
+
+  // Like AddReply(), with MarkStaleNode().
+  template <typename Value, typename Callback>
+  void AddNodeReply(fuse_req_t request, Future<absl::StatusOr<Value>> future, Callback send_reply) {
+    AddReply(request, std::move(future), std::move(send_reply), /*is_node_operation=*/true);
   }
 
   // Further requests must wait while this is false, because the client would refuse a large

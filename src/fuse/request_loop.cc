@@ -4,7 +4,9 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -13,7 +15,10 @@
 #include <cstdlib>
 #include <deque>
 #include <thread>
+#include <tuple>
 #include <vector>
+
+#include <spdlog/spdlog.h>
 
 #include "runtime/linux/adaptive_polling.h"
 #include "runtime/linux/system_call.h"
@@ -23,11 +28,24 @@ namespace {
 
 // One of them stays the receiver, because blocked operations can depend on exempt requests.
 constexpr size_t kMaxThreadCount = 64;
-// Further requests wait in the kernel.
-constexpr size_t kMaxDeferredBytes = size_t{64} << 20;
+// Further requests fail. In the kernel they would delay the exempt requests behind them. Only
+// about a thousand threads with writes of the maximum size reach this limit.
+constexpr size_t kMaxDeferredBytes = size_t{1} << 30;
 constexpr timespec kAdmissionCheckPeriod = {.tv_nsec = 200'000};
 // A signal whose handler runs on another thread does not interrupt the wait of the first one.
 constexpr int kExitCheckPeriodMs = 500;
+
+const fuse_in_header& GetHeader(const void* request) {
+  return *static_cast<const fuse_in_header*>(request);
+}
+
+// The others have no reply, or release resources.
+bool MayFail(const fuse_in_header& header) {
+  constexpr std::array<uint32_t, 7> kOpcodes = {FUSE_FORGET,  FUSE_BATCH_FORGET, FUSE_INTERRUPT,
+                                                FUSE_RELEASE, FUSE_RELEASEDIR,   FUSE_INIT,
+                                                FUSE_DESTROY};
+  return std::ranges::count(kOpcodes, header.opcode) == 0;
+}
 
 class RequestLoop;
 
@@ -68,6 +86,11 @@ class RequestLoop {
   }
 
  private:
+  struct DeferredRequest {
+    std::vector<char> bytes;
+    TimePoint arrival_time;
+  };
+
   void RunThread() {
     sigset_t blocked_signals;
     sigemptyset(&blocked_signals);
@@ -78,6 +101,7 @@ class RequestLoop {
     while (AcquireReceiverRole()) {
       receiving_loop = this;
       while (receiving_loop != nullptr && !is_stopping_) {
+        FailExpiredRequests();
         if (!deferred_requests_.empty() && CanStartOperation()) {
           ProcessDeferredRequest();
           continue;
@@ -111,18 +135,47 @@ class RequestLoop {
   }
 
   void AdmitRequest(const fuse_buf& buffer) {
-    const auto thread_id = static_cast<pid_t>(static_cast<const fuse_in_header*>(buffer.mem)->pid);
+    const fuse_in_header& header = GetHeader(buffer.mem);
+    const auto thread_id = static_cast<pid_t>(header.pid);
     if ((deferred_requests_.empty() && CanStartOperation()) || admission_.is_exempt(thread_id)) {
       fuse_session_process_buf(session_, &buffer);
       return;
     }
+    if (deferred_bytes_ >= kMaxDeferredBytes && header.opcode == FUSE_WRITE) {
+      FailRequest(header, "too many writes are waiting");
+      return;
+    }
     const char* bytes = static_cast<const char*>(buffer.mem);
-    deferred_requests_.emplace_back(bytes, bytes + buffer.size);
+    deferred_requests_.push_back({{bytes, bytes + buffer.size}, TimePoint::clock::now()});
     deferred_bytes_ += buffer.size;
   }
 
+  void FailExpiredRequests() {
+    if (deferred_requests_.empty()) return;
+    const TimePoint end_time =
+        std::min(TimePoint::clock::now() - admission_.timeout, admission_.get_failure_time());
+    for (auto request = deferred_requests_.begin();
+         request != deferred_requests_.end() && request->arrival_time <= end_time;) {
+      const fuse_in_header& header = GetHeader(request->bytes.data());
+      if (!MayFail(header)) {
+        ++request;
+        continue;
+      }
+      FailRequest(header, "the request has waited for the timeout");
+      deferred_bytes_ -= request->bytes.size();
+      request = deferred_requests_.erase(request);
+    }
+  }
+
+  void FailRequest(const fuse_in_header& header, const char* reason) {
+    spdlog::error("operation failed with EIO: {}: opcode={}", reason, header.opcode);
+    const fuse_out_header reply = {.len = sizeof(reply), .error = -EIO, .unique = header.unique};
+    // An error means that the kernel has abandoned the request.
+    std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+  }
+
   void ProcessDeferredRequest() {
-    std::vector<char> bytes = std::move(deferred_requests_.front());
+    std::vector<char> bytes = std::move(deferred_requests_.front().bytes);
     deferred_requests_.pop_front();
     deferred_bytes_ -= bytes.size();
     const fuse_buf buffer = {.size = bytes.size(), .mem = bytes.data()};
@@ -131,10 +184,6 @@ class RequestLoop {
 
   // Has the result of fuse_session_receive_buf().
   int ReceiveRequest(fuse_buf& buffer) {
-    if (deferred_bytes_ >= kMaxDeferredBytes) {
-      nanosleep(&kAdmissionCheckPeriod, nullptr);
-      return -EAGAIN;
-    }
     int result = -EAGAIN;
     const auto try_receiving = [&] {
       result = fuse_session_receive_buf(session_, &buffer);
@@ -162,7 +211,7 @@ class RequestLoop {
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
   // These belong to the receiver.
   AdaptivePolling polling_;
-  std::deque<std::vector<char>> deferred_requests_;
+  std::deque<DeferredRequest> deferred_requests_;
   size_t deferred_bytes_ = 0;
 
   Mutex mutex_;

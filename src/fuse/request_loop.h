@@ -8,6 +8,7 @@
 
 #include <absl/status/status.h>
 
+#include "common/clock.h"
 #include "common/mutex.h"
 #include "rackfs/future.h"
 
@@ -23,6 +24,10 @@ struct RequestAdmission {
   std::function<bool()> has_capacity;
   // Selects the senders whose requests are never deferred. Their operations must not block.
   std::function<bool(pid_t)> is_exempt;
+  // A request fails with EIO once it has been deferred for `timeout`, unless `get_failure_time`
+  // shows that the operations before it are succeeding.
+  Duration timeout;
+  std::function<TimePoint()> get_failure_time;
 };
 
 // Serves `session` until it is unmounted or fuse_session_exit() is called from a signal handler.

@@ -50,6 +50,7 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
                                WriteAtOptions options, std::string_view bytes) {
   const BlockingLock lock(mutex_);
   RETURN_IF_ERROR(GetFailureSince(failure_count));
+  may_have_runs_ = true;
   RecordResult(AddWrite(offset, options, bytes));
   return GetFailureSince(failure_count);
 }
@@ -70,6 +71,7 @@ void WriteQueue::WriteBack() {
   RecordResult(CompleteRuns([](const Run& run) { return !run.has_recent_write; }));
   RecordResult(SubmitBuffers());
   for (Run& run : runs_) run.has_recent_write = false;
+  may_have_runs_ = !runs_.empty();
 }
 
 void WriteQueue::DrainLocked() {

@@ -30,7 +30,8 @@ class WriteQueue {
              KernelSizes& sizes)
       : client_(client), file_(std::move(file)), delegation_(delegation), sizes_(sizes) {}
 
-  // These three do not block.
+  // These four do not block.
+  bool MayHaveRuns() const { return may_have_runs_; }
   uint64_t GetFailureCount() const { return failure_count_; }
   FileReference GetReference() const;
   // Later runs fail once this session has ended. Zero removes the condition.
@@ -96,6 +97,7 @@ class WriteQueue {
   const ReadDelegation* const delegation_;
   KernelSizes& sizes_;
   std::atomic<uint64_t> lock_session_id_ = 0;
+  std::atomic<bool> may_have_runs_ = false;
 
   FifoMutex mutex_;
   // In the order of their latest writes. A run of O_APPEND writes is the only one.

@@ -115,7 +115,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
-  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutation, permit));
+  CO_ASSIGN_OR_RETURN(auto change,
+                      co_await delegations_.RevokeReadRights(principal, mutation, permit));
 
   std::unique_ptr<google::protobuf::Message> audited_operation;
   if (const google::protobuf::Message* operation = FindAuditedOperation(mutation)) {
@@ -186,7 +187,8 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutations, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation, co_await mutation_gate_.AdmitCommand(
                                             command, mutation_count, context.deadline));
-  CO_ASSIGN_OR_RETURN(auto change, co_await delegations_.RevokeReadRights(mutations, permit));
+  CO_ASSIGN_OR_RETURN(auto change,
+                      co_await delegations_.RevokeReadRights(context.principal, mutations, permit));
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
                       co_await log_.ProposeClientBatch(std::move(command), kNoDeadline));
   reservation.reset();

@@ -29,7 +29,11 @@ proto::DirectoryChanges DirectoryHistory::ListChanges(
       start_version = std::max(start_version, evicted->second);
   }
   proto::DirectoryChanges result;
-  result.set_is_incomplete(request.after_version() < start_version);
+  // A withdrawal issues no version, so it can follow a query that returned the same one.
+  const auto withdrawal = withdrawal_versions_.find(team_ids.front());
+  result.set_is_incomplete(
+      request.after_version() < start_version ||
+      (withdrawal != withdrawal_versions_.end() && request.after_version() <= withdrawal->second));
   result.set_tree_version(start_version);
   size_t visited_count = 0;
   for (const FileId tree_id : tree_ids) {

@@ -43,8 +43,14 @@ class DirectoryHistory {
   // `version` must not decrease.
   void AddChange(FileId tree_id, uint64_t version, Change change);
 
+  // Declares that `team_id` has lost a grant, and so will not be told of some later changes.
+  void RecordWithdrawal(TeamId team_id, uint64_t version) {
+    withdrawal_versions_[team_id] = version;
+  }
+
   // Only an evicted change of one of `team_ids` makes the result incomplete, so a busy team does
   // not cause full checks in the mounts of others. kAdministratorTeamId stands for every team.
+  // So does a withdrawal from the caller, which is the first team.
   proto::DirectoryChanges ListChanges(std::span<const FileId> tree_ids,
                                       std::span<const TeamId> team_ids,
                                       const proto::ListDirectoryChanges& request) const;
@@ -57,6 +63,7 @@ class DirectoryHistory {
   std::deque<Key> keys_by_age_;
   // The version of the last evicted change, by team.
   absl::btree_map<TeamId, uint64_t> evicted_versions_;
+  absl::btree_map<TeamId, uint64_t> withdrawal_versions_;
   uint64_t start_version_ = 1;
 };
 

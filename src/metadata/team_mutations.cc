@@ -99,6 +99,9 @@ absl::Status Mutation::SetGrant(const proto::SetGrant& request) {
         "a grant needs two different teams, neither of which is the administrator");
   }
   tables_.teams.SetGrant(team_id, grantee_id, request.level());
+  if (request.level() == proto::ACCESS_LEVEL_NONE) {
+    tables_.directory_history.RecordWithdrawal(grantee_id, tables_.last_sequence);
+  }
   return absl::OkStatus();
 }
 

@@ -17,11 +17,11 @@ MNT_DETACH = 2
 
 
 @contextlib.contextmanager
-def run_mount_process(cluster, mount_point, *options):
+def run_mount_process(cluster, mount_point, *options, stderr=None):
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("needs access to /dev/fuse")
     mount_point.mkdir()
-    with cluster.start_command("mount", mount_point, *options) as process:
+    with cluster.start_command("mount", mount_point, *options, stderr=stderr) as process:
         try:
             wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None)
             assert process.poll() is None
@@ -71,6 +71,10 @@ def open_descriptor(path, flags):
         os.close(descriptor)
 
 
+def is_waiting_for_reply(thread_id):
+    return "request" in Path(f"/proc/self/task/{thread_id}/wchan").read_text()
+
+
 def start_blocking_call(executor, function, *arguments):
     """Returns the future of a call, once that waits for the reply to a FUSE request."""
     thread_ids = []
@@ -80,8 +84,7 @@ def start_blocking_call(executor, function, *arguments):
         return function(*arguments)
 
     result = executor.submit(run_call)
-    wait_until(lambda: thread_ids and "request" in
-               Path(f"/proc/self/task/{thread_ids[0]}/wchan").read_text())
+    wait_until(lambda: thread_ids and is_waiting_for_reply(thread_ids[0]))
     return result
 
 

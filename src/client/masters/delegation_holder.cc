@@ -25,7 +25,8 @@ FileId GetChangedFileId(const proto::MutationRequest& request) {
 
 }  // namespace
 
-class DelegationHolder::Delegation : public ReadDelegation {
+class DelegationHolder::Delegation : public ReadDelegation,
+                                     public std::enable_shared_from_this<Delegation> {
  public:
   struct Lease {
     void RevokeReadRight() {
@@ -42,15 +43,16 @@ class DelegationHolder::Delegation : public ReadDelegation {
     // The newest version that the leader has reported, and that the cache has confirmed.
     uint64_t recalled_version = 0;
     uint64_t confirmed_version = 0;
+    // Set until the first state after a rollback has been reported.
+    bool is_rolled_back = false;
   };
 
-  Delegation(DelegationHolder& holder, uint64_t id, FileId delegated_file_id,
+  Delegation(DelegationHolder& holder, FileId delegated_file_id,
              std::function<void()> recall_callback)
       : file_id(delegated_file_id),
         on_recall(std::move(recall_callback)),
         first_grant(holder.context_.runtime),
-        holder_(holder),
-        id_(id) {}
+        holder_(holder) {}
 
   std::optional<ContentState> GetCurrentState() const override {
     // Recalls reach only the parent process.
@@ -86,8 +88,16 @@ class DelegationHolder::Delegation : public ReadDelegation {
       lease.confirmed_version = std::max(lease.confirmed_version, version);
     });
     if (!is_recalled) return;
-    holder_.context_.runtime.Post(
-        [&holder = holder_, id = id_] { holder.RequestConfirmation(id); });
+    holder_.context_.runtime.Post([&holder = holder_, self = weak_from_this()] {
+      if (const auto delegation = self.lock()) holder.RequestConfirmation(delegation->id);
+    });
+  }
+
+  void ForgetVersions() {
+    const MutexLock lock(mutex_);
+    state_.version = 0;
+    lease_ = {.revocation_count = lease_.revocation_count + 1, .is_rolled_back = true};
+    confirmation_expiry_time_ = TimePoint::min();
   }
 
   Lease GetLease() const {
@@ -107,13 +117,13 @@ class DelegationHolder::Delegation : public ReadDelegation {
   const ForkDetector fork_detector;
 
   // These belong to the runtime.
+  uint64_t id = 0;
   const FileId file_id;
   const std::function<void()> on_recall;
   const Promise<absl::Status> first_grant;
 
  private:
   DelegationHolder& holder_;
-  const uint64_t id_;
   mutable Mutex mutex_;
   ContentState state_ ABSL_GUARDED_BY(mutex_);
   Lease lease_ ABSL_GUARDED_BY(mutex_);
@@ -123,29 +133,45 @@ class DelegationHolder::Delegation : public ReadDelegation {
 DelegationHolder::DelegationHolder(ClientContext& context, std::function<TimePoint()> get_time)
     : context_(context), get_time_(std::move(get_time)) {
   context.session.SetObserver(this);
+  context.masters.SetRollbackHandler([this] { HandleRollback(); });
 }
 
 Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> DelegationHolder::AcquireDelegation(
     FileId file_id, std::function<void()> on_recall) {
-  const uint64_t id = ++last_delegation_id_;
-  const auto delegation = std::make_shared<Delegation>(*this, id, file_id, std::move(on_recall));
-  delegations_[id] = delegation;
-  ids_by_file_.emplace(file_id, id);
-  delegation->UpdateLease(
-      [&](auto& lease) { lease.has_own_change = own_change_counts_.contains(file_id); });
-  RequestConfirmation(id);
+  const auto delegation = std::make_shared<Delegation>(*this, file_id, std::move(on_recall));
+  AddDelegation(delegation);
+  RequestConfirmation(delegation->id);
   const absl::Status status =
       (co_await delegation->first_grant.TakeValue(context_.GetDeadline()))
           .value_or(absl::UnavailableError("no leader has granted the delegation"));
   if (!status.ok()) {
-    ReleaseDelegation(id);
+    ReleaseDelegation(delegation->id);
     co_return status;
   }
   co_return std::shared_ptr<ReadDelegation>(
-      delegation.get(), [this, id, delegation](ReadDelegation* /*unused*/) {
+      delegation.get(), [this, delegation](ReadDelegation* /*unused*/) {
         if (delegation->fork_detector.IsInherited()) return;
-        context_.runtime.Post([this, id] { ReleaseDelegation(id); });
+        context_.runtime.Post([this, delegation] { ReleaseDelegation(delegation->id); });
       });
+}
+
+void DelegationHolder::HandleRollback() {
+  for (const auto& [id, delegation] : std::map(delegations_)) {
+    ReleaseDelegation(id);
+    delegation->ForgetVersions();
+    AddDelegation(delegation);
+    RequestConfirmation(delegation->id);
+  }
+  ++rollback_count_;
+}
+
+void DelegationHolder::AddDelegation(const std::shared_ptr<Delegation>& delegation) {
+  delegation->id = ++last_delegation_id_;
+  delegations_[delegation->id] = delegation;
+  ids_by_file_.emplace(delegation->file_id, delegation->id);
+  delegation->UpdateLease([&](auto& lease) {
+    lease.has_own_change = own_change_counts_.contains(delegation->file_id);
+  });
 }
 
 SessionId DelegationHolder::GetExemptSessionId() const {
@@ -306,6 +332,7 @@ Task<absl::StatusOr<proto::DelegationResponse>> DelegationHolder::SendRequest(
   proto::DelegationResponse response;
   if (reply.ok()) {
     response = std::move(reply->header);
+    if (response.has_history_version()) context_.masters.ObserveHistory(response.history_version());
   } else {
     if (request.has_poll()) request.mutable_poll()->set_waits(false);
     const MasterCallOptions options = {.is_continuation = true, .deadline = deadline};
@@ -332,13 +359,20 @@ void DelegationHolder::ApplyFile(const proto::DelegationResponse::File& file, bo
       lease.expiry_time = TimePoint::min();
     });
     if (IsRetryable(error)) return;
+    const bool was_granted = delegation.first_grant.IsSet();
+    const std::shared_ptr<Delegation> released = entry->second;
     delegation.first_grant.SetValue(error);
     ReleaseDelegation(file.delegation_id());
+    // Access can return. Each renewal asks for the delegation again, and its new id keeps a late
+    // copy of the release from ending it.
+    if (was_granted && absl::IsPermissionDenied(error)) AddDelegation(released);
     return;
   }
   delegation.ObserveState({file.version(), file.rewrite_version(), file.size()});
   bool is_new = false;
   delegation.UpdateLease([&](Delegation::Lease& lease) {
+    // A late ConfirmVersion() can have named a version of the lost history.
+    if (std::exchange(lease.is_rolled_back, false)) lease.confirmed_version = 0;
     if (!delegation.first_grant.IsSet() && lease.recalled_version == 0) {
       lease.confirmed_version = file.version();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -28,6 +29,9 @@ class DelegationHolder : public MutationObserver {
   // Returns the session whose changes are not recalled, or zero.
   SessionId GetExemptSessionId() const;
 
+  // Like MasterClient::GetRollbackCount(), but callable on any thread.
+  uint64_t GetRollbackCount() const { return rollback_count_; }
+
   // Tells the leader of the pending releases, so that no writer waits for their expiry.
   Task<> SendReleases(TimePoint deadline);
 
@@ -39,6 +43,10 @@ class DelegationHolder : public MutationObserver {
                      const absl::StatusOr<proto::MutationResponse>& response) override;
 
   void VisitDelegations(FileId file_id, absl::FunctionRef<void(Delegation&)> visitor);
+  // Acquires every delegation again, because its file may have returned to an earlier version.
+  void HandleRollback();
+
+  void AddDelegation(const std::shared_ptr<Delegation>& delegation);
   void ReleaseDelegation(uint64_t delegation_id);
   void RequestConfirmation(uint64_t delegation_id);
 
@@ -64,6 +72,7 @@ class DelegationHolder : public MutationObserver {
   std::set<uint64_t> released_ids_;
   size_t sender_count_ = 0;
   bool is_polling_ = false;
+  std::atomic<uint64_t> rollback_count_ = 0;
 };
 
 }  // namespace rackfs

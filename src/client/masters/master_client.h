@@ -62,6 +62,9 @@ class MasterClient {
   // `handler` is called after each increase, before the caller of that request gets its reply.
   void SetRollbackHandler(std::function<void()> handler) { rollback_handler_ = std::move(handler); }
 
+  // For the `history_version` of a reply that has bypassed this class.
+  void ObserveHistory(uint64_t history_version);
+
  private:
   struct Master {
     Address address;
@@ -230,7 +233,6 @@ class MasterClient {
   Route& GetRoute(bool needs_leader) { return needs_leader ? leader_route_ : query_route_; }
   size_t ChooseQueryMaster();
   void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
-  void ObserveHistory(uint64_t history_version);
 
   Runtime& runtime_;
   RpcClient& rpc_;

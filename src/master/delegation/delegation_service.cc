@@ -21,6 +21,19 @@ constexpr Duration kMaintenanceInterval = 100ms;
 constexpr size_t kMaintenanceBatchCount = 1024;
 // Keeps a program that reopens files from causing two log entries for each open.
 constexpr Duration kGroupIdleTimeout = 10s;
+// Bounds the work for a path that is renamed continuously. The client repeats the mutation.
+constexpr int kMaxResolutionCount = 8;
+constexpr Duration kRebindingTimeout = 1s;
+// A sweep without a request finds the files that have expired from the trash.
+constexpr Duration kSweepInterval = 3s;
+constexpr size_t kSweepBatchCount = 128;
+constexpr Duration kSweepBatchDelay = 2ms;
+
+// Returns true if `mutation` can change which files a holder may read.
+bool ChangesReadability(const proto::MutationRequest& mutation) {
+  return mutation.remove().purge() || mutation.has_purge_trash() || mutation.has_set_grant() ||
+         mutation.has_revoke_access_key();
+}
 
 void AddFile(uint64_t delegation_id, const absl::StatusOr<proto::FileInfo>& file,
              proto::DelegationResponse& response) {
@@ -63,7 +76,8 @@ Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::Hand
   CO_RETURN_IF_ERROR(co_await LogGroups(context, request));
   CO_RETURN_IF_ERROR(CheckLeadership(leadership));
 
-  const HolderKey key = {context.principal.team_id, request.holder_id()};
+  const HolderKey key = {context.principal.team_id, request.holder_id(), context.principal.key_id,
+                         context.principal.is_server};
   CO_ASSIGN_OR_RETURN(
       const uint64_t epoch,
       table_.RenewHolder(key, request.session_id(), runtime_.GetRandom() | 1, runtime_.GetTime()));
@@ -71,15 +85,16 @@ Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::Hand
   response.set_epoch(epoch);
   for (const uint64_t id : request.released_ids()) table_.ReleaseDelegation(key, id);
   for (const auto& confirmation : request.confirmations()) {
-    AddFile(confirmation.delegation_id(), ApplyConfirmation(context.principal, key, confirmation),
-            response);
-    response.mutable_files()->rbegin()->set_has_read_right(
-        !pending_change_counts_.contains(confirmation.file_id()));
+    const auto file = ApplyConfirmation(context.principal, key, confirmation);
+    AddFile(confirmation.delegation_id(), file, response);
+    response.mutable_files()->rbegin()->set_has_read_right(file.ok() &&
+                                                           !pending_changes_.HasChange(*file));
   }
   NotifyHolder(key);
   if (request.poll().epoch() == epoch) {
     co_await AnswerPoll(context.principal, key, request.poll(), response);
   }
+  response.set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::DelegationResponse>{std::move(response)};
 }
 
@@ -142,11 +157,10 @@ absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
   }
   const bool is_first_grant =
       confirmation.version() == 0 && !table_.HasDelegation(key, confirmation.delegation_id());
-  RETURN_IF_ERROR(
-      table_.ConfirmVersion(key, confirmation.delegation_id(), file.file_id(),
-                            is_first_grant ? file.version() : confirmation.version(),
-                            !pending_change_counts_.contains(file.file_id()),
-                            log_.GetState().HasWriteAccess(principal, confirmation.file_id())));
+  RETURN_IF_ERROR(table_.ConfirmVersion(
+      key, confirmation.delegation_id(), file.file_id(),
+      is_first_grant ? file.version() : confirmation.version(), !pending_changes_.HasChange(file),
+      log_.GetState().HasWriteAccess(principal, confirmation.file_id())));
   return file;
 }
 
@@ -171,56 +185,111 @@ Task<> DelegationService::AnswerPoll(Principal principal, HolderKey key,
 }
 
 Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::RevokeReadRights(
-    const proto::MutationRequest& mutation, FairQueue::Permit& permit) {
-  std::vector<Change> changes;
-  AddTarget(mutation, changes);
-  return BeginChanges(std::move(changes), permit);
+    const Principal& principal, const proto::MutationRequest& mutation, FairQueue::Permit& permit) {
+  if (!HasGroups()) co_return PendingChange();
+  std::vector<Target> targets;
+  AddTargets(mutation, targets);
+  CO_ASSIGN_OR_RETURN(auto records, co_await RecallTargets(principal, std::move(targets), permit));
+  PendingChanges::Record rebinding = pending_changes_.AddRebinding(principal, mutation);
+  co_return PendingChange(this,
+                          [this, records = std::move(records), rebinding = std::move(rebinding),
+                           needs_sweep = ChangesReadability(mutation)](void*) mutable {
+                            records.clear();
+                            if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
+                            if (needs_sweep) next_sweep_time_ = TimePoint::min();
+                          });
 }
 
+// A batch has neither rebindings nor changes of readability.
 Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::RevokeReadRights(
-    std::span<const std::string_view> mutations, FairQueue::Permit& permit) {
-  std::vector<Change> changes;
+    const Principal& principal, std::span<const std::string_view> mutations,
+    FairQueue::Permit& permit) {
+  if (!HasGroups()) co_return PendingChange();
+  std::vector<Target> targets;
   proto::MutationRequest mutation;
   for (const std::string_view bytes : mutations) {
-    if (HasGroups() && mutation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      AddTarget(mutation, changes);
+    if (mutation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      AddTargets(mutation, targets);
     }
   }
-  return BeginChanges(std::move(changes), permit);
+  CO_ASSIGN_OR_RETURN(auto records, co_await RecallTargets(principal, std::move(targets), permit));
+  co_return PendingChange(std::make_shared<decltype(records)>(std::move(records)));
 }
 
-void DelegationService::AddTarget(const proto::MutationRequest& mutation,
-                                  std::vector<Change>& changes) const {
+void DelegationService::AddTargets(const proto::MutationRequest& mutation,
+                                   std::vector<Target>& targets) {
   const proto::Commit& commit = mutation.commit();
   const bool is_write = commit.has_append() || commit.has_record_append() || commit.has_write_at();
-  if (!HasGroups() || !(is_write || mutation.has_truncate())) return;
-  const proto::FileReference& file = is_write ? commit.file() : mutation.truncate().file();
-  Change change = {.file_id = file.file_id(), .session_id = mutation.session_id()};
-  if (file.file_id() == 0) {
-    proto::QueryRequest query;
-    *query.mutable_get_file_info()->mutable_file() = file;
-    const auto response = log_.GetState().Query({.is_server = true}, query);
-    if (!response.ok()) return;
+  if (is_write || mutation.has_truncate()) {
+    const proto::FileReference& file = is_write ? commit.file() : mutation.truncate().file();
     // The writer cannot tell which of its own delegations a path affects, so none is exempt.
-    change = {.file_id = response->file().file_id()};
+    targets.push_back({file, file.file_id() == 0 ? 0 : mutation.session_id()});
   }
-  if (MayBeDelegated(change.file_id)) changes.push_back(change);
+  if (const FileId file_id = mutation.concatenate().staging_file_id(); file_id != 0) {
+    targets.emplace_back().file.set_file_id(file_id);
+  }
 }
 
-Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::BeginChanges(
-    std::vector<Change> changes, FairQueue::Permit& permit) {
-  if (changes.empty()) co_return PendingChange();
-  for (const Change& change : changes) ++pending_change_counts_[change.file_id];
-  PendingChange pending(this, [changes](DelegationService* service) {
-    auto& counts = service->pending_change_counts_;
-    for (const Change& change : changes) {
-      if (--counts[change.file_id] == 0) counts.erase(change.file_id);
-    }
-  });
+FileId DelegationService::ResolveTarget(const Principal& principal,
+                                        const proto::FileReference& file) const {
+  FileId file_id = file.file_id();
+  if (file_id == 0) {
+    proto::QueryRequest query;
+    *query.mutable_get_file_info()->mutable_file() = file;
+    const auto response = log_.GetState().Query(principal, query);
+    if (!response.ok()) return 0;
+    file_id = response->file().file_id();
+  }
+  return log_.GetState().HasWriteAccess(principal, file_id) ? file_id : 0;
+}
+
+bool DelegationService::HasRebinding(const Principal& principal,
+                                     const proto::FileReference& file) const {
+  // Another team must not delay the write with renames that cannot replace the file.
+  return file.file_id() == 0 &&
+         pending_changes_.HasRebinding(file.path(), [&](const Principal& author) {
+           const FileId file_id = ResolveTarget(principal, file);
+           return file_id == 0 || log_.GetState().HasWriteAccess(author, file_id);
+         });
+}
+
+Task<absl::StatusOr<std::vector<PendingChanges::Record>>> DelegationService::RecallTargets(
+    Principal principal, std::vector<Target> targets, FairQueue::Permit& permit) {
+  std::vector<PendingChanges::Record> records;
+  for (const Target& target : targets) {
+    if (target.file.file_id() == 0) records.push_back(pending_changes_.AddPath(target.file.path()));
+  }
+  const auto is_resolution_final = [&] {
+    return std::ranges::none_of(
+        targets, [&](const Target& target) { return HasRebinding(principal, target.file); });
+  };
   const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
-  co_await RecallFiles(changes, permit);
-  CO_RETURN_IF_ERROR(CheckLeadership(leadership));
-  co_return pending;
+  std::set<std::pair<FileId, SessionId>> recalled_files;
+  // During each wait, a path can get another file, and a file its first delegation.
+  for (int count = 0; count < kMaxResolutionCount; ++count) {
+    std::vector<Change> changes;
+    for (const Target& target : targets) {
+      const FileId file_id = ResolveTarget(principal, target.file);
+      if (file_id == 0 || !MayBeDelegated(file_id) ||
+          !recalled_files.emplace(file_id, target.session_id).second) {
+        continue;
+      }
+      records.push_back(pending_changes_.AddFile(file_id));
+      changes.push_back({.file_id = file_id, .session_id = target.session_id});
+    }
+    if (!changes.empty()) {
+      co_await RecallFiles(changes, permit);
+    } else if (is_resolution_final()) {
+      co_return records;
+    } else {
+      permit.reset();
+      co_await rebinding_end_.WaitUntil(is_resolution_final,
+                                        runtime_.GetTime() + kRebindingTimeout);
+    }
+    CO_RETURN_IF_ERROR(CheckLeadership(leadership));
+  }
+  co_return WithReason(absl::UnavailableError("the path of the write is being renamed repeatedly"),
+                       ErrorReason::kOverloaded);
 }
 
 Task<> DelegationService::RecallDelegations(SessionId session_id,
@@ -338,9 +407,30 @@ Task<> DelegationService::RunMaintenance() {
     while (table_.RemoveExpired(runtime_.GetTime(), kMaintenanceBatchCount)) {
       co_await runtime_.Yield();
     }
+    if (runtime_.GetTime() >= next_sweep_time_ && table_.FindNextDelegation({}) &&
+        !std::exchange(is_sweeping_, true)) {
+      runtime_.Spawn(RunSweep());
+    }
     ObserveLeadership();
     if (leadership_ && runtime_.GetTime() >= grace_end_time_) co_await RemoveIdleGroups();
   }
+}
+
+Task<> DelegationService::RunSweep() {
+  next_sweep_time_ = runtime_.GetTime() + kSweepInterval;
+  size_t count = 0;
+  for (auto entry = table_.FindNextDelegation({}); entry;
+       entry = table_.FindNextDelegation(*entry)) {
+    const HolderKey& key = entry->holder;
+    const auto file = GetFileInfo({key.is_server, key.team_id, key.key_id}, entry->file_id);
+    // A new grant adds the directory changes of the grantor to the tree of the root.
+    if ((!file.ok() || metadata::IsRootId(entry->file_id)) &&
+        table_.RecallDelegation({key, entry->delegation_id, file.ok() ? file->version() : 0})) {
+      NotifyHolder(key);
+    }
+    if (++count % kSweepBatchCount == 0) co_await runtime_.Sleep(kSweepBatchDelay);
+  }
+  is_sweeping_ = false;
 }
 
 Task<> DelegationService::RemoveIdleGroups() {

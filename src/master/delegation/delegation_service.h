@@ -9,6 +9,7 @@
 
 #include "master/command_log.h"
 #include "master/delegation/delegation_table.h"
+#include "master/delegation/pending_changes.h"
 #include "proto/delegation.pb.h"
 #include "rpc/fair_queue.h"
 #include "rpc/rpc_server.h"
@@ -25,16 +26,17 @@ class DelegationService {
  public:
   DelegationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log);
 
-  // While it exists, no read right is granted for the files of a proposal. It is null if they
-  // cannot be delegated. Otherwise the proposal must have no deadline, after which it could still
-  // be chosen.
+  // While it exists, no read right is granted for the files of a proposal. The proposal must have
+  // no deadline, after which it could still be chosen.
   using PendingChange = std::shared_ptr<void>;
 
   // Each returns once a mutation, or those of a batch, may be proposed, which must follow without a
   // suspension. Releases `permit` if it waits. The arguments must outlive the call.
-  Task<absl::StatusOr<PendingChange>> RevokeReadRights(const proto::MutationRequest& mutation,
+  Task<absl::StatusOr<PendingChange>> RevokeReadRights(const Principal& principal,
+                                                       const proto::MutationRequest& mutation,
                                                        FairQueue::Permit& permit);
-  Task<absl::StatusOr<PendingChange>> RevokeReadRights(std::span<const std::string_view> mutations,
+  Task<absl::StatusOr<PendingChange>> RevokeReadRights(const Principal& principal,
+                                                       std::span<const std::string_view> mutations,
                                                        FairQueue::Permit& permit);
 
   // The same for sending the result of a mutation of `session_id`, or of a batch.
@@ -50,6 +52,12 @@ class DelegationService {
   struct Change {
     FileId file_id = 0;
     uint64_t version = 0;
+    SessionId session_id = 0;
+  };
+
+  // A file whose state a mutation would change.
+  struct Target {
+    proto::FileReference file;
     SessionId session_id = 0;
   };
 
@@ -74,10 +82,14 @@ class DelegationService {
 
   bool HasGroups() const;
   bool MayBeDelegated(FileId file_id) const;
-  // Adds the file whose content `mutation` would change, if that may be delegated.
-  void AddTarget(const proto::MutationRequest& mutation, std::vector<Change>& changes) const;
-  Task<absl::StatusOr<PendingChange>> BeginChanges(std::vector<Change> changes,
-                                                   FairQueue::Permit& permit);
+  static void AddTargets(const proto::MutationRequest& mutation, std::vector<Target>& targets);
+  // Returns zero unless `file` exists and `principal` may change it.
+  FileId ResolveTarget(const Principal& principal, const proto::FileReference& file) const;
+  // Returns true if a proposal that is not applied yet can change the result of ResolveTarget().
+  bool HasRebinding(const Principal& principal, const proto::FileReference& file) const;
+  // Recalls the read rights of `targets`, and returns the records that prevent new ones.
+  Task<absl::StatusOr<std::vector<PendingChanges::Record>>> RecallTargets(
+      Principal principal, std::vector<Target> targets, FairQueue::Permit& permit);
   Task<> RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit);
 
   Task<> WaitForHolder(HolderKey key, TimePoint deadline);
@@ -87,11 +99,16 @@ class DelegationService {
   void ObserveLeadership();
   Task<> RunMaintenance();
   Task<> RemoveIdleGroups();
+  // Recalls the delegations that a purge, an expiry or a change of access has outdated.
+  Task<> RunSweep();
 
   Runtime& runtime_;
   CommandLog& log_;
   DelegationTable table_;
-  std::map<FileId, size_t> pending_change_counts_;
+  PendingChanges pending_changes_;
+  ConditionVariable rebinding_end_{runtime_};
+  bool is_sweeping_ = false;
+  TimePoint next_sweep_time_;
   // For each holder with a waiting poll or commit.
   std::map<HolderKey, std::shared_ptr<ConditionVariable>> holder_changes_;
 

@@ -93,18 +93,35 @@ std::vector<DelegationTable::Conflict> DelegationTable::RecallFile(FileId file_i
   const auto file = delegations_by_file_.find(file_id);
   if (file == delegations_by_file_.end()) return conflicts;
   for (const auto& [key, delegation_id] : file->second) {
-    Holder& holder = holders_.at(key);
-    Delegation& delegation = holder.delegations.at(delegation_id);
-    if ((session_id != 0 && holder.session_id == session_id) || !delegation.HasConflict(version))
-      continue;
-    conflicts.push_back({key, delegation_id, version});
-    if (version == 0 && delegation.read_right == ReadRight::kRecalled) continue;
-    if (delegation.read_right == ReadRight::kGranted) delegation.read_right = ReadRight::kRecalled;
-    holder.recalls.erase(delegation.recall_sequence);
-    delegation.recall_sequence = ++holder.last_recall_sequence;
-    holder.recalls[delegation.recall_sequence] = delegation_id;
+    if (session_id != 0 && holders_.at(key).session_id == session_id) continue;
+    const Conflict conflict = {key, delegation_id, version};
+    if (RecallDelegation(conflict)) conflicts.push_back(conflict);
   }
   return conflicts;
+}
+
+std::optional<DelegationTable::Entry> DelegationTable::FindNextDelegation(
+    const Entry& entry) const {
+  const std::pair position(entry.holder, entry.delegation_id);
+  for (auto file = delegations_by_file_.lower_bound(entry.file_id);
+       file != delegations_by_file_.end(); ++file) {
+    const auto next =
+        file->first == entry.file_id ? file->second.upper_bound(position) : file->second.begin();
+    if (next != file->second.end()) return Entry{next->first, next->second, file->first};
+  }
+  return std::nullopt;
+}
+
+bool DelegationTable::RecallDelegation(const Conflict& conflict) {
+  Holder& holder = holders_.at(conflict.holder);
+  Delegation& delegation = holder.delegations.at(conflict.delegation_id);
+  if (!delegation.HasConflict(conflict.version)) return false;
+  if (conflict.version == 0 && delegation.read_right == ReadRight::kRecalled) return true;
+  if (delegation.read_right == ReadRight::kGranted) delegation.read_right = ReadRight::kRecalled;
+  holder.recalls.erase(delegation.recall_sequence);
+  delegation.recall_sequence = ++holder.last_recall_sequence;
+  holder.recalls[delegation.recall_sequence] = conflict.delegation_id;
+  return true;
 }
 
 TimePoint DelegationTable::GetConflictEnd(const Conflict& conflict) const {

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -29,6 +30,9 @@ class DelegationTable {
 
     TeamId team_id = 0;
     uint64_t holder_id = 0;
+    // The rest of the principal.
+    uint64_t key_id = 0;
+    bool is_server = false;
   };
 
   struct Recall {
@@ -43,6 +47,12 @@ class DelegationTable {
     uint64_t delegation_id = 0;
     // The version that the holder must confirm. With zero it must only give up the read right.
     uint64_t version = 0;
+  };
+
+  struct Entry {
+    HolderKey holder;
+    uint64_t delegation_id = 0;
+    FileId file_id = 0;
   };
 
   explicit DelegationTable(DelegationLimits limits = {}) : limits_(limits) {}
@@ -70,6 +80,12 @@ class DelegationTable {
   // Recalls the delegations that conflict with the commit of `version` by `session_id`. Before its
   // proposal, `version` is zero.
   std::vector<Conflict> RecallFile(FileId file_id, uint64_t version, SessionId session_id);
+
+  // Returns the delegation that follows `entry`. A default Entry precedes all of them.
+  std::optional<Entry> FindNextDelegation(const Entry& entry) const;
+
+  // Like RecallFile() for one existing delegation. Returns false if it has no conflict.
+  bool RecallDelegation(const Conflict& conflict);
 
   // Returns the expiry time of the holder, or TimePoint::min() once the conflict is resolved.
   TimePoint GetConflictEnd(const Conflict& conflict) const;

@@ -1,0 +1,51 @@
+#include "client/testing.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kWriterTimeout = 5s;
+
+class LockRevocationTest : public ClientCoreTest {
+ protected:
+  LockRevocationTest() {
+    EXPECT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kRead)));
+    WriteRandomFile(kPath, 1);
+  }
+
+  ClientNode StartTeam(const std::string& name) {
+    const AccessKey key = RunTask(core_.CreateTeam(name)).value();
+    return cluster_.StartClient(name, kWriterTimeout, {key.access_key, key.secret_key});
+  }
+
+  // Returns true if the lock was granted.
+  static bool TryLocking(ClientNode& client, LockMode mode, uint64_t owner = 1) {
+    return !client.RunTask(client.core->SetLock(kPath, {.mode = mode, .owner = owner}, {}))
+                .value()
+                .conflicting_lock;
+  }
+
+  static constexpr const char* kPath = "/writer/file";
+  ClientNode writer_ = StartTeam("writer");
+  ClientNode reader_ = StartTeam("reader");
+};
+
+TEST_F(LockRevocationTest, RetryAfterTheTimeoutRevokesTheSameLock) {
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  world_.RunFor(kWriterTimeout);
+  EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
+}
+
+TEST_F(LockRevocationTest, OldRefusalDoesNotRevokeANewLock) {
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  for (const auto& [delay, owner] : {std::pair(3 * kWriterTimeout, 1), {kWriterTimeout, 2}}) {
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kUnlocked));
+    world_.RunFor(delay);
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kShared, owner));
+    EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  }
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,142 @@
+// The changes that must end a read right although they do not write to the file by its id.
+#include <memory>
+
+#include "client/testing.h"
+#include "protocol/delegation_limits.h"
+
+namespace rackfs {
+namespace {
+
+class DelegationRecallTest : public ClientCoreTest {
+ protected:
+  // Confirms every recall at once.
+  struct Holder {
+    std::shared_ptr<ReadDelegation> delegation;
+    int recall_count = 0;
+  };
+
+  ClientNode StartTeam(const std::string& name) {
+    const AccessKey key = RunTask(core_.CreateTeam(name)).value();
+    return cluster_.StartClient(name, 10s, {key.access_key, key.secret_key});
+  }
+
+  static std::shared_ptr<Holder> HoldFile(ClientNode& client, FileId file_id) {
+    auto holder = std::make_shared<Holder>();
+    const auto on_recall = [weak_holder = std::weak_ptr(holder)] {
+      const auto self = weak_holder.lock();
+      if (!self || !self->delegation) return;
+      ++self->recall_count;
+      self->delegation->ConfirmVersion(self->delegation->GetLatestState().version);
+    };
+    holder->delegation = client.RunTask(client.core->AcquireDelegation(file_id, on_recall)).value();
+    return holder;
+  }
+
+  FileId CreateFile(const std::string& path) {
+    return RunTask(core_.OpenOrCreateFile(path)).value().file_id;
+  }
+
+  // Fails if the leader has applied a change of the file while `holder` may still read it.
+  void ExpectNoStaleState(const Holder& holder, FileId file_id, Duration duration) {
+    proto::QueryRequest query;
+    query.mutable_get_file_info()->mutable_file()->set_file_id(file_id);
+    for (const TimePoint end_time = world_.GetTime() + duration; world_.GetTime() < end_time;) {
+      world_.RunFor(20us);
+      const auto state = holder.delegation->GetCurrentState();
+      const auto file =
+          cluster_.FindLeader()->master->GetState()->Query({.is_server = true}, query);
+      ASSERT_TRUE(!state || state->version == file->file().version());
+    }
+  }
+
+  ClientNode reader_ = StartTeam("reader");
+  ClientNode owner_ = StartTeam("owner");
+  ClientNode holder_ = cluster_.StartClient("holder");
+};
+
+TEST_F(DelegationRecallTest, RenameOntoThePathOfAWaitingWrite) {
+  ClientNode paused = cluster_.StartClient("paused");
+  const auto old_holder = HoldFile(paused, CreateFile("/file"));
+  const FileId file_id = CreateFile("/next");
+  const auto holder = HoldFile(holder_, file_id);
+  paused.process->Pause();
+  const auto result = StartInBackground(core_.Truncate("/file", 5));
+  world_.RunFor(100ms);
+  ASSERT_OK(RunTask(core_.Rename("/next", "/file", {.overwrite = true})));
+  ExpectNoStaleState(*holder, file_id, 2s);
+  ASSERT_OK_AND_ASSIGN(const FileInfo file, WaitForResult(result));
+  EXPECT_EQ(file.file_id, file_id);
+}
+
+TEST_F(DelegationRecallTest, WriteThatFollowsAnUnappliedRename) {
+  for (int round = 0; round < 10; ++round) {
+    const FileId file_id = CreateFile("/next");
+    const auto holder = HoldFile(holder_, file_id);
+    const auto rename = StartInBackground(core_.Rename("/next", "/file", {.overwrite = true}));
+    world_.RunFor(round * 30us);
+    const auto truncation = StartInBackground(core_.Truncate("/file", 5));
+    ExpectNoStaleState(*holder, file_id, 100ms);
+    ASSERT_OK(WaitForResult(rename));
+    WaitForResult(truncation).IgnoreError();
+  }
+}
+
+TEST_F(DelegationRecallTest, RefusedWriteRecallsNothing) {
+  const FileId file_id = CreateFile("/owner/file");
+  const auto holder = HoldFile(owner_, file_id);
+  owner_.process->Pause();
+  const TimePoint start_time = world_.GetTime();
+  for (const FileReference& file : {FileReference("/owner/file"), FileReference::FromId(file_id)}) {
+    EXPECT_TRUE(
+        absl::IsPermissionDenied(reader_.RunTask(reader_.core->Truncate(file, 0)).status()));
+  }
+  EXPECT_LT(world_.GetTime() - start_time, kDelegationPollDelay);
+}
+
+TEST_F(DelegationRecallTest, PurgeEndsTheReadRight) {
+  const auto holder = HoldFile(holder_, CreateFile("/file"));
+  ASSERT_OK(RunTask(core_.Remove("/file", {.purge = true})));
+  world_.RunFor(kDelegationPollDelay);
+  EXPECT_FALSE(holder->delegation->GetCurrentState());
+}
+
+TEST_F(DelegationRecallTest, ConcatenationIntoAStagingFileEndsTheReadRight) {
+  WriteRandomFile("/source", 7);
+  const FileId file_id =
+      RunTask(core_.CreateStagingFile({.target = {.path = "/file"}})).value().file_id;
+  const auto holder = HoldFile(holder_, file_id);
+  ASSERT_OK(RunTask(core_.ConcatenateIntoStagingFile({{.file = "/source"}}, file_id, {})));
+  EXPECT_EQ(holder->delegation->GetCurrentState().value_or(ContentState{.size = 7}).size, 7);
+  world_.RunFor(1s);
+  EXPECT_EQ(holder->delegation->GetLatestState().size, 7);
+}
+
+TEST_F(DelegationRecallTest, DelegationEndsWithItsGrantAndReturnsWithIt) {
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kRead)));
+  const auto holder = HoldFile(reader_, CreateFile("/owner/file"));
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kNone)));
+  world_.RunFor(kDelegationPollDelay);
+  EXPECT_FALSE(holder->delegation->GetCurrentState());
+  ASSERT_OK(RunTask(core_.Truncate("/owner/file", 3)));
+
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kRead)));
+  world_.RunFor(1s);
+  EXPECT_EQ(holder->recall_count, 1);
+  ASSERT_OK(RunTask(core_.Truncate("/owner/file", 4)));
+  EXPECT_EQ(holder->recall_count, 2);
+  EXPECT_EQ(holder->delegation->GetLatestState().size, 4);
+}
+
+TEST_F(DelegationRecallTest, DirectoryChangesAreIncompleteAfterAWithdrawal) {
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kRead)));
+  const FileId root_id = RunTask(core_.GetFileInfo("/")).value().file_id;
+  const auto list_changes = [&](uint64_t after_version) {
+    return reader_.RunTask(reader_.core->ListDirectoryChanges(root_id, after_version)).value();
+  };
+  const uint64_t version = list_changes(0).version;
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kNone)));
+  EXPECT_TRUE(list_changes(version).is_incomplete);
+}
+
+}  // namespace
+}  // namespace rackfs

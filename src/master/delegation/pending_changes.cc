@@ -1,0 +1,60 @@
+#include "master/delegation/pending_changes.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <absl/strings/str_split.h>
+
+namespace rackfs {
+namespace {
+
+std::string GetLastComponent(std::string_view path) {
+  while (path.ends_with('/')) path.remove_suffix(1);
+  return std::string(path.substr(path.rfind('/') + 1));
+}
+
+template <typename Key>
+PendingChanges::Record AddCount(std::map<Key, size_t>& counts, const Key& key) {
+  const auto entry = counts.try_emplace(key).first;
+  ++entry->second;
+  return {&counts, [&counts, entry](void* /*unused*/) {
+            if (--entry->second == 0) counts.erase(entry);
+          }};
+}
+
+}  // namespace
+
+PendingChanges::Record PendingChanges::AddFile(FileId file_id) {
+  return AddCount(counts_by_file_, file_id);
+}
+
+PendingChanges::Record PendingChanges::AddPath(std::string_view path) {
+  return AddCount(counts_by_name_, GetLastComponent(path));
+}
+
+bool PendingChanges::HasChange(const proto::FileInfo& file) const {
+  return counts_by_file_.contains(file.file_id()) ||
+         (!file.name().empty() && counts_by_name_.contains(file.name()));
+}
+
+PendingChanges::Record PendingChanges::AddRebinding(const Principal& principal,
+                                                    const proto::MutationRequest& mutation) {
+  if (!mutation.has_rename() && !mutation.has_undelete() && !mutation.has_set_grant()) {
+    return nullptr;
+  }
+  const auto entry = rebindings_.insert(
+      rebindings_.end(), {principal, GetLastComponent(mutation.rename().destination())});
+  return {this, [this, entry](void* /*unused*/) { rebindings_.erase(entry); }};
+}
+
+bool PendingChanges::HasRebinding(std::string_view path,
+                                  absl::FunctionRef<bool(const Principal&)> is_selected) const {
+  if (rebindings_.empty()) return false;
+  const std::vector<std::string> components = absl::StrSplit(std::string(path), '/');
+  return std::ranges::any_of(rebindings_, [&](const Rebinding& rebinding) {
+    return (rebinding.name.empty() || std::ranges::count(components, rebinding.name) > 0) &&
+           is_selected(rebinding.principal);
+  });
+}
+
+}  // namespace rackfs

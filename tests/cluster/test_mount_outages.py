@@ -1,0 +1,116 @@
+"""A mount that keeps running while servers are down, or while the masters are restored."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import MIB, wait_until
+from mounts import (get_errno, is_waiting_for_reply, open_descriptor, pause_process,
+                    run_abortable_mount, run_mount, run_mount_process)
+from test_master_recovery import empty_data_directories, start_restored_cluster
+from test_mount_coherence import get_kernel_size
+
+CLUSTER_OPTIONS = "--racks=3", "--chunkservers-per-rack=1"
+
+
+def test_restore_ends_descriptors_and_cached_state(cluster, tmp_path):
+    cluster.start_nodes(*CLUSTER_OPTIONS)
+    masters = cluster.get_nodes(role="master")
+    master_config = "--config", masters[0].config_file
+    cluster.write_file("/file", b"content of the backup")
+    cluster.run_command("mkdir", "/restored")
+    cluster.run_command("master-state", "backup", tmp_path / "backup", *master_config)
+    with run_mount(cluster, tmp_path / "mount") as mount:
+        os.rename(mount / "restored", mount / "lost")
+        os.truncate(mount / "file", 7)
+        with (open_descriptor(mount / "file", os.O_RDONLY) as old_descriptor,
+              open_descriptor(mount / "lost", os.O_RDONLY) as directory):
+            cluster.stop_nodes()
+            empty_data_directories(masters)
+            cluster.run_command("master-state", "restore", tmp_path / "backup", *master_config)
+            start_restored_cluster(cluster)
+
+            assert (mount / "file").read_bytes() == b"content of the backup"
+            assert os.fstat(old_descriptor).st_size == 21
+            assert get_errno(os.pread, old_descriptor, 100, 0) == errno.EIO
+            wait_until(lambda: os.readlink(f"/proc/self/fd/{directory}") == f"{mount}/restored")
+
+
+@pytest.mark.root
+def test_recall_is_answered_behind_many_large_writes(memory_cluster, tmp_path):
+    thread_count = 160
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    chunkservers = memory_cluster.get_nodes(role="chunkserver")
+    with (ThreadPoolExecutor(thread_count) as executor,
+          run_mount_process(memory_cluster, tmp_path / "other"),
+          contextlib.ExitStack() as stack,
+          run_abortable_mount(memory_cluster, tmp_path / "busy", "--timeout=1h")):
+        def open_file(name, flags):
+            descriptor = os.open(tmp_path / f"busy/{name}", os.O_CREAT | flags)
+            stack.callback(get_errno, os.close, descriptor)
+            return descriptor
+
+        reader = open_file("file", os.O_RDONLY)
+        writers = [open_file(index, os.O_WRONLY | os.O_SYNC) for index in range(thread_count)]
+        for node in chunkservers:
+            stack.enter_context(pause_process(node))
+        executor.map(os.write, writers, [bytes(MIB)] * thread_count)
+        wait_until(lambda: sum(is_waiting_for_reply(thread.native_id)
+                               for thread in threading.enumerate()) >= thread_count)
+        os.truncate(tmp_path / "other/file", 5)
+        wait_until(lambda: get_kernel_size(reader) == 5)
+
+
+def test_waiting_calls_share_the_timeout(memory_cluster, tmp_path):
+    call_count = 640
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    masters = memory_cluster.get_nodes(role="master")
+    with (open(tmp_path / "log", "wb") as log,
+          run_mount_process(memory_cluster, tmp_path / "mount", "--timeout=2s", stderr=log),
+          open_descriptor(tmp_path / "mount", os.O_PATH) as descriptor,
+          ThreadPoolExecutor(call_count) as executor, contextlib.ExitStack() as pauses):
+        for node in masters:
+            pauses.enter_context(pause_process(node))
+        results = executor.map(get_errno, [os.fstat] * call_count, [descriptor] * call_count)
+        assert set(results) == {errno.EIO}
+    assert "has waited for the timeout" in (tmp_path / "log").read_text()
+
+
+def test_released_range_lock_does_not_outlive_its_session(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
+    with (run_mount_process(memory_cluster, tmp_path / "paused") as process,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          open_descriptor(tmp_path / "paused/file", os.O_CREAT | os.O_RDWR) as descriptor,
+          open_descriptor(other_mount / "file", os.O_RDWR) as other_descriptor):
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 10, 0)
+        with pause_process(process):
+            fcntl.lockf(other_descriptor, fcntl.LOCK_EX, 10, 0)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 4, 3)
+        assert get_errno(os.pread, descriptor, 1, 0) == errno.EIO
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 3, 0)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 3, 7)
+        os.write(descriptor, b"content")
+        os.fsync(descriptor)
+
+
+def test_write_back_does_not_wait_for_another_file(memory_cluster, tmp_path):
+    file_count = 20
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    chunkservers = memory_cluster.get_nodes(role="chunkserver")
+    with (run_mount_process(memory_cluster, tmp_path / "mount") as process,
+          contextlib.ExitStack() as stack):
+        flags = os.O_CREAT | os.O_WRONLY | os.O_APPEND
+        descriptors = [stack.enter_context(open_descriptor(tmp_path / f"mount/{index}", flags))
+                       for index in range(file_count)]
+        for node in chunkservers:
+            stack.enter_context(pause_process(node))
+        initial_count = len(os.listdir(f"/proc/{process.pid}/task"))
+        for descriptor in descriptors:
+            os.write(descriptor, b"line\n")
+        # Each commit that is in flight has a thread.
+        wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/task")) >= initial_count + 10)
