@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <unistd.h>
+
 #include <filesystem>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +10,7 @@
 
 #include "cli/exit_status.h"
 #include "cli/output.h"
+#include "client/transfer/local_file.h"
 #include "common/release_version.h"
 #include "common/units.h"
 
@@ -51,6 +54,7 @@ absl::Status RunAction(const Command::Action& action) {
   try {
     absl::Status status = action();
     status.Update(FlushOutput());
+    status.Update(CheckClosingError(STDOUT_FILENO, "standard output"));
     return status;
   } catch (const std::filesystem::filesystem_error& error) {
     return absl::InternalError(
@@ -198,6 +202,28 @@ const Duration& Command::AddTimeoutOption() {
 }
 
 void Command::RequireOption(const std::string& name) { app_->get_option(name)->required(); }
+
+std::string Command::FormatGivenOptions() const {
+  std::vector<const CLI::App*> apps;
+  for (const CLI::App* app = app_.get(); app != nullptr; app = app->get_parent()) {
+    apps.insert(apps.begin(), app);
+  }
+  std::string text;
+  for (const CLI::App* app : apps) {
+    for (const CLI::Option* option : app->get_options()) {
+      if (option->get_positional()) continue;
+      for (const std::string& value : option->results()) {
+        absl::StrAppend(&text, " ", option->get_name());
+        if (option->get_expected_min() > 0) {
+          absl::StrAppend(&text, " ", QuoteShellWord(value));
+        } else if (value != "true") {
+          absl::StrAppend(&text, "=", QuoteShellWord(value));
+        }
+      }
+    }
+  }
+  return text;
+}
 
 const Command& Command::GetSelectedCommand() const {
   for (const auto& child : children_) {

@@ -73,6 +73,10 @@ class Command {
   // Makes the option `name`, which has been added, mandatory.
   void RequireOption(const std::string& name);
 
+  // Returns the options on the command line, also those before the command name, as shell words
+  // that each follow a space.
+  std::string FormatGivenOptions() const;
+
   void SetAction(Action action) { action_ = std::move(action); }
 
   // Parses the arguments, runs the selected action, reports its error and returns the exit status.

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <spdlog/cfg/env.h>
@@ -13,11 +14,11 @@ namespace rackfs {
 namespace {
 
 // A closed standard descriptor would be reused for a socket or file, which would then receive the
-// output. The replacement has the opposite access mode, so that using it still fails.
+// output. The replacement is an unconnected socket, which fails also as /dev/stdin or /dev/stdout.
 void ReserveStandardDescriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;
-    open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+    socket(AF_UNIX, SOCK_STREAM, 0);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "rackfs/client_config.h"
 
+#include <absl/strings/numbers.h>
+
 #include "common/config_file.h"
 #include "common/status.h"
 
@@ -12,6 +14,14 @@ absl::StatusOr<ClientConfig> LoadClientConfig(const std::string& path) {
                       .secret_key = file.GetString("secret_key"),
                       .encryption = file.GetFlag("encryption", true),
                       .rack = file.GetString("rack", "")};
+  for (const std::string& address : config.masters) {
+    const size_t separator = address.rfind(':');
+    uint32_t port = 0;
+    if (separator == 0 || separator == std::string::npos ||
+        !absl::SimpleAtoi(address.substr(separator + 1), &port) || port > UINT16_MAX) {
+      file.RejectValue("masters", "expected HOST:PORT for each master");
+    }
+  }
   RETURN_IF_ERROR(file.Validate());
   return config;
 }

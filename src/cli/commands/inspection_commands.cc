@@ -23,7 +23,7 @@ void AddChecksumCommand(Command& root) {
     } else {
       PrintLine(absl::StrFormat("%s  %s", crc32c, path));
     }
-    return local.empty() ? absl::OkStatus() : CompareWithLocalFile(checksum, local);
+    return local.empty() ? absl::OkStatus() : CompareWithLocalFile(client, checksum, local);
   });
 }
 

@@ -12,6 +12,7 @@
 #include "cli/interruption.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "client/posix_attributes.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
 
@@ -26,7 +27,8 @@ constexpr uint64_t kMaxJobCount = 64;
 // The options that put and get share.
 struct CopyFlags {
   explicit CopyFlags(Command& command)
-      : is_recursive(command.AddFlag("-r,--recursive", "Copy a directory tree")),
+      : parent_command(command),
+        is_recursive(command.AddFlag("-r,--recursive", "Copy a directory tree")),
         overwrite(command.AddFlag("--overwrite", "Replace existing files")),
         job_count(command.AddCountOption("-j,--jobs", "Large files to copy at once (default 8)")) {}
 
@@ -35,9 +37,11 @@ struct CopyFlags {
         .local_directory = local,
         .remote_directory = remote,
         .overwrite = overwrite,
-        .job_count = std::clamp<uint64_t>(job_count.value_or(kDefaultJobCount), 1, kMaxJobCount)};
+        .job_count = std::clamp<uint64_t>(job_count.value_or(kDefaultJobCount), 1, kMaxJobCount),
+        .given_options = parent_command.FormatGivenOptions()};
   }
 
+  const Command& parent_command;
   const bool& is_recursive;
   const bool& overwrite;
   const std::optional<uint64_t>& job_count;
@@ -47,14 +51,16 @@ absl::Status MakeRecursionError(const std::string& path) {
   return absl::FailedPreconditionError(path + " is a directory; -r copies directory trees");
 }
 
-absl::Status UploadSingleFile(Client& client, const std::string& local,
-                              const PublishOptions& target) {
+absl::Status UploadSingleFile(Client& client, const std::string& local, PublishOptions target) {
   ProgressBar progress_bar;
   TransferOptions options = progress_bar.MakeTransferOptions();
   if (local == "-") return client.UploadFile(STDIN_FILENO, target, options).Get().status();
   const bool is_regular = fs::is_regular_file(local);
   const bool is_resumable = is_regular && fs::file_size(local) >= options.min_resumable_bytes;
-  if (is_regular) options.stop_token = InterceptTerminationSignals();
+  if (is_regular) {
+    options.stop_token = InterceptTerminationSignals();
+    SetModeAttribute(static_cast<mode_t>(fs::status(local).permissions()), target.attributes);
+  }
   absl::Status status = client.UploadFile(local, target, options).Get().status();
   if (!is_resumable || !(IsRetryable(status) || absl::IsCancelled(status))) return status;
   return AddHint(status, absl::StrFormat("the same command resumes a partial upload, and `rackfs "
@@ -95,7 +101,10 @@ absl::Status DownloadSingleFile(Client& client, const std::string& path, const s
   // A device or a named pipe is written to, not replaced.
   if (fs::is_other(local)) {
     ASSIGN_OR_RETURN(const FileDescriptor output, OpenLocalFile(local, O_WRONLY));
-    return DownloadToDescriptor(client, path, output.GetValue());
+    RETURN_IF_ERROR(DownloadToDescriptor(client, path, output.GetValue()));
+    // A block device reports write errors only now. Other kinds cannot be synced.
+    if (fsync(output.GetValue()) == 0 || errno == EINVAL || errno == EROFS) return absl::OkStatus();
+    return MakeLocalError("cannot sync", local);
   }
   ProgressBar progress_bar;
   DownloadOptions options = {overwrite, progress_bar.MakeTransferOptions()};

@@ -1,8 +1,11 @@
 #include "cli/commands/tree_transfer.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <ranges>
@@ -20,6 +23,7 @@
 #include "client/transfer/local_file.h"
 #include "client/transfer/path_transfers.h"
 #include "common/constants.h"
+#include "common/mutex.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -49,13 +53,28 @@ absl::Status SetLocalMode(const std::string& path, mode_t mode) {
   return MakeLocalError("cannot set the mode of", path);
 }
 
-absl::Status SetRemoteDirectoryMode(Client& client, const FileInfo& directory,
-                                    fs::perms permissions) {
-  const auto mode = static_cast<mode_t>(permissions);
-  if (FindModeAttribute(directory).value_or(kDefaultDirectoryMode) == mode) return absl::OkStatus();
-  FileUpdate update;
-  SetModeAttribute(mode, update.set_attributes);
-  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
+absl::StatusOr<struct stat> GetLocalAttributes(const std::string& path, bool dereference) {
+  struct stat attributes = {};
+  if (fstatat(AT_FDCWD, path.c_str(), &attributes, dereference ? 0 : AT_SYMLINK_NOFOLLOW) != 0) {
+    return MakeLocalError("cannot stat", path);
+  }
+  return attributes;
+}
+
+// Makes a local file or directory durable, with the mode and the time of `source` if that is set.
+absl::Status SyncLocalEntry(const std::string& path, const std::optional<FileInfo>& source) {
+  ASSIGN_OR_RETURN(const FileDescriptor entry, OpenLocalFile(path, O_RDONLY));
+  if (source) {
+    const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT},
+                                           FromUnixTimeNs(source->modification_time_unix_ns)};
+    const std::optional<mode_t> mode = FindModeAttribute(*source);
+    // Only the owner may set the time of a directory that existed before.
+    if ((futimens(entry.GetValue(), times.data()) != 0 && errno != EPERM) ||
+        (mode && fchmod(entry.GetValue(), *mode) != 0)) {
+      return MakeLocalError("cannot set the mode and time of", path);
+    }
+  }
+  return fsync(entry.GetValue()) == 0 ? absl::OkStatus() : MakeLocalError("cannot sync", path);
 }
 
 // Copies the files of one tree in parallel. Paths are relative to the roots of the transfer.
@@ -64,7 +83,9 @@ class TreeCopier {
   TreeCopier(Client& client, const TreeTransfer& transfer, uint64_t total_bytes)
       : client_(client), transfer_(transfer), progress_bar_(total_bytes) {}
 
-  absl::Status UploadEntries() {
+  // `new_root` is the remote directory, if this transfer has created it.
+  absl::Status UploadEntries(const std::optional<FileInfo>& new_root) {
+    if (new_root) RETURN_IF_ERROR(AddRemoteDirectory("", *new_root));
     for (const auto& entry : fs::recursive_directory_iterator(transfer_.local_directory)) {
       const std::string path = entry.path().lexically_relative(transfer_.local_directory);
       const bool is_directory = !entry.is_symlink() && entry.is_directory();
@@ -72,7 +93,7 @@ class TreeCopier {
       std::error_code error;
       const uint64_t size = fs::is_regular_file(status) ? entry.file_size(error) : 0;
       RETURN_IF_ERROR(AddJob(size, [=, this] {
-        return is_directory ? CreateRemoteDirectory(path, status) : UploadFile(path, status);
+        return is_directory ? CreateRemoteDirectory(path) : UploadFile(path, status);
       }));
     }
     return absl::OkStatus();
@@ -81,10 +102,14 @@ class TreeCopier {
   absl::Status DownloadEntries(const FileInfo& remote_root) {
     const bool is_new = !fs::exists(transfer_.local_directory);
     RETURN_IF_ERROR(AddLocalDirectory(transfer_.local_directory,
-                                      is_new ? FindModeAttribute(remote_root) : std::nullopt));
+                                      is_new ? std::optional(remote_root) : std::nullopt));
     return VisitEntries(
         client_, transfer_.remote_directory, /*is_recursive=*/true,
         [this](const std::string& path, const FileInfo& entry) {
+          if (!entry.is_directory && IsPartialFileName(entry.name)) {
+            deferred_paths_.push_back(path);
+            return absl::OkStatus();
+          }
           if (!entry.is_directory)
             return AddJob(entry.size, [=, this] { return DownloadFile(path); });
           // An earlier download may have created the link, which can lead out of the tree.
@@ -92,17 +117,23 @@ class TreeCopier {
             return absl::FailedPreconditionError(absl::StrFormat(
                 "cannot create directory %s, which is a symbolic link", GetLocalPath(path)));
           }
-          return AddLocalDirectory(GetLocalPath(path), FindModeAttribute(entry));
+          return AddLocalDirectory(GetLocalPath(path), entry);
         });
   }
 
   // Waits for the files. `continuation` is the command that copies the rest after an error.
   absl::Status Finish(absl::Status traversal_status, const std::string& continuation) {
     traversal_status.Update(jobs_.Finish());
-    for (const auto& [path, mode] : std::views::reverse(local_directories_)) {
-      traversal_status.Update(SyncLocalDirectory(path));
-      if (traversal_status.ok() && mode) traversal_status = SetLocalMode(path, *mode);
+    // The name of a partial file is longer than that of its own download.
+    std::ranges::sort(deferred_paths_, {}, [](const std::string& path) { return path.size(); });
+    for (const std::string& path : deferred_paths_) {
+      if (traversal_status.ok()) traversal_status = DownloadFile(path);
     }
+    // Each new entry changes the modification time of its directory, so the times are set last.
+    for (const auto& [path, source] : std::views::reverse(local_directories_)) {
+      traversal_status.Update(SyncLocalEntry(path, traversal_status.ok() ? source : std::nullopt));
+    }
+    if (traversal_status.ok()) traversal_status = SetRemoteDirectoryTimes();
     return MarkPartiallyApplied(
         traversal_status,
         absl::StrFormat("the copy is incomplete; continue it with `rackfs %s`", continuation));
@@ -111,13 +142,15 @@ class TreeCopier {
  private:
   struct LocalDirectory {
     std::string path;
-    std::optional<mode_t> mode;
+    // Null if the directory keeps its mode and time.
+    std::optional<FileInfo> source;
   };
 
   // The directory stays writable until the whole tree has been copied.
-  absl::Status AddLocalDirectory(const std::string& path, std::optional<mode_t> mode) {
+  absl::Status AddLocalDirectory(const std::string& path, const std::optional<FileInfo>& source) {
     RETURN_IF_ERROR(CreateLocalDirectories(path));
-    local_directories_.push_back({path, mode});
+    local_directories_.push_back({path, source});
+    const std::optional<mode_t> mode = source ? FindModeAttribute(*source) : std::nullopt;
     return mode ? SetLocalMode(path, *mode | S_IRWXU) : absl::OkStatus();
   }
 
@@ -143,10 +176,38 @@ class TreeCopier {
     return options;
   }
 
-  absl::Status CreateRemoteDirectory(const std::string& path, const fs::file_status& status) {
+  absl::Status CreateRemoteDirectory(const std::string& path) {
     ASSIGN_OR_RETURN(const FileInfo directory,
                      client_.CreateDirectory(GetRemotePath(path), {.create_parents = true}).Get());
-    return SetRemoteDirectoryMode(client_, directory, status.permissions());
+    return AddRemoteDirectory(path, directory);
+  }
+
+  // Copies the mode now, and the modification time in Finish().
+  absl::Status AddRemoteDirectory(const std::string& path, const FileInfo& directory) {
+    ASSIGN_OR_RETURN(const struct stat attributes,
+                     GetLocalAttributes(GetLocalPath(path), /*dereference=*/true));
+    {
+      const MutexLock lock(mutex_);
+      remote_directory_times_.emplace_back(directory.file_id, ToUnixTimeNs(attributes.st_mtim));
+    }
+    if (FindModeAttribute(directory) == (attributes.st_mode & ALLPERMS)) return absl::OkStatus();
+    FileUpdate update;
+    SetModeAttribute(attributes.st_mode, update.set_attributes);
+    return client_.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
+  }
+
+  absl::Status SetRemoteDirectoryTimes() {
+    ParallelJobs updates(std::min(kMaxThreadCount, transfer_.job_count));
+    const MutexLock lock(mutex_);
+    for (const auto& [file_id, time] : remote_directory_times_) {
+      RETURN_IF_ERROR(updates.AddJob([=, this] {
+        return client_
+            .UpdateFile(FileReference::FromId(file_id), {.modification_time_unix_ns = time})
+            .Get()
+            .status();
+      }));
+    }
+    return updates.Finish();
   }
 
   absl::Status UploadFile(const std::string& path, const fs::file_status& status) {
@@ -154,16 +215,17 @@ class TreeCopier {
         .path = GetRemotePath(path), .overwrite = transfer_.overwrite, .create_parents = true};
     if (const auto link_target =
             fs::is_symlink(status) ? FindLocalSymlinkTarget(GetLocalPath(path)) : std::nullopt) {
+      ASSIGN_OR_RETURN(const struct stat attributes,
+                       GetLocalAttributes(GetLocalPath(path), /*dereference=*/false));
       target.attributes[kSymlinkAttribute] = *link_target;
+      target.modification_time_unix_ns = ToUnixTimeNs(attributes.st_mtim);
       return AcceptIdenticalFile(client_.WriteFile(target, {}).Get().status(), path);
     }
     if (!fs::is_regular_file(status)) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is not a regular file or a link to one, and was not copied", GetLocalPath(path)));
     }
-    if (const auto mode = static_cast<mode_t>(status.permissions()); mode != kDefaultFileMode) {
-      SetModeAttribute(mode, target.attributes);
-    }
+    SetModeAttribute(static_cast<mode_t>(status.permissions()), target.attributes);
     const absl::Status result = AcceptIdenticalFile(
         UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status(), path);
     return absl::IsDataLoss(result)
@@ -175,20 +237,42 @@ class TreeCopier {
     const DownloadOptions options = {.overwrite = transfer_.overwrite,
                                      .transfer = MakeTransferOptions(),
                                      .sync_directory = false};
-    return AcceptIdenticalFile(
-        DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status(), path);
+    const absl::Status status =
+        DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status();
+    RETURN_IF_ERROR(AcceptIdenticalFile(status, path));
+    // Whoever wrote the identical file may not have synced it.
+    if (status.ok() || FindLocalSymlinkTarget(GetLocalPath(path))) return absl::OkStatus();
+    return SyncLocalEntry(GetLocalPath(path), std::nullopt);
   }
 
   absl::Status AcceptIdenticalFile(const absl::Status& transfer_status, const std::string& path) {
     if (!absl::IsAlreadyExists(transfer_status)) return transfer_status;
-    ASSIGN_OR_RETURN(const FileChecksum checksum,
-                     client_.ComputeChecksum(GetRemotePath(path)).Get());
+    const absl::Status status = CompareFiles(path);
+    return absl::IsFailedPrecondition(status) ? SuggestOverwrite(transfer_status) : status;
+  }
+
+  // Returns FailedPrecondition if the local and the stored file differ.
+  absl::Status CompareFiles(const std::string& path) {
+    const std::string local_path = GetLocalPath(path);
+    const absl::Status difference = absl::FailedPreconditionError("the files differ");
+    ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetRemotePath(path)).Get());
     const auto local_target =
-        transfer_.dereference ? std::nullopt : FindLocalSymlinkTarget(GetLocalPath(path));
-    const bool is_identical =
-        local_target == FindSymlinkTarget(checksum.file) &&
-        (local_target || CompareWithLocalFile(checksum, GetLocalPath(path)).ok());
-    return is_identical ? absl::OkStatus() : SuggestOverwrite(transfer_status);
+        transfer_.dereference ? std::nullopt : FindLocalSymlinkTarget(local_path);
+    if (file.is_directory || local_target != FindSymlinkTarget(file)) return difference;
+    if (local_target) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const struct stat attributes,
+                     GetLocalAttributes(local_path, /*dereference=*/true));
+    if (!S_ISREG(attributes.st_mode) || std::cmp_not_equal(attributes.st_size, file.size)) {
+      return difference;
+    }
+    const FileReference reference = FileReference::FromId(file.file_id);
+    const std::stop_token stop_token = InterceptTerminationSignals();
+    // A transfer preserves the time, so equal checksums alone do not show that this is its copy.
+    if (ToUnixTimeNs(attributes.st_mtim) != file.modification_time_unix_ns) {
+      return CompareBytesWithLocalFile(client_, reference, local_path, stop_token);
+    }
+    ASSIGN_OR_RETURN(const FileChecksum checksum, client_.ComputeChecksum(reference).Get());
+    return CompareWithLocalFile(client_, checksum, local_path, stop_token);
   }
 
   Client& client_;
@@ -196,6 +280,10 @@ class TreeCopier {
   ProgressBar progress_bar_;
   // The directories that downloads write to.
   std::vector<LocalDirectory> local_directories_;
+  // The stored files that the partial file of another download could replace.
+  std::vector<std::string> deferred_paths_;
+  Mutex mutex_;
+  std::vector<std::pair<uint64_t, int64_t>> remote_directory_times_ ABSL_GUARDED_BY(mutex_);
   std::counting_semaphore<> large_job_slots_{static_cast<ptrdiff_t>(transfer_.job_count)};
   ParallelJobs jobs_{std::min(kMaxThreadCount, kSmallJobFactor* transfer_.job_count)};
 };
@@ -208,9 +296,9 @@ uint64_t ComputeLocalTreeSize(const TreeTransfer& transfer) {
   return total_bytes;
 }
 
-std::string FormatContinuation(std::string_view command, const std::string& source,
+std::string FormatContinuation(const std::string& command, const std::string& source,
                                const std::string& destination) {
-  return absl::StrFormat("%s -r %s %s", command, QuoteShellWord(AppendPathComponent(source, ".")),
+  return absl::StrFormat("%s %s %s", command, QuoteShellWord(AppendPathComponent(source, ".")),
                          QuoteShellWord(destination));
 }
 
@@ -219,27 +307,29 @@ std::string FormatContinuation(std::string_view command, const std::string& sour
 absl::Status UploadTree(Client& client, const TreeTransfer& transfer) {
   // Also detects an unreadable local directory before anything is changed.
   const uint64_t total_bytes = ComputeLocalTreeSize(transfer);
-  const bool is_new =
-      absl::IsNotFound(client.GetFileInfo(transfer.remote_directory).Get().status());
+  const absl::StatusOr<FileInfo> existing = client.GetFileInfo(transfer.remote_directory).Get();
+  const bool is_new = absl::IsNotFound(existing.status());
+  if (!is_new) RETURN_IF_ERROR(existing.status());
+  if (!is_new && !existing->is_directory) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("cannot copy a directory onto the file %s", transfer.remote_directory));
+  }
   const auto root =
       client.CreateDirectory(transfer.remote_directory, {transfer.create_parents}).Get();
   if (!absl::IsAlreadyExists(root.status())) RETURN_IF_ERROR(root.status());
-  if (is_new && root.ok()) {
-    RETURN_IF_ERROR(MarkPartiallyApplied(
-        SetRemoteDirectoryMode(client, *root, fs::status(transfer.local_directory).permissions()),
-        "the directory was created"));
-  }
   TreeCopier copier(client, transfer, total_bytes);
-  return copier.Finish(copier.UploadEntries(), FormatContinuation("put", transfer.local_directory,
-                                                                  transfer.remote_directory));
+  return copier.Finish(
+      copier.UploadEntries(is_new && root.ok() ? std::optional(*root) : std::nullopt),
+      FormatContinuation("put" + transfer.given_options, transfer.local_directory,
+                         transfer.remote_directory));
 }
 
 absl::Status DownloadTree(Client& client, const TreeTransfer& transfer,
                           const FileInfo& remote_root) {
   TreeCopier copier(client, transfer, remote_root.size);
-  return copier.Finish(
-      copier.DownloadEntries(remote_root),
-      FormatContinuation("get", transfer.remote_directory, transfer.local_directory));
+  return copier.Finish(copier.DownloadEntries(remote_root),
+                       FormatContinuation("get" + transfer.given_options, transfer.remote_directory,
+                                          transfer.local_directory));
 }
 
 absl::Status SuggestOverwrite(const absl::Status& status) {

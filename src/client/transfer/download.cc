@@ -25,6 +25,9 @@ std::string MakeTrailer(const FileInfo& file) {
   return trailer;
 }
 
+// A range that was never written, or not synced, reads as zeros in at least one such block.
+constexpr uint64_t kLocalBlockBytes = 4 * kKiB;
+
 using ReaderPointer = std::shared_ptr<StreamReader>;
 
 // `reader` is the owner of the operation.
@@ -102,12 +105,19 @@ class Download {
     // What the interrupted download wrote may not have been synced, so it must prove to be intact.
     while (is_resuming && segment.length > 0) {
       const uint64_t length = std::min(context_.tuning.comparison_bytes, segment.length);
-      CO_ASSIGN_OR_RETURN(is_resuming, co_await MatchesSource({segment.offset, length}));
-      if (!is_resuming) break;
+      CO_ASSIGN_OR_RETURN(const std::optional<FileRange> unproven_range,
+                          co_await CompareWithSource({segment.offset, length}));
+      if (!unproven_range) break;
       RACKFS_COVERAGE_PROBE("download.resumed");
-      CO_RETURN_IF_ERROR(state_.RecordProgress(length, /*is_resumed=*/true));
+      CO_RETURN_IF_ERROR(
+          state_.RecordProgress(length - unproven_range->length, /*is_resumed=*/true));
+      CO_RETURN_IF_ERROR(co_await CopyRange(*unproven_range));
       segment = {segment.offset + length, segment.length - length};
     }
+    co_return co_await CopyRange(segment);
+  }
+
+  Task<absl::Status> CopyRange(FileRange segment) {
     if (segment.length == 0) co_return absl::OkStatus();
     CO_ASSIGN_OR_RETURN(const ReaderPointer reader, co_await OpenSegment(segment));
     uint64_t offset = segment.offset;
@@ -126,20 +136,30 @@ class Download {
     co_return reader;
   }
 
-  Task<absl::StatusOr<bool>> MatchesSource(FileRange range) {
+  // Returns nullopt if the checksums differ, and otherwise the part of `range` that spans its
+  // blocks of zeros. Data whose blocks end with their own CRC32C can have the checksum of zeros.
+  Task<absl::StatusOr<std::optional<FileRange>>> CompareWithSource(FileRange range) {
     auto remote = executor_.StartOperation(
         executor_.GetCore().ComputeChecksum(FileReference::FromId(file_.file_id), range));
     const uint64_t buffer_bytes = context_.tuning.buffer_bytes;
     uint32_t local_crc32c = 0;
+    FileRange zero_span = {range.offset, 0};
     for (uint64_t offset = 0; offset < range.length; offset += buffer_bytes) {
       CO_ASSIGN_OR_RETURN(
           const Buffer data,
           output_.ReadBytes(range.offset + offset, std::min(buffer_bytes, range.length - offset)));
       local_crc32c = ExtendCrc32c(local_crc32c, data.GetView());
+      for (uint64_t start = 0; start < data.size(); start += kLocalBlockBytes) {
+        const std::string_view block = data.GetView().substr(start, kLocalBlockBytes);
+        if (block.find_first_not_of('\0') != std::string_view::npos) continue;
+        if (zero_span.length == 0) zero_span.offset = range.offset + offset + start;
+        zero_span.length = range.offset + offset + start + block.size() - zero_span.offset;
+      }
     }
     CO_ASSIGN_OR_RETURN(const FileChecksum checksum, co_await remote);
     CO_RETURN_IF_ERROR(CheckVersion(checksum.file));
-    co_return checksum.crc32c == local_crc32c;
+    if (checksum.crc32c != local_crc32c) co_return std::nullopt;
+    co_return zero_span;
   }
 
   absl::Status CheckVersion(const FileInfo& current) const {

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include <absl/strings/str_cat.h>
@@ -22,7 +23,17 @@ absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
   return MakeSystemError(code, error_number, operation, path);
 }
 
-int64_t ToUnixTimeNs(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+int64_t ToUnixTimeNs(const timespec& time) {
+  constexpr int64_t kSecondNs = 1'000'000'000;
+  constexpr int64_t kMaxSeconds = INT64_MAX / kSecondNs - 1;
+  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kSecondNs + time.tv_nsec;
+}
+
+timespec FromUnixTimeNs(int64_t time_ns) {
+  const auto time = std::chrono::nanoseconds(time_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), (time - seconds).count()};
+}
 
 LocalFile LocalFile::FromDescriptor(int descriptor, std::stop_token stop_token) {
   return {descriptor, absl::StrCat("descriptor ", descriptor), std::move(stop_token)};
@@ -76,6 +87,8 @@ void LocalFile::EnlargePipeBuffer() const {
 }
 
 absl::Status LocalFile::WaitForEvent(short event) const {
+  // poll() would ignore it, whereas the read or write fails.
+  if (descriptor_ < 0) return absl::OkStatus();
   pollfd request = {.fd = descriptor_, .events = event};
   while (!stop_token_.stop_requested()) {
     const int ready_count = poll(&request, 1, kStopCheckInterval.count());
@@ -113,6 +126,12 @@ absl::Status ReadLocalInput(const std::string& path,
 
 absl::Status WriteAllBytes(int descriptor, std::string_view bytes, const std::string& path) {
   return LocalFile(descriptor, path).WriteBytes(bytes, std::nullopt);
+}
+
+absl::Status CheckClosingError(int descriptor, const std::string& path) {
+  const int duplicate = dup(descriptor);
+  if (duplicate < 0 || close(duplicate) == 0) return absl::OkStatus();
+  return MakeLocalError("cannot write to", path);
 }
 
 absl::Status SyncLocalDirectory(const std::string& path) {

@@ -26,7 +26,9 @@ inline constexpr mode_t kPublicFileMode = 0666;
 // Returns errno as an error with the corresponding code, or Internal if that code is retryable.
 absl::Status MakeLocalError(std::string_view operation, std::string_view path);
 
+// Saturates outside the years 1678 to 2261.
 int64_t ToUnixTimeNs(const timespec& time);
+timespec FromUnixTimeNs(int64_t time_ns);
 
 // The delay with which a blocked transfer notices a stop request, and the error that it returns.
 inline constexpr std::chrono::milliseconds kStopCheckInterval{100};
@@ -78,6 +80,10 @@ absl::Status ReadLocalInput(const std::string& path,
 
 // Writes all of `bytes`. `path` is used only in errors.
 absl::Status WriteAllBytes(int descriptor, std::string_view bytes, const std::string& path);
+
+// Returns the write error that a network or FUSE file system reports only when a descriptor is
+// closed. `descriptor` stays open.
+absl::Status CheckClosingError(int descriptor, const std::string& path);
 
 // Makes the entries of the directory `path` durable.
 absl::Status SyncLocalDirectory(const std::string& path);

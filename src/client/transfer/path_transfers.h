@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "rackfs/client.h"
 
@@ -16,5 +17,8 @@ absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
                                         const std::string& local_path,
                                         const DownloadOptions& options);
+
+// Returns true if the download of another file may use `name` in the same directory.
+bool IsPartialFileName(std::string_view name);
 
 }  // namespace rackfs
