@@ -140,6 +140,19 @@ def test_unsafe_change_is_refused(tmp_path, new_topology, expected_error):
     assert read_files(tmp_path) == previous_files
 
 
+def test_replacement_of_all_masters_needs_the_flag_for_their_loss(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+    previous_files = read_files(tmp_path)
+
+    result = run_init(tmp_path, EXAMPLE.replace('name = "master', 'name = "new-master'))
+
+    assert "--masters-lost" in result.stderr.decode()
+    assert read_files(tmp_path) == previous_files
+    CommandLine().run_command("init", tmp_path / "topology.toml", tmp_path / "output",
+                              "--masters-lost")
+    assert (tmp_path / "output/hosts/store51/new-master5.toml").exists()
+
+
 def test_lost_key_is_not_replaced(tmp_path):
     get_changes(tmp_path, EXAMPLE)
     (tmp_path / "output/cluster.key").unlink()

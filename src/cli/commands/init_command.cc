@@ -40,11 +40,11 @@ void PrintChanges(const DeploymentChanges& changes, const std::filesystem::path&
 }
 
 absl::Status InitializeDeployment(const std::string& topology_path, const std::string& directory,
-                                  bool is_json) {
+                                  bool are_masters_lost, bool is_json) {
   ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::Load(topology_path));
   ASSIGN_OR_RETURN(const std::vector<NodeConfig> nodes, ReadTopology(file));
   ASSIGN_OR_RETURN(const std::vector<NodeConfig> previous_nodes, LoadDeployment(directory));
-  const auto warnings = ValidateLayout(nodes, previous_nodes);
+  const auto warnings = ValidateLayout(nodes, previous_nodes, are_masters_lost);
   RETURN_IF_ERROR(AddContext(warnings.status(), topology_path));
   for (const std::string& warning : *warnings) PrintError("warning: " + warning);
   ASSIGN_OR_RETURN(const DeploymentChanges changes,
@@ -67,8 +67,11 @@ void AddInitCommand(Command& root) {
   const auto& topology_path =
       command.AddArgument("TOPOLOGY", "TOML file of racks, hosts and disks");
   const auto& directory = command.AddArgument("DIR", "Output directory; its keys are kept");
+  const auto& are_masters_lost = command.AddFlag(
+      "--masters-lost", "Allow replacing all masters, to restore a backup on the new ones");
   const auto& is_json = command.AddJsonFlag();
-  command.SetAction([&] { return InitializeDeployment(topology_path, directory, is_json); });
+  command.SetAction(
+      [&] { return InitializeDeployment(topology_path, directory, are_masters_lost, is_json); });
 }
 
 }  // namespace rackfs

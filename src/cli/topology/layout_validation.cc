@@ -79,10 +79,22 @@ absl::Status ValidateChange(const std::vector<NodeConfig>& previous_nodes,
   return absl::OkStatus();
 }
 
+// Masters that are all new would start an empty cluster of their own.
+absl::Status ValidateRemainingMaster(const std::vector<Member>& previous_masters,
+                                     const std::vector<Member>& masters) {
+  if (std::ranges::find_first_of(masters, previous_masters) != masters.end())
+    return absl::OkStatus();
+  return MakeLayoutError(
+      "none of the %d previous masters remains; replace them one at a time with `rackfs "
+      "replace-master`, or add --masters-lost to restore a backup on the new ones",
+      previous_masters.size());
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> ValidateLayout(
-    const std::vector<NodeConfig>& nodes, const std::vector<NodeConfig>& previous_nodes) {
+    const std::vector<NodeConfig>& nodes, const std::vector<NodeConfig>& previous_nodes,
+    bool are_masters_lost) {
   std::set<std::string> racks;
   for (const NodeConfig& node : nodes) {
     if (node.role == NodeRole::kChunkserver) racks.insert(node.rack);
@@ -95,6 +107,9 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
   RETURN_IF_ERROR(ValidateMasters(first_node.masters));
   RETURN_IF_ERROR(ValidateAddresses(nodes));
   RETURN_IF_ERROR(ValidateChange(previous_nodes, nodes));
+  if (!previous_nodes.empty() && !are_masters_lost) {
+    RETURN_IF_ERROR(ValidateRemainingMaster(previous_nodes.front().masters, first_node.masters));
+  }
 
   std::vector<std::string> warnings;
   if (first_node.masters.size() < kFullMasterCount) {
