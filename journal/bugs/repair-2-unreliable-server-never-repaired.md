@@ -21,7 +21,7 @@ count. Two clones that alternate miss nothing.
 **Rejected, by reasoning.** Forgiving a quarter of the time: the rack of K19 would gain only 3.5 s in each cycle. Deriving the loss from the
 intervals that the request loop sees: a slow loop merges arrivals, so an overloaded master would blame every server.
 
-**Cost.** A server with three outages of nearly a dead timeout within about an hour is now emptied, at the rate of a drain.
+**Cost.** A server with three outages of nearly a dead timeout within about an hour is now emptied, at the rate of a repair.
 
 **Remains.** `status` shows a crash-looping server as live between a crash and the suspect timeout. The balance is not logged, so it restarts
 when a majority of the masters restarts.

@@ -56,6 +56,24 @@ Task<absl::Status> CreateQuarantineFile(Runtime& runtime, std::string directory)
   co_return co_await WriteChecksummedFile(*disk, "quarantine", "");
 }
 
+TEST_F(DiskHealthTest, QuarantinedDiskIsRepairedWhileRebalancingIsPaused) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(12);
+  ASSERT_OK(Administer(
+      [](auto& request) { request.mutable_update_background_policy()->set_rebalance_rate(0); }));
+  ServerNode& node = *SelectNodes().front();
+  CutPower({&node});
+  SimulatedProcess& process = node.host->StartProcess();
+  ASSERT_OK(GetWorld().RunTask(
+      process, CreateQuarantineFile(process.GetRuntime(), node.disk_directories.front())));
+  node.host->KillProcesses();
+  StartNodes({&node});
+  GetWorld().RunFor(3min);
+  EXPECT_EQ(FetchStatus().faulty_disks(), 1);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+}
+
 TEST_F(DiskHealthTest, DiskThatStartsQuarantinedIsReportedAndSuppliesItsLastReplicas) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

@@ -224,6 +224,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
       TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
           context_.settings.GetFailureTimeout() ||
       is_unreliable;
+  view.is_evacuated = is_evacuated;
   view.is_draining = disk.is_draining || is_evacuated;
   view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
   if (view.is_flapping) RACKFS_COVERAGE_PROBE("control.flapping_server");

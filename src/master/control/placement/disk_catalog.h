@@ -37,6 +37,9 @@ struct DiskView {
   // The disk has failed, but its server still answers fetches from it.
   bool is_source_only = false;
   bool is_draining = false;
+  // It is draining because it has kept failing, so its replicas are replaced as urgently as lost
+  // ones.
+  bool is_evacuated = false;
   // The server is silent so often that its replicas are trimmed in favor of their replacements.
   bool is_flapping = false;
   // As of the latest heartbeat.
@@ -69,7 +72,7 @@ struct DiskView {
   bool HasSameState(const DiskView& other) const {
     return condition == other.condition && is_reachable == other.is_reachable &&
            is_source_only == other.is_source_only && is_draining == other.is_draining &&
-           rack == other.rack;
+           is_evacuated == other.is_evacuated && rack == other.rack;
   }
 };
 

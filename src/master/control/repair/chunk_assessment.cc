@@ -91,6 +91,14 @@ class Assessor {
     return SelectFirstOfEachRack(SelectGoodDisks(worst_condition)).size();
   }
 
+  size_t CountReliableRacks(DiskCondition worst_condition) const {
+    return SelectFirstOfEachRack(SelectDisks([&](ReplicaState state, const DiskView& view) {
+             return state == ReplicaState::kGood && view.condition <= worst_condition &&
+                    !view.is_evacuated;
+           }))
+        .size();
+  }
+
   bool IsLost() const {
     if (CountGoodRacks(DiskCondition::kOverdue) > 0) return false;
     const DiskList damaged_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
@@ -104,10 +112,10 @@ class Assessor {
   std::optional<RepairRequest> PlanNextStep() const {
     const DiskList kept_disks =
         SelectGoodDisks(DiskCondition::kOverdue, /*excludes_draining=*/true);
-    if (CountGoodRacks(DiskCondition::kSuspect) <= 1) {
+    if (CountReliableRacks(DiskCondition::kSuspect) <= 1) {
       return PlanCopy(RepairPriority::kLastReplica, kept_disks);
     }
-    if (CountGoodRacks(DiskCondition::kOverdue) < kReplicaCount) {
+    if (CountReliableRacks(DiskCondition::kOverdue) < kReplicaCount) {
       return PlanCopy(RepairPriority::kRepair, kept_disks);
     }
     if (SelectFirstOfEachRack(kept_disks).size() < kReplicaCount) {
