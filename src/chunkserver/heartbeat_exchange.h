@@ -14,6 +14,8 @@ namespace rackfs {
 struct MasterView {
   // The masters' Unix time minus the monotonic time of this process.
   std::optional<int64_t> clock_offset_ms;
+  // The same for the latest time that their clocks allow.
+  std::optional<int64_t> latest_clock_offset_ms;
   uint32_t host_server_count = 1;
   uint32_t rack_server_count = 1;
   bool is_repair_active = false;
@@ -36,10 +38,13 @@ class HeartbeatExchange {
     return status_;
   }
 
-  // Keeps the previous clock offset if `view` has none.
+  // Keeps the previous clock offsets if `view` has none.
   void PublishMasterView(MasterView view) {
     const MutexLock lock(mutex_);
-    if (!view.clock_offset_ms) view.clock_offset_ms = master_view_.clock_offset_ms;
+    if (!view.clock_offset_ms) {
+      view.clock_offset_ms = master_view_.clock_offset_ms;
+      view.latest_clock_offset_ms = master_view_.latest_clock_offset_ms;
+    }
     master_view_ = view;
   }
   void InitializeClockOffset(int64_t offset_ms) {

@@ -149,7 +149,9 @@ bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
 
 std::string ChunkLocator::SignGrant(proto::ChunkGrant grant) const {
   grant.set_format_version(kChunkTokenFormatVersion);
-  grant.set_expiry_unix_ms(liveness_.GetClusterTimeMs() + ToMilliseconds(settings_.token_lifetime));
+  const ClusterTime expiry = liveness_.GetClusterTime() + ToMilliseconds(settings_.token_lifetime);
+  grant.set_expiry_unix_ms(expiry.earliest_ms);
+  grant.set_latest_expiry_unix_ms(expiry.latest_ms);
   return keys_.Sign(SignaturePurpose::kChunkToken, grant.SerializeAsString());
 }
 

@@ -1,4 +1,6 @@
 // Wrong clocks on a minority of the masters, while the others are not all running.
+#include "client/client_context.h"
+#include "protocol/chunkserver_methods.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
@@ -106,6 +108,43 @@ TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) 
   const FileInfo file = client_.RunTask(client_.core->GetFileInfo("/data/other")).value();
   EXPECT_NEAR(file.modification_time_unix_ns / 1'000'000, masters[1]->host->GetUnixTimeMs(),
               60'000);
+}
+
+TEST_F(WrongClockTest, SlowClockAtTheStartDoesNotReviveExpiredTokens) {
+  options_.master_count = 3;
+  options_.master.token_lifetime = 5s;
+  StartCluster(1);
+  const AccessKey key = client_.RunTask(client_.core->CreateAccessKey("admin")).value();
+  auto& context = client_.process->CreateComponent<ClientContext>(
+      client_.process->GetRuntime(),
+      ClientConfig{.masters = {"master0:7000", "master1:7000", "master2:7000"},
+                   .access_key = key.access_key,
+                   .secret_key = key.secret_key,
+                   .encryption = options_.use_encryption},
+      nullptr, WriteTuning());
+  proto::QueryRequest lookup;
+  lookup.mutable_lookup_extents()->mutable_file()->set_path("/data/file");
+  lookup.mutable_lookup_extents()->set_length(1);
+  const proto::LocatedExtent extent =
+      client_.RunTask(context.masters.SendQuery(lookup, {})).value().extents(0);
+  proto::ReadChunkRequest request;
+  request.set_read_token(extent.read_token());
+  request.set_disk_id(extent.replicas(0).disk_id());
+  request.set_length(1);
+  const auto read_chunk = [&] {
+    return client_
+        .RunTask(context.rpc.Call(kReadChunkMethod, extent.replicas(0).address(), request,
+                                  {.deadline = context.runtime.GetTime() + 5s}))
+        .status();
+  };
+  ASSERT_OK(read_chunk());
+  GetWorld().RunFor(10s);
+
+  RestartWithWrongClocks(1, -1h);
+  GetWorld().RunFor(30s);
+
+  EXPECT_EQ(GetReason(read_chunk()), ErrorReason::kTokenExpired);
+  EXPECT_OK(client_.RunTask(client_.core->ReadFile("/data/file")));
 }
 
 TEST_F(WrongClockTest, MasterThatKnowsOnlyItsOwnClockSignsNoToken) {

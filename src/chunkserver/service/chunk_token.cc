@@ -8,13 +8,28 @@
 namespace rackfs {
 namespace {
 
-// Only a server without masters, as in chunkserver_benchmark, uses its own clock.
-absl::StatusOr<int64_t> GetMasterTimeMs(ServerContext& server) {
-  if (server.options.master_addresses.empty()) return server.runtime.GetUnixTimeMs();
-  const std::optional<int64_t> offset_ms = server.exchange.GetMasterView().clock_offset_ms;
-  if (!offset_ms)
+absl::Status CheckExpiry(ChunkId chunk_id, int64_t expiry_unix_ms, int64_t time_unix_ms) {
+  if (time_unix_ms <= expiry_unix_ms) return absl::OkStatus();
+  return WithReason(absl::PermissionDeniedError(absl::StrFormat(
+                        "chunk token has expired: chunk_id=%016x expiry_unix_ms=%d time_unix_ms=%d",
+                        chunk_id, expiry_unix_ms, time_unix_ms)),
+                    ErrorReason::kTokenExpired);
+}
+
+absl::Status CheckLifetime(ServerContext& server, const proto::ChunkGrant& grant) {
+  // Only a server without masters, as in chunkserver_benchmark, uses its own clock.
+  if (server.options.master_addresses.empty()) {
+    return CheckExpiry(grant.chunk_id(), grant.expiry_unix_ms(), server.runtime.GetUnixTimeMs());
+  }
+  const MasterView view = server.exchange.GetMasterView();
+  if (!view.clock_offset_ms)
     return absl::UnavailableError("no master has sent the time by which tokens expire");
-  return ToMilliseconds(server.runtime.GetTime().time_since_epoch()) + *offset_ms;
+  const int64_t now_ms = ToMilliseconds(server.runtime.GetTime().time_since_epoch());
+  RETURN_IF_ERROR(
+      CheckExpiry(grant.chunk_id(), grant.expiry_unix_ms(), now_ms + *view.clock_offset_ms));
+  if (!grant.has_latest_expiry_unix_ms() || !view.latest_clock_offset_ms) return absl::OkStatus();
+  return CheckExpiry(grant.chunk_id(), grant.latest_expiry_unix_ms(),
+                     now_ms + *view.latest_clock_offset_ms);
 }
 
 }  // namespace
@@ -38,14 +53,7 @@ absl::StatusOr<proto::ChunkGrant> CheckToken(ServerContext& server, const std::s
         grant->chunk_id(), operation, offset, length, grant->operation(), grant->offset(),
         grant->length()));
   }
-  ASSIGN_OR_RETURN(const int64_t time_ms, GetMasterTimeMs(server));
-  if (time_ms > grant->expiry_unix_ms()) {
-    return WithReason(
-        absl::PermissionDeniedError(absl::StrFormat(
-            "chunk token has expired: chunk_id=%016x expiry_unix_ms=%d time_unix_ms=%d",
-            grant->chunk_id(), grant->expiry_unix_ms(), time_ms)),
-        ErrorReason::kTokenExpired);
-  }
+  RETURN_IF_ERROR(CheckLifetime(server, *grant));
   return *std::move(grant);
 }
 

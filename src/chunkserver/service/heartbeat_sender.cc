@@ -83,15 +83,17 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
   if (reply.has_time_unix_ms()) {
     entry.clock_offset_ms =
         reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());
+    entry.time_uncertainty_ms = reply.time_uncertainty_ms();
   }
   std::erase_if(replies_, [this](const auto& item) { return !IsRecent(item.second.sequence); });
 
   // Any master may have issued a token, so it expires by the earliest of their clocks.
   MasterView view;
-  std::optional<int64_t>& clock_offset_ms = view.clock_offset_ms;
   for (const auto& [name, master] : replies_) {
-    if (master.clock_offset_ms && (!clock_offset_ms || master.clock_offset_ms < clock_offset_ms)) {
-      clock_offset_ms = master.clock_offset_ms;
+    if (const std::optional<int64_t> offset_ms = master.clock_offset_ms) {
+      view.clock_offset_ms = std::min(view.clock_offset_ms.value_or(INT64_MAX), *offset_ms);
+      view.latest_clock_offset_ms = std::min(view.latest_clock_offset_ms.value_or(INT64_MAX),
+                                             *offset_ms + master.time_uncertainty_ms);
     }
     view.host_server_count = std::max(view.host_server_count, master.host_server_count);
     view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);

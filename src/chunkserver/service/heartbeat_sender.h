@@ -31,6 +31,7 @@ class HeartbeatSender {
   struct MasterReply {
     uint64_t sequence = 0;
     std::optional<int64_t> clock_offset_ms;
+    int64_t time_uncertainty_ms = 0;
     uint32_t host_server_count = 0;
     uint32_t rack_server_count = 0;
     bool is_repair_active = false;

@@ -195,6 +195,7 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
     if (reply_content_.clock_offset_ms) {
       reply.set_time_unix_ms(ToMilliseconds(runtime_.GetTime().time_since_epoch()) +
                              *reply_content_.clock_offset_ms);
+      reply.set_time_uncertainty_ms(reply_content_.time_uncertainty_ms);
     }
     reply.mutable_master_addresses()->Add(reply_content_.master_addresses.begin(),
                                           reply_content_.master_addresses.end());

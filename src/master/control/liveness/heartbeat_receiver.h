@@ -45,8 +45,9 @@ class HeartbeatReceiver {
   };
 
   struct ReplyContent {
-    // Added to the monotonic time to get the cluster time, if that is known.
+    // Added to the monotonic time to get the earliest cluster time, if that is known.
     std::optional<int64_t> clock_offset_ms;
+    int64_t time_uncertainty_ms = 0;
     std::vector<Address> master_addresses;
   };
 

@@ -299,7 +299,10 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     clock_offsets_ = *offsets;
     has_cluster_time_ = true;
   }
-  if (has_cluster_time_) reply_content.clock_offset_ms = clock_offsets_.median_ms;
+  if (has_cluster_time_) {
+    reply_content.clock_offset_ms = clock_offsets_.earliest_ms;
+    reply_content.time_uncertainty_ms = clock_offsets_.latest_ms - clock_offsets_.earliest_ms;
+  }
   receiver_.SetReplyContent(std::move(reply_content));
 }
 

@@ -114,7 +114,7 @@ Task<absl::StatusOr<proto::GetRegistrationResponse>> ServerRegistrar::FetchRegis
     Address address, std::optional<ServerIndex> server_index) {
   proto::GetRegistrationRequest request;
   if (context_.liveness.HasClusterTime()) {
-    request.set_time_unix_ms(context_.liveness.GetClusterTimeMs());
+    request.set_time_unix_ms(context_.liveness.GetClusterTime().earliest_ms);
   }
   return context_.CallAddress(kGetRegistrationMethod, std::move(address), request,
                               kRegistrationTimeout, server_index);
