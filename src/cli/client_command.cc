@@ -8,11 +8,12 @@
 namespace rackfs {
 namespace {
 
-absl::StatusOr<ClientConfig> LoadSelectedConfig(const std::string& option_path) {
-  if (!option_path.empty()) return LoadClientConfig(option_path);
+absl::StatusOr<ClientConfig> LoadSelectedConfig(const std::string& option_path,
+                                                ClientConfigLoader load_config) {
+  if (!option_path.empty()) return load_config(option_path);
   const char* environment_path = std::getenv("RACKFS_CONFIG");
   if (environment_path != nullptr && *environment_path != '\0') {
-    return LoadClientConfig(environment_path);
+    return load_config(environment_path);
   }
   return absl::InvalidArgumentError(
       "no cluster is selected; pass --config FILE or set RACKFS_CONFIG, for example to the "
@@ -21,11 +22,12 @@ absl::StatusOr<ClientConfig> LoadSelectedConfig(const std::string& option_path) 
 
 }  // namespace
 
-void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action) {
+void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action,
+                           ClientConfigLoader load_config) {
   const auto& path = command.AddConfigOption("Client configuration (default $RACKFS_CONFIG)");
   const auto& timeout = command.AddTimeoutOption();
-  command.SetAction([&path, &timeout, action = std::move(action)]() -> absl::Status {
-    ASSIGN_OR_RETURN(ClientConfig config, LoadSelectedConfig(path));
+  command.SetAction([&path, &timeout, load_config, action = std::move(action)]() -> absl::Status {
+    ASSIGN_OR_RETURN(ClientConfig config, LoadSelectedConfig(path, load_config));
     config.timeout = timeout;
     return action(std::move(config));
   });

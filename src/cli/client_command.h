@@ -11,9 +11,12 @@
 
 namespace rackfs {
 
+using ClientConfigLoader = absl::StatusOr<ClientConfig> (*)(const std::string& path);
+
 // Adds --config and --timeout to `command`, whose action is to load the client configuration and
 // call `action` with it, or with a client created from it.
-void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action);
+void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action,
+                           ClientConfigLoader load_config = LoadClientConfig);
 void SetClientAction(Command& command, std::function<absl::Status(Client&)> action);
 
 // Like SetClientAction(), with --bwlimit. `action` also receives that limit, or zero without one.

@@ -21,6 +21,8 @@ const char* GetPayloadKey(ErrorDetail detail) {
       return "rackfs/disk_id";
     case ErrorDetail::kErrno:
       return "rackfs/errno";
+    case ErrorDetail::kProgressCount:
+      return "rackfs/progress_count";
   }
   return "";
 }

@@ -30,6 +30,8 @@ enum class ErrorDetail {
   kDiskId,
   // The errno of a failed system call.
   kErrno,
+  // Changes while the work that a refused request waits for advances.
+  kProgressCount,
 };
 
 absl::Status WithDetail(absl::Status status, ErrorDetail detail, uint64_t value);

@@ -136,6 +136,11 @@ Task<> ExpiryManager::MaintainNamespace() {
     if (log_.IsRollbackPending()) rollback_time_ = runtime_.GetTime();
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
+    LogIndex replicated_index = log_.GetLog().GetAppliedIndex();
+    for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
+      replicated_index = std::min(replicated_index, member.durable_log_index);
+    }
+    maintenance.set_replicated_log_index(replicated_index);
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
     if (is_paused && !maintenance.is_copying_paused()) {
       spdlog::error(

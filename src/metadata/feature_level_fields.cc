@@ -33,6 +33,9 @@ constexpr std::array kLevel2FieldNames = {
 
 const std::initializer_list<const char*> kLevel3FieldNames = {
     // One name for each line, in alphabetical order.
+    "rackfs.proto.ChunkSummary.keeps_later_bytes",
+    "rackfs.proto.ClusterCommand.record_restore",
+    "rackfs.proto.MaintainNamespace.replicated_log_index",
 };
 
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;

@@ -29,6 +29,12 @@ std::optional<ChunkId> FindEndedBackupHold(const Tables& tables, int64_t time_un
   return tables.cluster.GetBackupHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms());
 }
 
+std::optional<ChunkId> FindEndedMemberHold(const Tables& tables, int64_t time_unix_ms,
+                                           const proto::MaintainNamespace& command) {
+  return tables.cluster.GetMemberHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms(),
+                                                       command.replicated_log_index() + 1);
+}
+
 // `slot` must be a file or an empty directory.
 void FreeInode(Tables& tables, InodeSlot slot, TeamId team_id) {
   tables.inode_memory.AddBytes(team_id, -tables.inodes[slot].GetUsage().memory_bytes);
@@ -98,7 +104,8 @@ bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
                       const proto::MaintainNamespace& command) {
   return GetGarbageCount(tables) > 0 || tables.copier.GetPendingSnapshotCount() > 0 ||
          FindExpiredInode(tables, time_unix_ms, command).has_value() ||
-         FindEndedBackupHold(tables, time_unix_ms, command).has_value();
+         FindEndedBackupHold(tables, time_unix_ms, command).has_value() ||
+         FindEndedMemberHold(tables, time_unix_ms, command).has_value();
 }
 
 void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
@@ -110,9 +117,13 @@ void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
     tree.ReleaseInode(*slot);
   }
   for (int64_t budget = kReleaseBudget; budget > 0; budget -= kChunkRemovalCost) {
-    const std::optional<ChunkId> chunk_id = FindEndedBackupHold(tables, time_unix_ms, command);
-    if (!chunk_id) break;
-    tables.cluster.ReleaseBackupHold(*chunk_id);
+    if (const auto backup_chunk_id = FindEndedBackupHold(tables, time_unix_ms, command)) {
+      tables.cluster.ReleaseBackupHold(*backup_chunk_id);
+    } else if (const auto member_chunk_id = FindEndedMemberHold(tables, time_unix_ms, command)) {
+      tables.cluster.ReleaseMemberHold(*member_chunk_id);
+    } else {
+      break;
+    }
   }
   AdvanceCopies(tables, command);
   CollectGarbage(tables, kReleaseBudget);

@@ -28,7 +28,4 @@ std::unique_ptr<SnapshotReader> CreateSnapshotReader(Tables& tables);
 std::unique_ptr<SnapshotLoader> CreateSnapshotLoader(
     std::function<void(std::unique_ptr<Tables>&)> install);
 
-// Returns ClusterState::GetHistoryId() of a snapshot if `record` holds it, and otherwise zero.
-uint64_t ParseHistoryId(std::string_view record);
-
 }  // namespace rackfs::metadata

@@ -232,12 +232,4 @@ std::unique_ptr<SnapshotLoader> CreateSnapshotLoader(
   return std::make_unique<Loader>(std::move(install));
 }
 
-uint64_t ParseHistoryId(std::string_view record) {
-  proto::ClusterSnapshotRecord parsed;
-  const bool is_valid =
-      record.starts_with(static_cast<char>(RecordKind::kCluster)) &&
-      parsed.ParseFromArray(record.data() + 1, static_cast<int>(record.size() - 1));
-  return is_valid ? parsed.header().history_id() : 0;
-}
-
 }  // namespace rackfs::metadata

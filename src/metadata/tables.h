@@ -19,7 +19,12 @@ struct Tables {
   // Returns a number above all earlier ones, even those that a restore of an older state has
   // forgotten. Session ids, key ids, file versions and link sequences are such numbers.
   uint64_t IssueSequence() {
-    return last_sequence = std::max(last_sequence + 1, uint64_t{cluster.GetEpoch()} << 55);
+    uint64_t min_sequence = uint64_t{cluster.GetEpoch()} << 55;
+    // Two restores of one state can have the same epoch, but not the same time in seconds.
+    if (cluster.HasFeatureLevel(kFeatureLevel3)) {
+      min_sequence |= uint64_t{static_cast<uint32_t>(cluster.GetRestoreEpoch())} << 23;
+    }
+    return last_sequence = std::max(last_sequence + 1, min_sequence);
   }
 
   ClusterState cluster;

@@ -22,6 +22,17 @@ Acceptor::Acceptor(AcceptorState state, uint64_t boot_id)
       written_index_(state_.log.GetLastIndex()),
       durable_index_(written_index_) {}
 
+bool Acceptor::ContradictsCommits(LogPosition position) const {
+  const MemoryLog& log = state_.log;
+  // Ballots never decrease along a log.
+  if (position.index < log.GetBaseIndex()) {
+    return position.ballot > log.GetPosition(log.GetBaseIndex()).ballot;
+  }
+  if (position.index <= state_.commit_index) return !log.Contains(position);
+  return state_.commit_index >= log.GetBaseIndex() &&
+         position.ballot < log.GetPosition(state_.commit_index).ballot;
+}
+
 wire::ConsensusReply Acceptor::MakeReply() const {
   wire::ConsensusReply reply;
   *reply.mutable_promised_ballot() = Encode(state_.promised_ballot);
@@ -69,7 +80,8 @@ wire::ConsensusReply Acceptor::HandleAccept(Ballot ballot, const wire::Accept& a
   if (!last_index) {
     const bool is_gap = previous_index > state_.log.GetLastIndex();
     reply.set_resume_index(is_gap ? state_.log.GetLastIndex() : state_.commit_index);
-    if (accept.is_log_start() && previous_index > state_.commit_index) {
+    has_lost_commits_ |= ContradictsCommits(Decode(accept.span().previous()));
+    if (accept.is_log_start() && previous_index > state_.commit_index && !has_lost_commits_) {
       required_snapshot_index_ = previous_index;
     }
     return reply;
@@ -89,6 +101,7 @@ void Acceptor::CompleteAcceptReply(Ballot ballot, wire::ConsensusReply& reply) c
   reply.set_is_granted(ballot == state_.promised_ballot);
   reply.set_boot_id(boot_id_);
   reply.set_is_recovered(is_recovered_);
+  reply.set_has_lost_commits(has_lost_commits_);
   reply.set_is_recovering(!is_recovered_ && recovery_ballot_ == ballot);
   reply.set_matched_index(reply.is_granted() ? std::min(matched_index_, durable_index_) : 0);
 }
@@ -128,7 +141,7 @@ void Acceptor::CompactLog(LogIndex index, uint64_t max_bytes) {
 }
 
 bool Acceptor::HasUnwrittenState() const {
-  return !IsPromiseDurable() || durable_index_ < state_.log.GetLastIndex();
+  return is_write_requested_ || !IsPromiseDurable() || durable_index_ < state_.log.GetLastIndex();
 }
 
 wire::LogRecord Acceptor::BeginWrite() {
@@ -137,7 +150,9 @@ wire::LogRecord Acceptor::BeginWrite() {
   record.set_integrity(state_.integrity);
   written_version_ = version_;
   written_index_ = state_.log.ReadSpan(durable_index_, kMaxRecordBytes, *record.mutable_span());
-  record.set_commit_index(std::min(state_.commit_index, written_index_));
+  written_commit_index_ = std::min(state_.commit_index, written_index_);
+  record.set_commit_index(written_commit_index_);
+  is_write_requested_ = false;
   return record;
 }
 
@@ -152,6 +167,7 @@ bool Acceptor::Promise(Ballot ballot) {
     state_.promised_ballot = ballot;
     matched_index_ = 0;
     leader_commit_index_ = 0;
+    has_lost_commits_ = false;
     ++version_;
   }
   return ballot == state_.promised_ballot;

@@ -39,6 +39,13 @@ class Acceptor {
   // Nonzero if the leader's log begins after this log ends: the least useful snapshot index.
   LogIndex GetRequiredSnapshotIndex() const { return required_snapshot_index_; }
 
+  // True if no log that holds the entries up to the commit index can hold `position`.
+  bool ContradictsCommits(LogPosition position) const;
+
+  // True if the promised ballot's leader lacks an entry that this master knows to be chosen. This
+  // log may be the only copy of that entry, so no snapshot replaces it.
+  bool HasLostCommits() const { return has_lost_commits_; }
+
   // Returns a refusal that describes this acceptor.
   wire::ConsensusReply MakeReply() const;
 
@@ -72,6 +79,10 @@ class Acceptor {
   // One record is written at a time: BeginWrite(), then CompleteWrite() once it is durable. After
   // a failed write, BeginWrite() returns its content again.
   bool HasUnwrittenState() const;
+  // Makes HasUnwrittenState() true until the next BeginWrite().
+  void RequestWrite() { is_write_requested_ = true; }
+  bool IsWriteRequested() const { return is_write_requested_; }
+  bool IsCommitIndexWritten() const { return written_commit_index_ >= state_.commit_index; }
   wire::LogRecord BeginWrite();
   void CompleteWrite();
 
@@ -92,6 +103,7 @@ class Acceptor {
   // The highest commit index that the promised ballot's leader has reported.
   LogIndex leader_commit_index_ = 0;
   LogIndex required_snapshot_index_ = 0;
+  bool has_lost_commits_ = false;
 
   // Counts the changes of the promise and the integrity. The first write of a boot stores them.
   uint64_t version_ = 1;
@@ -99,6 +111,8 @@ class Acceptor {
   uint64_t durable_version_ = 0;
   LogIndex written_index_;
   LogIndex durable_index_;
+  LogIndex written_commit_index_ = 0;
+  bool is_write_requested_ = false;
 };
 
 }  // namespace rackfs::paxos

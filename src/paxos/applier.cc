@@ -22,6 +22,7 @@ Applier::Applier(CoreDriver& driver, StateMachine& state_machine, LogIndex appli
       applied_index_(applied_index),
       progress_(driver.GetRuntime()),
       pacer_(driver.GetRuntime(), driver.GetOptions().settings.group_commit_interval) {
+  driver.GetCore().SetAppliedIndex(applied_index);
   driver.GetRuntime().Spawn(RunApplyLoop());
 }
 
@@ -64,6 +65,7 @@ Task<bool> Applier::WaitUntilApplied(LogIndex index, TimePoint deadline) {
 void Applier::InstallState(SnapshotLoader& loader, LogIndex index) {
   loader.Install();
   applied_index_ = index;
+  driver_.GetCore().SetAppliedIndex(index);
   progress_.NotifyAll();
 }
 
@@ -83,6 +85,7 @@ Task<> Applier::RunApplyLoop() {
     do {
       ApplyNextEntry();
     } while (can_apply() && runtime.GetTime() < slice_end);
+    driver_.GetCore().SetAppliedIndex(applied_index_);
     progress_.NotifyAll();
     if (can_apply()) co_await runtime.Yield();
   }

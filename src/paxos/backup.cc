@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 
 #include "common/status.h"
 #include "paxos/log_store.h"
@@ -36,62 +37,85 @@ Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_cl
 
 // Identifies the state in a backup. A field is zero if the file is absent or damaged before it.
 struct BackupOrigin {
-  LogIndex log_index = 0;
-  uint64_t history_id = 0;
+  LogPosition last;
+  StateLineage lineage;
 };
 
-class HistoryIdLoader final : public SnapshotLoader {
+class LineageLoader final : public SnapshotLoader {
  public:
-  explicit HistoryIdLoader(HistoryIdParser parse_history_id)
-      : parse_history_id_(std::move(parse_history_id)) {}
+  explicit LineageLoader(LineageParser parse_lineage) : parse_lineage_(std::move(parse_lineage)) {}
 
   absl::Status AddRecord(std::string_view record) override {
-    if (history_id_ == 0) history_id_ = parse_history_id_(record);
+    if (!lineage_) lineage_ = parse_lineage_(record);
     return absl::OkStatus();
   }
   absl::Status Finish() override { return absl::OkStatus(); }
   void Install() override {}
 
-  uint64_t GetHistoryId() const { return history_id_; }
+  const std::optional<StateLineage>& GetLineage() const { return lineage_; }
 
  private:
-  HistoryIdParser parse_history_id_;
-  uint64_t history_id_ = 0;
+  LineageParser parse_lineage_;
+  std::optional<StateLineage> lineage_;
 };
 
 Task<absl::StatusOr<BackupOrigin>> ReadBackupOrigin(Disk& disk, std::string path,
                                                     std::string cluster_id,
-                                                    HistoryIdParser parse_history_id) {
+                                                    LineageParser parse_lineage) {
   const auto file = co_await disk.OpenFile(path, {});
   if (absl::IsNotFound(file.status())) co_return BackupOrigin();
   CO_RETURN_IF_ERROR(file.status());
   const SnapshotSource source = MakeFileSource(*file);
-  const auto loader = std::make_shared<HistoryIdLoader>(std::move(parse_history_id));
+  const auto loader = std::make_shared<LineageLoader>(std::move(parse_lineage));
   SnapshotParser parser(loader);
-  for (uint64_t offset = 0; loader->GetHistoryId() == 0;) {
+  for (uint64_t offset = 0; !loader->GetLineage();) {
     CO_ASSIGN_OR_RETURN(const Buffer piece, co_await source(offset));
     if (piece.empty() || !parser.AddBytes(piece.GetView()).ok()) break;
     offset += piece.size();
   }
   if (parser.GetInfo().cluster_id == cluster_id) {
-    co_return BackupOrigin{parser.GetInfo().last.index, loader->GetHistoryId()};
+    co_return BackupOrigin{parser.GetInfo().last, loader->GetLineage().value_or(StateLineage())};
   }
   co_return absl::AlreadyExistsError(absl::StrFormat(
       "%s exists and is not a backup of cluster %s; choose another name", path, cluster_id));
 }
 
+// Log indexes are reused after a rollback, so they are comparable only within one history.
+bool ContainsCommands(const BackupOrigin& current, const BackupOrigin& previous) {
+  if (previous.lineage.history_id == 0) return current.last.index >= previous.last.index;
+  if (current.lineage.history_id != previous.lineage.history_id) return false;
+  const uint64_t restore_epoch = GetRestoreEpoch(previous.last.ballot);
+  if (GetRestoreEpoch(current.last.ballot) == restore_epoch) {
+    const bool is_rolled_back =
+        !previous.lineage.is_frozen &&
+        (current.lineage.is_frozen || current.lineage.epoch != previous.lineage.epoch);
+    return !is_rolled_back && current.last.index >= previous.last.index;
+  }
+  return std::ranges::any_of(current.lineage.restore_points, [&](const RestorePoint& point) {
+    return GetRestoreEpoch({.round = point.ballot_round}) == restore_epoch &&
+           point.ballot_round >= previous.last.ballot.round &&
+           point.log_index >= previous.last.index;
+  });
+}
+
 // Masters that were emptied or rolled back must not replace the backup that can restore them.
-absl::Status ValidateReplacement(const std::string& path, BackupOrigin previous,
+absl::Status ValidateReplacement(const std::string& path, const BackupOrigin& previous,
                                  const absl::StatusOr<BackupOrigin>& current) {
   RETURN_IF_ERROR(current.status());
-  if (current->log_index >= previous.log_index &&
-      (previous.history_id == 0 || current->history_id == previous.history_id)) {
-    return absl::OkStatus();
-  }
+  if (ContainsCommands(*current, previous)) return absl::OkStatus();
+  const bool is_origin_unknown =
+      current->lineage.history_id == previous.lineage.history_id &&
+      current->lineage.restore_points.empty() &&
+      GetRestoreEpoch(current->last.ballot) != GetRestoreEpoch(previous.last.ballot);
   return absl::FailedPreconditionError(absl::StrFormat(
-      "%s holds state that the masters lack; restore it or move it away: backup_history_id=%016x "
-      "master_history_id=%016x backup_log_index=%d master_log_index=%d",
-      path, previous.history_id, current->history_id, previous.log_index, current->log_index));
+      "%s %s; restore it or move it away: backup_history_id=%016x master_history_id=%016x "
+      "backup_epoch=%d master_epoch=%d backup_log_index=%d master_log_index=%d",
+      path,
+      is_origin_unknown ? "precedes a restore below feature level 3, which does not record its "
+                          "origin, and may hold state that the masters lack"
+                        : "holds state that the masters lack",
+      previous.lineage.history_id, current->lineage.history_id, previous.lineage.epoch,
+      current->lineage.epoch, previous.last.index, current->last.index));
 }
 
 Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::string path) {
@@ -112,7 +136,9 @@ absl::Status ValidateNewGroup(const PaxosOptions& options) {
 // Appends the chosen entry that starts a new restore epoch. The clock makes the epochs of two
 // restores from one backup differ.
 Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
-                                                 const PaxosOptions& options, StoredState state) {
+                                                 const PaxosOptions& options, StoredState state,
+                                                 RestoreCommandBuilder build_command,
+                                                 bool is_backup) {
   const uint64_t restore_epoch =
       std::max(GetRestoreEpoch(state.acceptor.promised_ballot) + 1,
                static_cast<uint64_t>(std::max<int64_t>(runtime.GetUnixTimeMs(), 0)) / 1000);
@@ -120,13 +146,16 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
   *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
   *control.mutable_membership() = Encode(Membership{.members = options.initial_members});
   MemoryLog& log = state.acceptor.log;
-  const LogIndex index = log.Append(MakeControlEntry(control));
+  const LogPosition origin = log.GetLastPosition();
+  log.Append(MakeControlEntry(control));
+  if (build_command) log.Append({build_command({origin.ballot.round, origin.index}, is_backup)});
+  const LogIndex index = log.GetLastIndex();
 
   wire::LogRecord record;
   *record.mutable_promised_ballot() = control.ballot();
   record.set_integrity(wire::INTEGRITY_INTACT);
   record.set_commit_index(index);
-  log.ReadSpan(index - 1, SIZE_MAX, *record.mutable_span());
+  log.ReadSpan(origin.index, SIZE_MAX, *record.mutable_span());
   LogStore store(runtime, disk, std::move(state.manifest), /*segment_bytes=*/0);
   CO_RETURN_IF_ERROR(co_await store.Append(std::move(record), index));
   co_return restore_epoch;
@@ -137,24 +166,24 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              HistoryIdParser parse_history_id,
-                                              TimePoint deadline) {
+                                              LineageParser parse_lineage, Duration timeout) {
   const std::vector<Member>& members = options.initial_members;
   CO_RETURN_IF_ERROR(paxos::ValidateMembers(members));
   CO_ASSIGN_OR_RETURN(
       const paxos::BackupOrigin previous,
-      co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_history_id));
+      co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage));
   const std::string temporary_path = path + ".tmp";
   LogIndex read_index = 0;
+  TimePoint deadline = runtime.GetTime() + timeout;
   std::optional<Address> leader_hint;
+  std::map<Address, uint64_t> progress_counts;
   for (size_t attempt = 0;; ++attempt) {
-    const auto info =
-        co_await paxos::TryExport(runtime, rpc_client, options,
-                                  leader_hint.value_or(members[attempt % members.size()].address),
-                                  read_index, output, temporary_path);
+    const Address address = leader_hint.value_or(members[attempt % members.size()].address);
+    const auto info = co_await paxos::TryExport(runtime, rpc_client, options, address, read_index,
+                                                output, temporary_path);
     if (info.ok()) {
       const auto current = co_await paxos::ReadBackupOrigin(output, temporary_path,
-                                                            options.cluster_id, parse_history_id);
+                                                            options.cluster_id, parse_lineage);
       if (absl::Status status = paxos::ValidateReplacement(path, previous, current); !status.ok()) {
         (co_await output.RemoveFile(temporary_path)).IgnoreError();
         co_return status;
@@ -163,12 +192,17 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
       co_return BackupInfo{info->last.index, info->file_bytes};
     }
     const absl::Status& status = info.status();
+    const std::optional<uint64_t> progress_count = GetDetail(status, ErrorDetail::kProgressCount);
+    if (progress_count &&
+        std::exchange(progress_counts[address], *progress_count) != *progress_count) {
+      deadline = runtime.GetTime() + timeout;
+    }
     const bool is_retryable =
         absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
     if (!is_retryable || runtime.GetTime() >= deadline) {
       co_return AddContext(status, "export backup");
     }
-    leader_hint = GetLeaderHint(status);
+    leader_hint = progress_count ? address : GetLeaderHint(status);
     co_await runtime.Sleep(paxos::kRetryDelay);
   }
 }
@@ -177,7 +211,7 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
                                                                  PaxosOptions options) {
   CO_ASSIGN_OR_RETURN(
       const paxos::StoredState state,
-      co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
+      co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id, options.name));
   const paxos::LogPosition last = state.acceptor.log.GetLastPosition();
   co_return MasterDirectoryInfo{last.ballot, last.index,
                                 state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED};
@@ -185,7 +219,8 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
 
 Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
                                                  std::string backup_path, Disk& disk,
-                                                 PaxosOptions options) {
+                                                 PaxosOptions options,
+                                                 RestoreCommandBuilder build_command) {
   CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
   CO_ASSIGN_OR_RETURN(
       paxos::StoredState state,
@@ -195,31 +230,36 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
     co_return absl::FailedPreconditionError(absl::StrFormat(
         "data directory already holds master state; move it away first: name=%s", options.name));
   }
-  CO_ASSIGN_OR_RETURN(auto file, co_await backup_disk.OpenFile(backup_path, {}));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await backup_disk.OpenFile(backup_path, {}));
+  // A refused backup must not format a directory, whose mount may be missing.
   CO_ASSIGN_OR_RETURN(const paxos::SnapshotInfo info,
-                      co_await paxos::CopySnapshot(runtime, paxos::MakeFileSource(std::move(file)),
-                                                   nullptr, disk, paxos::kIncomingSnapshotPath));
+                      co_await paxos::LoadSnapshot(runtime, paxos::MakeFileSource(file), nullptr));
   if (info.cluster_id != options.cluster_id) {
-    (co_await disk.RemoveFile(paxos::kIncomingSnapshotPath)).IgnoreError();
     co_return absl::FailedPreconditionError(
         absl::StrFormat("backup belongs to another cluster: expected=%s actual=%s",
                         options.cluster_id, info.cluster_id));
   }
+  CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(paxos::kDirectoryPath));
+  CO_RETURN_IF_ERROR((co_await paxos::CopySnapshot(runtime, paxos::MakeFileSource(file), nullptr,
+                                                   disk, paxos::kIncomingSnapshotPath))
+                         .status());
   const uint64_t file_id = runtime.GetRandom();
   CO_RETURN_IF_ERROR(
       co_await disk.RenameFile(paxos::kIncomingSnapshotPath, paxos::GetSnapshotPath(file_id)));
   state.manifest.snapshot_file_id = file_id;
   state.acceptor.log.Reset(info.last, info.membership);
   state.acceptor.promised_ballot = std::max(state.acceptor.promised_ballot, info.last.ballot);
-  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state));
+  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
+                                              std::move(build_command), /*is_backup=*/true);
 }
 
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
-                                                   PaxosOptions options, bool allow_damage) {
+                                                   PaxosOptions options, bool allow_damage,
+                                                   RestoreCommandBuilder build_command) {
   CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
   CO_ASSIGN_OR_RETURN(
       paxos::StoredState state,
-      co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
+      co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id, options.name));
   const LogIndex last_index = state.acceptor.log.GetLastIndex();
   if (state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED && !allow_damage) {
     co_return absl::DataLossError(absl::StrFormat(
@@ -229,7 +269,8 @@ Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
     co_return absl::FailedPreconditionError(
         absl::StrFormat("data directory holds no master state: name=%s", options.name));
   }
-  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state));
+  co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
+                                              std::move(build_command), /*is_backup=*/false);
 }
 
 }  // namespace rackfs

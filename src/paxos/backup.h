@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "paxos/paxos_options.h"
+#include "paxos/state_lineage.h"
 #include "rpc/rpc_client.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -20,17 +22,19 @@ struct BackupInfo {
   uint64_t size_bytes = 0;
 };
 
-// Returns the history id in a snapshot record, or zero if the record has none. Masters that start
-// from empty directories choose a new one.
-using HistoryIdParser = std::function<uint64_t(std::string_view record)>;
+// Returns the lineage of a snapshot if `record` holds it.
+using LineageParser = std::function<std::optional<StateLineage>(std::string_view record)>;
+
+// Returns the first command of a new group, which tells the state machine where it came from.
+using RestoreCommandBuilder = std::function<std::string(RestorePoint point, bool is_backup)>;
 
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
-// every command acknowledged before the call. `rpc_client` must hold the cluster key. Retries until
-// `deadline`, but completes a transfer that is making progress. Ignores `options.name`.
-// Replaces only an earlier backup of the same history. Calls with one `path` must not overlap.
+// every command acknowledged before the call. `rpc_client` must hold the cluster key. Fails after
+// `timeout` without progress. Ignores `options.name`. Replaces only a backup whose commands the new
+// one contains. Calls with one `path` must not overlap.
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              HistoryIdParser parse_history_id, TimePoint deadline);
+                                              LineageParser parse_lineage, Duration timeout);
 
 struct MasterDirectoryInfo {
   // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.
@@ -53,11 +57,13 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
 // already holds a master's state, or if the backup belongs to another cluster.
 Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
                                                  std::string backup_path, Disk& disk,
-                                                 PaxosOptions options);
+                                                 PaxosOptions options,
+                                                 RestoreCommandBuilder build_command = nullptr);
 
 // Restores from the state that `disk` holds, including entries that were not yet chosen. Returns
 // DataLoss if it is damaged, unless `allow_damage` is set, and FailedPrecondition if it is empty.
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
-                                                   PaxosOptions options, bool allow_damage);
+                                                   PaxosOptions options, bool allow_damage,
+                                                   RestoreCommandBuilder build_command = nullptr);
 
 }  // namespace rackfs

@@ -11,10 +11,12 @@ class BackupTest : public GroupTest {
     SimulatedProcess& process = world_.StartProcess("operator");
     process.GetHost().AddDisk("/backup");
     const std::shared_ptr<Disk> output = *process.GetRuntime().OpenDisk("/backup");
-    return world_.RunTask(process, ExportBackup(
-                                       process.GetRuntime(), group_.CreateRpcClient(process),
-                                       group_.GetOptions(), *output, "backup",
-                                       [](std::string_view) { return 1; }, world_.GetTime() + 10s));
+    return world_.RunTask(
+        process,
+        ExportBackup(
+            process.GetRuntime(), group_.CreateRpcClient(process), group_.GetOptions(), *output,
+            "backup", [](std::string_view) { return StateLineage{.history_id = 1}; }, 10s),
+        10min);
   }
 
   SimulatedDisk& GetBackupDisk() { return world_.GetHost("operator").AddDisk("/backup"); }
@@ -70,6 +72,13 @@ TEST_F(BackupTest, RestoresExportedStateInNewEpoch) {
   EXPECT_EQ(GetLeadership().restore_epoch, restore_epoch);
   EXPECT_GT(restore_epoch, old_leadership.restore_epoch);
   EXPECT_GT(GetLeadership().ballot, old_leadership.ballot);
+}
+
+TEST_F(BackupTest, ExportOutlastsItsTimeoutWhileTheSnapshotAdvances) {
+  group_.SetSnapshotPaddingBytes(16 * kMiB);
+  StartGroup(1);
+  for (SimulatedMaster& master : masters_) master.disk.GetConditions().bytes_per_second = kMiB;
+  EXPECT_OK(Export());
 }
 
 TEST_F(BackupTest, ReplacesAnEarlierBackupButNotALaterOne) {

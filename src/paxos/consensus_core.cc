@@ -19,6 +19,11 @@ constexpr uint64_t kElectionRetryTicks = 3;
 // Commits do not need the leader's own disk, so a stall is tolerated for long.
 constexpr uint64_t kDiskStallTicks = 5 * kElectionTimeoutTicks;
 
+constexpr size_t kMaxLagTicks = 2 * kElectionTimeoutTicks;
+
+// An idle master of a small group stores its commit index after this long.
+constexpr uint64_t kCommitIndexWriteTicks = 4;
+
 // Bounds the memory of a leader whose disk is slower than those of a majority.
 constexpr LogIndex kMaxUnsyncedEntryCount = 1'000'000;
 
@@ -29,12 +34,14 @@ ConsensusCore::ConsensusCore(std::string name, std::vector<Member> initial_membe
     : self_{.name = std::move(name)},
       initial_membership_{.members = std::move(initial_members)},
       acceptor_(std::move(state), boot_id),
-      random_(boot_id) {
+      random_(boot_id),
+      commit_index_history_(kMaxLagTicks, acceptor_.GetCommitIndex()) {
   ScheduleElection(0);
 }
 
 void ConsensusCore::Tick() {
   ++tick_;
+  TickCommitIndex();
   if (leader_) {
     TickLeader(*leader_);
     return;
@@ -96,6 +103,7 @@ void ConsensusCore::CompleteReply(const wire::ConsensusRequest& request,
   if (!request.has_accept()) return;
   acceptor_.CompleteAcceptReply(Decode(request.ballot()), reply);
   if (IsDiskFailing()) reply.set_requests_election(false);
+  reply.set_is_replaying(IsReplaying());
   *reply.mutable_digest() = digest_;
 }
 
@@ -152,6 +160,8 @@ std::optional<LogIndex> ConsensusCore::CountReadVotes(const ReadVotes& votes) {
   const wire::ReadVote::Leadership& leadership = leader_vote->second.leadership();
   // Otherwise the local log does not show the membership that the leader had at its vote or later.
   if (acceptor_.GetMatchedIndex() < leadership.membership_index()) return std::nullopt;
+  // Otherwise the applied state may belong to a history that the leader has lost.
+  if (acceptor_.GetMatchedIndex() < acceptor_.GetCommitIndex()) return std::nullopt;
 
   const MemoryLog& log = acceptor_.GetLog();
   const auto has_confirmed = [&](const std::string& name) -> uint64_t {
@@ -174,6 +184,7 @@ std::optional<wire::LogRecord> ConsensusCore::BeginWrite() {
 
 void ConsensusCore::CompleteWrite(bool is_durable) {
   write_start_tick_.reset();
+  write_end_tick_ = tick_;
   has_write_failed_ = !is_durable;
   if (!is_durable) return;
   acceptor_.CompleteWrite();
@@ -215,7 +226,7 @@ bool ConsensusCore::CanLead() const {
       (!self_.address.empty() && log.GetLastMembershipIndex() > acceptor_.GetCommitIndex());
   const Ballot initial_ballot = GetInitialBallot(GetRestoreEpoch(acceptor_.GetPromisedBallot()));
   return is_member && log.GetLastPosition().ballot >= initial_ballot && !is_diverged_ &&
-         !is_unreachable_ && !IsDiskFailing();
+         !is_unreachable_ && !IsDiskFailing() && !IsReplaying();
 }
 
 bool ConsensusCore::IsPreparing() const {
@@ -228,6 +239,16 @@ bool ConsensusCore::ShouldGrantPreVote(const wire::ConsensusRequest& request) co
   if (leader_ || (tick_ < follow_end_tick_ && name != followed_name_)) return false;
   wire::LogSpan suffix;
   return acceptor_.ReadMissingSuffix(request.pre_vote().log(), suffix);
+}
+
+void ConsensusCore::TickCommitIndex() {
+  commit_index_history_.pop_front();
+  commit_index_history_.push_back(acceptor_.GetCommitIndex());
+  // If another master's old disk loses the last entries, only this index shows them to be chosen.
+  if (!acceptor_.IsCommitIndexWritten() && !GetMembership().ToleratesOldDisk() &&
+      !write_start_tick_ && tick_ >= write_end_tick_ + kCommitIndexWriteTicks) {
+    acceptor_.RequestWrite();
+  }
 }
 
 void ConsensusCore::TickLeader(Leader& leader) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <random>
@@ -61,6 +62,17 @@ class ConsensusCore {
   void CompactLog(LogIndex index, uint64_t max_bytes) { acceptor_.CompactLog(index, max_bytes); }
   void SetDigest(wire::StateDigest digest) { digest_ = std::move(digest); }
 
+  // Makes BeginWrite() return a record even if nothing has changed.
+  void RequestWrite() { acceptor_.RequestWrite(); }
+
+  // The commit index of two election timeouts ago, or of the start. A master that has not reached
+  // it lags.
+  LogIndex GetEarlierCommitIndex() const { return commit_index_history_.front(); }
+
+  // A master that replays its log still votes, but is no candidate: it could serve no request.
+  void SetAppliedIndex(LogIndex index) { applied_index_ = index; }
+  bool IsReplaying() const { return applied_index_ < GetEarlierCommitIndex(); }
+
   // A master whose state machine has diverged still votes, but does not lead.
   void SetDiverged(bool is_diverged);
   bool IsDiverged() const { return is_diverged_; }
@@ -82,6 +94,7 @@ class ConsensusCore {
   bool CanLead() const;
   bool IsPreparing() const;
   bool ShouldGrantPreVote(const wire::ConsensusRequest& request) const;
+  void TickCommitIndex();
   void TickLeader(Leader& leader);
   void StartRequestedElection();
   void StartElection();
@@ -111,7 +124,12 @@ class ConsensusCore {
   uint64_t highest_round_ = 0;
   std::map<std::string, uint64_t> boot_ids_;
 
+  // One value for each recent tick.
+  std::deque<LogIndex> commit_index_history_;
+  LogIndex applied_index_ = UINT64_MAX;
+
   std::optional<uint64_t> write_start_tick_;
+  uint64_t write_end_tick_ = 0;
   bool has_write_failed_ = false;
   bool is_diverged_ = false;
   bool is_unreachable_ = false;

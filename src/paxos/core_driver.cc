@@ -9,6 +9,7 @@ namespace rackfs::paxos {
 namespace {
 
 const char* DescribeRecovery(const Acceptor& acceptor) {
+  if (acceptor.HasLostCommits()) return "holds-commits-that-the-leader-lacks";
   if (acceptor.IsRecovered()) return "recovered";
   if (acceptor.GetIntegrity() == wire::INTEGRITY_INTACT) return "unrecovered";
   return acceptor.GetIntegrity() == wire::INTEGRITY_EMPTY ? "empty" : "damaged";
@@ -104,6 +105,7 @@ Task<> CoreDriver::RunWriteLoop() {
       continue;
     }
     const TimePoint start_time = runtime_.GetTime();
+    store_.SetKeepsTailCopies(!core_.GetMembership().ToleratesOldDisk());
     const absl::Status status =
         co_await store_.Append(*std::move(record), core_.GetAcceptor().GetLog().GetLastIndex());
     latency.Observe(ToSeconds(runtime_.GetTime() - start_time));
@@ -150,7 +152,7 @@ void CoreDriver::ReportState() {
   static prometheus::Gauge& is_leader =
       GetGauge("rackfs_paxos_is_leader", "1 if this master leads the group");
   static prometheus::Gauge& is_voting = GetGauge(
-      "rackfs_paxos_is_voting", "1 if this master is recovered and its log disk accepts writes");
+      "rackfs_paxos_is_voting", "1 if this master is up to date and its log disk accepts writes");
   static prometheus::Gauge& commit_index =
       GetGauge("rackfs_paxos_commit_index", "Index of the last log entry known to be chosen");
   static prometheus::Gauge& digest_conflict = GetGauge(
@@ -160,7 +162,8 @@ void CoreDriver::ReportState() {
   digest_conflict.Set(has_digest_conflict ? 1 : 0);
   const Acceptor& acceptor = core_.GetAcceptor();
   is_leader.Set(core_.GetLeader() != nullptr ? 1 : 0);
-  is_voting.Set(acceptor.IsRecovered() && !core_.IsDiskFailing() ? 1 : 0);
+  const bool is_lagging = core_.IsReplaying() || acceptor.GetRequiredSnapshotIndex() > 0;
+  is_voting.Set(acceptor.IsRecovered() && !is_lagging && !core_.IsDiskFailing() ? 1 : 0);
   commit_index.Set(static_cast<double>(acceptor.GetCommitIndex()));
 
   const std::optional<Member>& leader = core_.GetLeaderMember();

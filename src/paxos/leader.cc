@@ -138,8 +138,12 @@ MemberStatus Leader::GetMemberStatus(const Member& member) const {
   const auto position = peers_.find(member.name);
   if (position == peers_.end()) return {member};
   const Peer& peer = position->second;
-  return {member, IsReachable(peer), peer.is_recovered && !peer.is_status_stale,
-          peer.matched_index};
+  return {.member = member,
+          .is_reachable = IsReachable(peer),
+          .is_recovered = peer.is_recovered && !peer.is_status_stale,
+          .durable_log_index = peer.matched_index,
+          .is_lagging = peer.is_replaying,
+          .has_lost_commits = peer.has_lost_commits && IsReachable(peer)};
 }
 
 bool Leader::HasPeerBehind(LogIndex index) const {
@@ -240,6 +244,8 @@ void Leader::UpdateProgress(Peer& peer, const wire::ConsensusReply& reply) {
   peer.is_recovered |= reply.is_recovered();
   peer.matched_index = std::max(peer.matched_index, reply.matched_index());
   peer.reply_tick = tick_;
+  peer.is_replaying = reply.is_replaying();
+  peer.has_lost_commits = reply.has_lost_commits();
   peer.digest = reply.digest();
   if (reply.is_recovered() || reply.is_recovering()) peer.support_tick = tick_;
 }

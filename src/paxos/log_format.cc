@@ -35,28 +35,15 @@ uint32_t ComputeSectorCrc(uint64_t file_id, uint64_t offset, std::string_view se
       sector.substr(sizeof(SectorHeader::crc32c)));
 }
 
-std::optional<SectorHeader> ParseSector(uint64_t file_id, std::string_view bytes, uint64_t offset) {
-  if (offset + kSectorBytes > bytes.size()) return std::nullopt;
+// `bytes` begin at `offset` of the file.
+std::optional<SectorHeader> ParseSector(uint64_t file_id, uint64_t offset, std::string_view bytes) {
+  if (bytes.size() < kSectorBytes) return std::nullopt;
   SectorHeader header{};
-  std::memcpy(&header, bytes.data() + offset, sizeof(header));
-  if (header.crc32c != ComputeSectorCrc(file_id, offset, bytes.substr(offset, kSectorBytes))) {
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  if (header.crc32c != ComputeSectorCrc(file_id, offset, bytes.substr(0, kSectorBytes))) {
     return std::nullopt;
   }
   return header;
-}
-
-std::optional<std::string> ParseRecord(uint64_t file_id, std::string_view bytes, uint64_t offset) {
-  const std::optional<SectorHeader> first = ParseSector(file_id, bytes, offset);
-  if (!first) return std::nullopt;
-  std::string payload;
-  for (size_t index = 0; index < GetSectorCount(first->payload_length); ++index) {
-    const uint64_t sector_offset = offset + index * kSectorBytes;
-    const std::optional<SectorHeader> header = ParseSector(file_id, bytes, sector_offset);
-    if (!header || header->sector_index != index) return std::nullopt;
-    payload += bytes.substr(sector_offset + sizeof(SectorHeader), kSectorPayloadBytes);
-  }
-  payload.resize(first->payload_length);
-  return payload;
 }
 
 // Records are written one at a time, so a valid sector of a later record proves that the record at
@@ -68,7 +55,7 @@ bool IsTailDamaged(uint64_t file_id, std::string_view bytes, uint64_t record_off
     if (bytes.substr(offset, kSectorBytes).find_first_not_of('\0') == std::string_view::npos) {
       continue;
     }
-    const std::optional<SectorHeader> header = ParseSector(file_id, bytes, offset);
+    const std::optional<SectorHeader> header = ParseSector(file_id, offset, bytes.substr(offset));
     if (!header) {
       first_invalid_offset = std::min(first_invalid_offset, offset);
     } else if (record_offset + header->sector_index * kSectorBytes == offset) {
@@ -98,10 +85,31 @@ Buffer EncodeLogRecord(uint64_t file_id, uint64_t offset, std::string_view paylo
   return record;
 }
 
+uint64_t GetLogRecordBytes(size_t payload_bytes) {
+  return GetSectorCount(payload_bytes) * kSectorBytes;
+}
+
+std::optional<std::string> ParseLogRecord(uint64_t file_id, uint64_t offset,
+                                          std::string_view bytes) {
+  const std::optional<SectorHeader> first = ParseSector(file_id, offset, bytes);
+  if (!first) return std::nullopt;
+  std::string payload;
+  for (size_t index = 0; index < GetSectorCount(first->payload_length); ++index) {
+    const std::optional<SectorHeader> header =
+        ParseSector(file_id, offset + index * kSectorBytes, bytes);
+    if (!header || header->sector_index != index) return std::nullopt;
+    payload += bytes.substr(sizeof(SectorHeader), kSectorPayloadBytes);
+    bytes.remove_prefix(kSectorBytes);
+  }
+  payload.resize(first->payload_length);
+  return payload;
+}
+
 ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes) {
   ParsedSegment segment;
-  while (std::optional<std::string> record = ParseRecord(file_id, bytes, segment.valid_length)) {
-    segment.valid_length += GetSectorCount(record->size()) * kSectorBytes;
+  while (std::optional<std::string> record =
+             ParseLogRecord(file_id, segment.valid_length, bytes.substr(segment.valid_length))) {
+    segment.valid_length += GetLogRecordBytes(record->size());
     segment.records.push_back(*std::move(record));
   }
   segment.is_damaged = IsTailDamaged(file_id, bytes, segment.valid_length);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,13 @@ struct LogSize {
 
 // Returns the bytes to write at `offset`, which is a multiple of Buffer::kAlignment.
 Buffer EncodeLogRecord(uint64_t file_id, uint64_t offset, std::string_view payload);
+
+// Returns the length in the file of a record with a payload of `payload_bytes`.
+uint64_t GetLogRecordBytes(size_t payload_bytes);
+
+// Returns the payload if `bytes` begin with the valid record of `offset`.
+std::optional<std::string> ParseLogRecord(uint64_t file_id, uint64_t offset,
+                                          std::string_view bytes);
 
 struct ParsedSegment {
   // The payloads of the valid records before the first invalid one, and their length in the file.

@@ -20,7 +20,8 @@ LogStore::LogStore(Runtime& runtime, Disk& disk, Manifest manifest, uint64_t seg
       disk_(disk),
       segment_bytes_(segment_bytes),
       manifest_mutex_(runtime, 1),
-      manifest_(std::move(manifest)) {}
+      manifest_(std::move(manifest)),
+      tail_copies_(disk) {}
 
 Task<absl::Status> LogStore::Append(wire::LogRecord record, LogIndex last_index) {
   const bool is_first_append = !durable_integrity_;
@@ -58,6 +59,23 @@ Task<absl::Status> LogStore::TryAppend(const wire::LogRecord& record, LogIndex l
   }
   durable_integrity_ = record.integrity();
   co_return absl::OkStatus();
+}
+
+Task<> LogStore::RemoveUnusedFiles(wire::Integrity initial_integrity) {
+  (co_await disk_.RemoveFile(kIncomingSnapshotPath)).IgnoreError();
+  if (durable_integrity_.value_or(initial_integrity) != wire::INTEGRITY_INTACT) co_return;
+  {
+    // After a crash or a failed write, the durable manifest can still name the files.
+    const Semaphore::Permit lock = co_await manifest_mutex_.Acquire();
+    absl::Status status;
+    if (durable_integrity_) {
+      status = co_await WriteManifest(disk_, manifest_);
+    } else {
+      status = co_await disk_.SyncDirectory(kDirectoryPath);
+    }
+    if (!status.ok()) co_return;
+  }
+  (co_await RemoveObsoleteFiles()).IgnoreError();
 }
 
 Task<absl::StatusOr<uint64_t>> LogStore::CommitSnapshot(LogIndex snapshot_index) {
@@ -111,7 +129,10 @@ Task<absl::Status> LogStore::AppendToOpenSegment(std::string payload) {
     parts.push_back(Buffer::AllocateZeroed(fill_bytes));
     zeroed_length_ = length_ + record_bytes + fill_bytes;
   }
-  const absl::Status status = co_await file_->WriteAndSync(length_, std::move(parts));
+  std::optional<Promise<absl::Status>> copy_status;
+  if (keeps_tail_copies_) copy_status = StartTask(runtime_, tail_copies_.WriteCopy(parts.front()));
+  absl::Status status = co_await file_->WriteAndSync(length_, std::move(parts));
+  if (copy_status) status.Update((co_await copy_status->TakeValue()).value_or(absl::OkStatus()));
   if (!status.ok()) {
     file_.reset();
     co_return status;

@@ -8,6 +8,7 @@
 
 #include "paxos/log_format.h"
 #include "paxos/storage_layout.h"
+#include "paxos/tail_copies.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs::paxos {
@@ -24,6 +25,14 @@ class LogStore {
 
   // Makes `record`, whose last entry has `last_index`, durable. One call may be pending.
   Task<absl::Status> Append(wire::LogRecord record, LogIndex last_index);
+
+  // Makes later appends also write TailCopies.
+  void SetKeepsTailCopies(bool keeps_tail_copies) { keeps_tail_copies_ = keeps_tail_copies; }
+
+  // Removes kIncomingSnapshotPath, which must not be in use, and the files that the manifest no
+  // longer names. The latter stay while the log is damaged. `initial_integrity` applies until the
+  // first append. A failed removal is repeated by the next call.
+  Task<> RemoveUnusedFiles(wire::Integrity initial_integrity = wire::INTEGRITY_DAMAGED);
 
   // Makes the synced file kIncomingSnapshotPath the snapshot, and removes the files that it makes
   // obsolete. Returns its file id. After an error, a restart finds either snapshot.
@@ -56,6 +65,9 @@ class LogStore {
   // Held while the manifest is being changed.
   Semaphore manifest_mutex_;
   Manifest manifest_;
+
+  TailCopies tail_copies_;
+  bool keeps_tail_copies_ = false;
 
   // The newest segment, which may not be in the manifest yet. `file_` is null after an error.
   uint64_t file_id_ = 0;

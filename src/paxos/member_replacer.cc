@@ -16,9 +16,15 @@ absl::StatusOr<std::vector<Member>> ComputeNewMembers(std::vector<Member> member
         "a master with another address or rack needs a new name: name=%s", new_member.name));
   }
   if (old_name == new_member.name) return members;
-  const bool is_adding = !new_member.name.empty() && namesake == members.end();
+  const bool is_member = namesake != members.end();
+  const bool is_adding = !new_member.name.empty() && !is_member;
   const size_t removed_count =
       std::erase_if(members, [&](const Member& member) { return member.name == old_name; });
+  if (is_member && removed_count > 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the new master is already a member, so the group would shrink: old_name=%s new_name=%s",
+        old_name, new_member.name));
+  }
   if (is_adding) {
     if (!old_name.empty() && removed_count == 0) {
       return absl::NotFoundError(absl::StrFormat("master is not a member: name=%s", old_name));
@@ -50,6 +56,10 @@ Task<absl::Status> ReplaceMember(CoreDriver& driver, std::string old_name, Membe
                         ComputeNewMembers(core.GetMembership().members, old_name, new_member));
     if (members == core.GetMembership().members && is_settled()) co_return absl::OkStatus();
     Leader* leader = core.GetLeader();
+    // The next leader can complete a change that is in the log, so this is no refusal.
+    if (leader == nullptr && members == core.GetMembership().members) {
+      co_return absl::UnavailableError("leadership ended before the membership change was chosen");
+    }
     if (leader == nullptr) co_return driver.MakeNotLeaderError();
     if (members != core.GetMembership().members) {
       // The learner stays after a timeout, so that a retry continues its transfer.

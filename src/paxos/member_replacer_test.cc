@@ -59,6 +59,23 @@ TEST_F(MemberReplacerTest, KeepsMembersIfNewMasterIsNotRunning) {
   EXPECT_TRUE(group_.WaitUntilConverged());
 }
 
+TEST_F(MemberReplacerTest, RefusesAMemberAsTheNewMaster) {
+  StartGroup(1);
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", masters_[1].member)));
+  EXPECT_EQ(GetMemberCount(), 5U);
+}
+
+TEST_F(MemberReplacerTest, ChangeInTheLogOfADeposedLeaderIsNotReportedAsRefused) {
+  StartGroup(1);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  const std::vector<SimulatedMaster*> followers = group_.GetFollowers();
+  for (SimulatedMaster* follower : followers) follower->process->Pause();
+  const absl::Status status = ReplaceMember(followers[0]->member.name, {});
+  EXPECT_FALSE(leader.node->GetLeadership().has_value());
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_NE(GetReason(status), ErrorReason::kNotLeader);
+}
+
 TEST_F(MemberReplacerTest, RefusesInvalidChanges) {
   StartGroup(1);
   EXPECT_TRUE(absl::IsNotFound(ReplaceMember("unknown", {"new", "new:1", "rack-new"})));

@@ -25,6 +25,8 @@ uint64_t GetListMajorityValue(const std::vector<Member>& members,
   return values[members.size() / 2];
 }
 
+bool HasSpareVote(const std::vector<Member>& members) { return members.size() > 3; }
+
 bool IsListElectionQuorum(const std::vector<Member>& members, const Votes& votes) {
   size_t vote_count = 0;
   size_t recovered_count = 0;
@@ -42,7 +44,7 @@ bool IsListElectionQuorum(const std::vector<Member>& members, const Votes& votes
   // This many masters intersect every majority. One more vote makes up for one old disk, which a
   // group of three cannot afford if it is to restart without a rack.
   const size_t intersecting_count = members.size() - majority_count + 1;
-  const size_t extra_count = members.size() > 3 ? 1 : 0;
+  const size_t extra_count = HasSpareVote(members) ? 1 : 0;
   return intact_count >= intersecting_count &&
          vote_count >= std::max(majority_count, intersecting_count + extra_count);
 }
@@ -70,6 +72,10 @@ uint64_t Membership::GetMajorityValue(
 bool Membership::IsElectionQuorum(const Votes& votes) const {
   return IsListElectionQuorum(members, votes) &&
          (!IsChanging() || IsListElectionQuorum(previous_members, votes));
+}
+
+bool Membership::ToleratesOldDisk() const {
+  return HasSpareVote(members) && (!IsChanging() || HasSpareVote(previous_members));
 }
 
 bool Membership::IsNewGroup(const Votes& votes, uint64_t restore_epoch) const {

@@ -30,6 +30,9 @@ struct Membership {
   // The restart rule: `votes` include a master that remembers each chosen entry and promise.
   bool IsElectionQuorum(const Votes& votes) const;
 
+  // False if the restart rule can elect a leader that lacks an entry which one old disk has lost.
+  bool ToleratesOldDisk() const;
+
   // Returns true if every member has voted, and none has held an entry of `restore_epoch`.
   bool IsNewGroup(const Votes& votes, uint64_t restore_epoch) const;
 

@@ -63,9 +63,13 @@ PaxosNode::~PaxosNode() = default;
 
 Task<absl::Status> PaxosNode::Start() {
   CO_RETURN_IF_ERROR(paxos::ValidateMembers(options_.initial_members));
+  CO_RETURN_IF_ERROR(co_await disk_->CreateDirectory(paxos::kDirectoryPath));
   CO_ASSIGN_OR_RETURN(paxos::StoredState state,
                       co_await paxos::LoadStoredState(runtime_, *disk_, options_.cluster_id,
                                                       options_.name, &state_machine_));
+  // A full disk may need this space for the first log record.
+  paxos::LogStore store(runtime_, *disk_, state.manifest, /*segment_bytes=*/0);
+  co_await store.RemoveUnusedFiles(state.acceptor.integrity);
   if (state.snapshot_loader) state.snapshot_loader->Install();
   components_ = std::make_unique<Components>(*this, state);
   co_return absl::OkStatus();
@@ -84,7 +88,7 @@ Task<absl::Status> PaxosNode::WaitForReadIndex(TimePoint deadline) {
   CO_RETURN_IF_ERROR(CheckStarted());
   // A master that cannot catch up soon sends its clients to the leader.
   const paxos::ConsensusCore& core = components_->driver.GetCore();
-  if (core.IsDiverged() || core.IsDiskFailing() ||
+  if (core.IsDiverged() || core.IsDiskFailing() || core.GetAcceptor().HasLostCommits() ||
       core.GetAcceptor().GetRequiredSnapshotIndex() > 0) {
     co_return components_->driver.MakeNotLeaderError();
   }
@@ -130,7 +134,10 @@ std::vector<MemberStatus> PaxosNode::GetMemberStatuses() const {
   std::vector<MemberStatus> statuses;
   for (const Member& member :
        core != nullptr ? core->GetMembership().GetAllMembers() : options_.initial_members) {
-    statuses.push_back(leader != nullptr ? leader->GetMemberStatus(member) : MemberStatus{member});
+    MemberStatus& status = statuses.emplace_back(MemberStatus{member});
+    if (leader == nullptr) continue;
+    status = leader->GetMemberStatus(member);
+    status.is_lagging |= status.durable_log_index < core->GetEarlierCommitIndex();
   }
   return statuses;
 }
@@ -176,8 +183,13 @@ Task<absl::StatusOr<Message<wire::ReadIndexReply>>> PaxosNode::HandleReadIndex(
   if (driver.GetCore().GetLeader() == nullptr) co_return driver.MakeNotLeaderError();
   CO_ASSIGN_OR_RETURN(const LogIndex index,
                       co_await components_->reads.GetReadIndex(context.deadline));
+  // The log may have been compacted beyond `index`. A master that no longer leads may lack it.
+  const paxos::Acceptor& acceptor = driver.GetCore().GetAcceptor();
+  if (acceptor.GetCommitIndex() < index) co_return driver.MakeNotLeaderError();
+  const paxos::LogPosition position = acceptor.GetLog().GetPosition(acceptor.GetCommitIndex());
   Message<wire::ReadIndexReply> reply;
-  reply.header.set_index(index);
+  reply.header.set_index(position.index);
+  *reply.header.mutable_ballot() = paxos::Encode(position.ballot);
   co_return reply;
 }
 

@@ -156,6 +156,10 @@ Task<> ReadIndexBatcher::CallLeader(std::shared_ptr<QuorumCheck> check, Member l
   const auto reply = co_await driver_.GetRpcClient().Call(kReadIndexMethod, leader.address, request,
                                                           GetCallOptions(driver_));
   if (!reply.ok() || check->is_complete) co_return;
+  if (reply->header.has_ballot() && driver_.GetCore().GetAcceptor().ContradictsCommits(
+                                        {Decode(reply->header.ballot()), reply->header.index()})) {
+    co_return;
+  }
   check->leader_result = reply->header.index();
   check->change.NotifyAll();
 }

@@ -49,6 +49,12 @@ struct MemberStatus {
   bool is_reachable = false;
   bool is_recovered = false;
   LogIndex durable_log_index = 0;
+  // It has not stored or not applied entries that were chosen more than two election timeouts ago.
+  bool is_lagging = false;
+  // It holds a chosen entry that the leader lacks, so the group has been rolled back.
+  bool has_lost_commits = false;
+
+  bool IsUpToDate() const { return is_recovered && !is_lagging; }
 };
 
 // The consensus service that a master uses. PaxosNode implements it.

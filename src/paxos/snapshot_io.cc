@@ -55,12 +55,14 @@ class OutputFile {
 
 Task<absl::StatusOr<SnapshotInfo>> EncodeAll(Runtime& runtime,
                                              std::shared_ptr<SnapshotEncoder> encoder,
-                                             OutputFile& output) {
+                                             OutputFile& output,
+                                             std::function<void()> on_progress) {
   const auto encode_piece = [encoder] { return encoder->EncodePiece(); };
   std::vector<Buffer> parts = co_await OffloadForResult(runtime, encode_piece);
   while (!parts.empty()) {
     const auto next_parts = StartTask(runtime, OffloadForResult(runtime, encode_piece));
     CO_RETURN_IF_ERROR(co_await output.Append(std::move(parts)));
+    on_progress();
     parts = (co_await next_parts.TakeValue()).value_or(std::vector<Buffer>());
   }
   co_return encoder->GetInfo();
@@ -113,10 +115,12 @@ Task<absl::StatusOr<Buffer>> SnapshotDownload::ReadPiece(uint64_t offset) {
 
 Task<absl::StatusOr<SnapshotInfo>> WriteSnapshot(Runtime& runtime, SnapshotInfo info,
                                                  std::unique_ptr<SnapshotReader> reader, Disk& disk,
-                                                 std::string path) {
+                                                 std::string path,
+                                                 std::function<void()> on_progress) {
   OutputFile output(disk, std::move(path));
   auto encoder = std::make_shared<SnapshotEncoder>(std::move(info), std::move(reader));
-  co_return co_await output.Finish(co_await EncodeAll(runtime, std::move(encoder), output));
+  co_return co_await output.Finish(
+      co_await EncodeAll(runtime, std::move(encoder), output, std::move(on_progress)));
 }
 
 Task<absl::StatusOr<SnapshotInfo>> LoadSnapshot(Runtime& runtime, SnapshotSource source,

@@ -48,10 +48,11 @@ class SnapshotDownload {
   TimePoint next_read_time_;
 };
 
-// Writes and syncs the file `path`, but not its directory. Removes the file on failure.
-Task<absl::StatusOr<SnapshotInfo>> WriteSnapshot(Runtime& runtime, SnapshotInfo info,
-                                                 std::unique_ptr<SnapshotReader> reader, Disk& disk,
-                                                 std::string path);
+// Writes and syncs the file `path`, but not its directory. Removes the file on failure. Calls
+// `on_progress` after each piece.
+Task<absl::StatusOr<SnapshotInfo>> WriteSnapshot(
+    Runtime& runtime, SnapshotInfo info, std::unique_ptr<SnapshotReader> reader, Disk& disk,
+    std::string path, std::function<void()> on_progress = [] {});
 
 // Verifies the bytes of `source` and passes the records to `loader`, unless that is null.
 Task<absl::StatusOr<SnapshotInfo>> LoadSnapshot(Runtime& runtime, SnapshotSource source,

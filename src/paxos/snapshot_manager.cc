@@ -71,9 +71,10 @@ Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> SnapshotManager::ReadSnap
     requested_index_ =
         std::max(requested_index_, std::min(minimum_index, applier_.GetAppliedIndex()));
     if (snapshot_.last.index < minimum_index || is_file_damaged_ || core_.IsDiverged()) {
-      co_return absl::UnavailableError(
-          absl::StrFormat("snapshot is not ready: name=%s minimum_index=%d",
-                          driver_.GetOptions().name, minimum_index));
+      co_return WithDetail(
+          absl::UnavailableError(absl::StrFormat("snapshot is not ready: name=%s minimum_index=%d",
+                                                 driver_.GetOptions().name, minimum_index)),
+          ErrorDetail::kProgressCount, written_piece_count_);
     }
     request.set_file_id(file_id_);
   }
@@ -169,7 +170,14 @@ void SnapshotManager::StartWrite() {
   const MemoryLog& log = core_.GetAcceptor().GetLog();
   const LogIndex index = applier_.GetAppliedIndex();
   requested_index_ = index;
-  store_.CloseSegment();
+  // A new segment for each retry would fill the disk.
+  if (!has_operation_failed_ || (is_file_damaged_ && !has_replaced_damaged_segment_)) {
+    store_.CloseSegment();
+    // A snapshot never removes the last segment, so an idle master must start another.
+    if (is_file_damaged_) core_.RequestWrite();
+    has_replaced_damaged_segment_ = is_file_damaged_;
+    driver_.NotifyChange();
+  }
   store_.TakeAppendedSize();
   log_size_ = {};
   StartOperation(Write({.cluster_id = driver_.GetOptions().cluster_id,
@@ -187,6 +195,7 @@ Task<> SnapshotManager::RunOperation(Task<absl::Status> operation) {
   const TimePoint start_time = runtime_.GetTime();
   const absl::Status status = co_await operation;
   is_operation_running_ = false;
+  has_operation_failed_ = !status.ok();
   retry_time_ = runtime_.GetTime();
   if (status.ok()) co_return;
   spdlog::warn("snapshot failed: name={} cause={}", driver_.GetOptions().name, status.ToString());
@@ -195,18 +204,29 @@ Task<> SnapshotManager::RunOperation(Task<absl::Status> operation) {
 
 Task<absl::Status> SnapshotManager::Write(SnapshotInfo info,
                                           std::unique_ptr<SnapshotReader> reader) {
-  // A snapshot that cannot fit would make log writes fail too.
-  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk_.GetSpace());
-  if (space.available_bytes < snapshot_.file_bytes) {
-    co_return absl::ResourceExhaustedError(
-        absl::StrFormat("too little disk space: available_bytes=%d required_bytes=%d",
-                        space.available_bytes, snapshot_.file_bytes));
+  if (!(co_await CheckSpace()).ok()) {
+    co_await store_.RemoveUnusedFiles();
+    CO_RETURN_IF_ERROR(co_await CheckSpace());
   }
+  // Attempts that keep failing are no progress.
+  const auto count_piece = [this] { written_piece_count_ += has_operation_failed_ ? 0 : 1; };
   CO_ASSIGN_OR_RETURN(info, co_await WriteSnapshot(runtime_, std::move(info), std::move(reader),
-                                                   disk_, kIncomingSnapshotPath));
+                                                   disk_, kIncomingSnapshotPath, count_piece));
+  while (core_.GetAcceptor().IsWriteRequested() && !core_.IsDiskFailing()) {
+    co_await driver_.WaitForChange();
+  }
   CO_RETURN_IF_ERROR(co_await Commit(std::move(info)));
   RecordDigest();
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> SnapshotManager::CheckSpace() {
+  // A snapshot that cannot fit would make log writes fail too.
+  CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk_.GetSpace());
+  if (space.available_bytes >= snapshot_.file_bytes) co_return absl::OkStatus();
+  co_return absl::ResourceExhaustedError(
+      absl::StrFormat("too little disk space: available_bytes=%d required_bytes=%d",
+                      space.available_bytes, snapshot_.file_bytes));
 }
 
 Task<absl::Status> SnapshotManager::Fetch(Member source) {
@@ -219,6 +239,7 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
        .minimum_index = minimum_index,
        .bytes_per_second = driver_.GetOptions().settings.snapshot_transfer_rate,
        .timeout = driver_.GetCallTimeout()});
+  if (has_operation_failed_ && !(co_await CheckSpace()).ok()) co_await store_.RemoveUnusedFiles();
   std::shared_ptr<SnapshotLoader> loader = state_machine_.CreateSnapshotLoader();
   CO_ASSIGN_OR_RETURN(const SnapshotInfo info,
                       co_await download.Run(loader, disk_, kIncomingSnapshotPath));
@@ -241,6 +262,7 @@ Task<absl::Status> SnapshotManager::Commit(SnapshotInfo info) {
   CO_ASSIGN_OR_RETURN(file_id_, co_await store_.CommitSnapshot(info.last.index));
   snapshot_ = std::move(info);
   is_file_damaged_ = false;
+  has_replaced_damaged_segment_ = false;
   GetGauge("rackfs_paxos_snapshot_bytes", "Size of the last snapshot of the master state")
       .Set(static_cast<double>(snapshot_.file_bytes));
   spdlog::info("snapshot stored: name={} log_index={} size_bytes={}", driver_.GetOptions().name,

@@ -46,6 +46,7 @@ class SnapshotManager {
   void StartOperation(Task<absl::Status> operation);
   Task<> RunOperation(Task<absl::Status> operation);
   Task<absl::Status> Write(SnapshotInfo info, std::unique_ptr<SnapshotReader> reader);
+  Task<absl::Status> CheckSpace();
   Task<absl::Status> Fetch(Member source);
   Task<absl::Status> Commit(SnapshotInfo info);
 
@@ -65,8 +66,12 @@ class SnapshotManager {
   SnapshotInfo snapshot_;
   uint64_t file_id_;
   bool is_file_damaged_ = false;
+  bool has_replaced_damaged_segment_ = false;
 
   bool is_operation_running_ = false;
+  bool has_operation_failed_ = false;
+  // Shows a caller that waits for a snapshot whether it advances.
+  uint64_t written_piece_count_ = 0;
   TimePoint retry_time_;
   // A snapshot is due if the committed one precedes this index. No new snapshot may precede it.
   LogIndex requested_index_ = 0;

@@ -6,7 +6,10 @@
 
 #include "common/status.h"
 #include "paxos/log_format.h"
+#include "paxos/manifest_rebuilder.h"
+#include "paxos/segment_reader.h"
 #include "paxos/snapshot_io.h"
+#include "paxos/tail_copies.h"
 
 namespace rackfs::paxos {
 namespace {
@@ -24,14 +27,24 @@ class StateLoader {
 
   Task<absl::StatusOr<StoredState>> Load(std::string cluster_id, std::string name);
 
- private:
-  // Runs `step`. Returns false if it found damage, and an error if loading must stop.
-  Task<absl::StatusOr<bool>> RunStep(std::function<Task<absl::Status>()> step);
+  // `manifest` is a result of RebuildManifest().
+  Task<absl::StatusOr<StoredState>> LoadRebuiltManifest(Manifest manifest);
 
+ private:
+  using Step = std::function<Task<absl::Status>()>;
+
+  // Runs `step`, and `fallback` if its I/O error persists. Returns false if that found damage, and
+  // an error if loading must stop.
+  Task<absl::StatusOr<bool>> RunStep(Step step, Step fallback = nullptr);
+
+  Task<absl::StatusOr<StoredState>> LoadFiles();
   Task<absl::Status> LoadManifest();
   Task<absl::Status> LoadSnapshotFile(uint64_t file_id);
   Task<absl::Status> LoadSegments();
-  Task<absl::Status> LoadSegment(Manifest::Segment& segment);
+  Task<absl::Status> LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy);
+  // Extends `bytes`, the content of the open segment `file`, with the records that only TailCopies
+  // still have, and writes those to the file.
+  Task<ParsedSegment> ParseOpenSegment(uint64_t file_id, File& file, std::string bytes);
   bool ReplayRecord(const std::string& bytes);
 
   Runtime& runtime_;
@@ -39,13 +52,15 @@ class StateLoader {
   StateMachine* state_machine_;
   StoredState state_;
   bool is_damaged_ = false;
+  bool is_manifest_rebuilt_ = false;
   TimePoint retry_deadline_ = kNoDeadline;
 };
 
 Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std::string name) {
   Manifest& manifest = state_.manifest;
   manifest = {.cluster_id = cluster_id, .member_name = name};
-  CO_RETURN_IF_ERROR(co_await disk_.CreateDirectory(kDirectoryPath));
+  const absl::Status listing_status = (co_await disk_.ListDirectory(kDirectoryPath)).status();
+  if (absl::IsNotFound(listing_status)) co_return std::move(state_);
   CO_RETURN_IF_ERROR((co_await RunStep([this] { return LoadManifest(); })).status());
   if (manifest.cluster_id != cluster_id || manifest.member_name != name) {
     co_return absl::FailedPreconditionError(absl::StrFormat(
@@ -53,6 +68,20 @@ Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std:
         "cluster_id=%s name=%s",
         cluster_id, name, manifest.cluster_id, manifest.member_name));
   }
+  co_return co_await LoadFiles();
+}
+
+Task<absl::StatusOr<StoredState>> StateLoader::LoadRebuiltManifest(Manifest manifest) {
+  state_.manifest = std::move(manifest);
+  is_damaged_ = true;
+  is_manifest_rebuilt_ = true;
+  // The first load has outwaited transient errors.
+  retry_deadline_ = runtime_.GetTime();
+  return LoadFiles();
+}
+
+Task<absl::StatusOr<StoredState>> StateLoader::LoadFiles() {
+  Manifest& manifest = state_.manifest;
   AcceptorState& acceptor = state_.acceptor;
   acceptor.promised_ballot = manifest.promised_ballot;
   if (const std::optional<uint64_t> file_id = manifest.snapshot_file_id) {
@@ -73,13 +102,18 @@ Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std:
   co_return std::move(state_);
 }
 
-Task<absl::StatusOr<bool>> StateLoader::RunStep(std::function<Task<absl::Status>()> step) {
+Task<absl::StatusOr<bool>> StateLoader::RunStep(Step step, Step fallback) {
   absl::Status status = co_await step();
   for (int attempt = 1; absl::IsInternal(status); ++attempt) {
     retry_deadline_ = std::min(retry_deadline_, runtime_.GetTime() + kReadRetryTimeout);
     if (attempt >= kReadAttemptCount && runtime_.GetTime() >= retry_deadline_) break;
     co_await runtime_.Sleep(kReadRetryDelay);
     status = co_await step();
+  }
+  if (absl::IsInternal(status) && fallback) {
+    spdlog::error("continuing without the unreadable blocks: name={} cause={}",
+                  state_.manifest.member_name, status.ToString());
+    status = co_await fallback();
   }
   if (status.ok()) co_return true;
   if (!absl::IsDataLoss(status) && !absl::IsNotFound(status) && !absl::IsInternal(status)) {
@@ -112,42 +146,70 @@ Task<absl::Status> StateLoader::LoadSnapshotFile(uint64_t file_id) {
 Task<absl::Status> StateLoader::LoadSegments() {
   std::vector<Manifest::Segment>& segments = state_.manifest.segments;
   for (size_t index = 0; index < segments.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(const bool is_valid,
-                        co_await RunStep([&] { return LoadSegment(segments[index]); }));
-    if (!is_valid) segments.resize(segments[index].last_index > 0 ? index + 1 : index);
+    CO_ASSIGN_OR_RETURN(
+        const bool is_valid,
+        co_await RunStep(
+            [&] { return LoadSegment(segments[index], ReadErrorPolicy::kFail); },
+            [&] { return LoadSegment(segments[index], ReadErrorPolicy::kSubstitute); }));
+    if (is_valid) continue;
+    if (segments[index].last_index == 0) segments[index].length = 0;
+    if (!is_manifest_rebuilt_) segments.resize(index + 1);
   }
+  std::erase_if(segments, [](const Manifest::Segment& segment) { return segment.length == 0; });
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment) {
+Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy) {
   // The page cache can hold a record whose sync failed, so the read bypasses it.
   const std::string path = GetSegmentPath(segment.file_id);
   CO_ASSIGN_OR_RETURN(const auto file, co_await disk_.OpenFile(path, {.mode = OpenMode::kReadWrite,
                                                                       .use_direct_io = true}));
   // The previous process may have stopped before it synced its last record.
-  if (!segment.length) CO_RETURN_IF_ERROR(co_await file->Sync());
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->GetSize());
-  const uint64_t block_count = (size + Buffer::kAlignment - 1) / Buffer::kAlignment;
-  CO_ASSIGN_OR_RETURN(
-      const Buffer bytes,
-      co_await file->Read(0, segment.length.value_or(block_count * Buffer::kAlignment)));
+  absl::Status sync_status;
+  if (!segment.length) sync_status = co_await file->Sync();
+  if (policy == ReadErrorPolicy::kFail) CO_RETURN_IF_ERROR(sync_status);
+  CO_ASSIGN_OR_RETURN(std::string bytes, co_await ReadSegment(*file, segment.length, policy));
 
-  const ParsedSegment parsed = ParseLogSegment(segment.file_id, bytes.GetView());
+  ParsedSegment parsed;
+  if (segment.length) {
+    parsed = ParseLogSegment(segment.file_id, bytes);
+  } else {
+    parsed = co_await ParseOpenSegment(segment.file_id, *file, std::move(bytes));
+  }
   // A segment enters the manifest after its first record is durable.
-  const bool is_complete = !parsed.is_damaged && !parsed.records.empty() &&
+  const bool is_complete = sync_status.ok() && !parsed.is_damaged && !parsed.records.empty() &&
                            parsed.valid_length == segment.length.value_or(parsed.valid_length);
-  segment.length = parsed.valid_length;
-  state_.log_size.stored_bytes += parsed.valid_length;
+  uint64_t& length = segment.length.emplace(0);
   for (const std::string& record : parsed.records) {
-    state_.log_size.payload_bytes += record.size();
     if (!ReplayRecord(record)) {
       co_return absl::DataLossError(absl::StrFormat("log record is inconsistent: path=%s", path));
     }
+    length += GetLogRecordBytes(record.size());
+    state_.log_size.stored_bytes += GetLogRecordBytes(record.size());
+    state_.log_size.payload_bytes += record.size();
     segment.last_index = std::max(segment.last_index, state_.acceptor.log.GetLastIndex());
   }
   if (is_complete) co_return absl::OkStatus();
   co_return absl::DataLossError(
       absl::StrFormat("corrupt log record: path=%s offset=%d", path, parsed.valid_length));
+}
+
+Task<ParsedSegment> StateLoader::ParseOpenSegment(uint64_t file_id, File& file, std::string bytes) {
+  TailCopies copies(disk_);
+  while (true) {
+    ParsedSegment parsed = ParseLogSegment(file_id, bytes);
+    const std::optional<std::string> copy =
+        co_await copies.FindRecord(file_id, parsed.valid_length);
+    if (!copy) co_return parsed;
+    std::vector<Buffer> parts = {Buffer::CopyFrom(*copy)};
+    if (!(co_await file.WriteAndSync(parsed.valid_length, std::move(parts))).ok()) {
+      parsed.is_damaged = true;
+      co_return parsed;
+    }
+    spdlog::warn("log record restored from its copy: path={} offset={}", GetSegmentPath(file_id),
+                 parsed.valid_length);
+    bytes.replace(parsed.valid_length, copy->size(), *copy);
+  }
 }
 
 bool StateLoader::ReplayRecord(const std::string& bytes) {
@@ -173,6 +235,22 @@ Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
                                                   StateMachine* state_machine) {
   StateLoader loader(runtime, disk, state_machine);
   co_return co_await loader.Load(std::move(cluster_id), std::move(name));
+}
+
+Task<absl::StatusOr<StoredState>> SalvageStoredState(Runtime& runtime, Disk& disk,
+                                                     std::string cluster_id, std::string name) {
+  CO_ASSIGN_OR_RETURN(
+      StoredState state,
+      co_await LoadStoredState(runtime, disk, std::move(cluster_id), std::move(name), nullptr));
+  if (state.acceptor.integrity != wire::INTEGRITY_DAMAGED) co_return state;
+  CO_ASSIGN_OR_RETURN(Manifest manifest, co_await RebuildManifest(runtime, disk, state.manifest));
+  StateLoader loader(runtime, disk, nullptr);
+  CO_ASSIGN_OR_RETURN(StoredState rebuilt_state,
+                      co_await loader.LoadRebuiltManifest(std::move(manifest)));
+  if (rebuilt_state.acceptor.log.GetLastPosition() > state.acceptor.log.GetLastPosition()) {
+    co_return rebuilt_state;
+  }
+  co_return state;
 }
 
 }  // namespace rackfs::paxos

@@ -23,12 +23,17 @@ struct StoredState {
   LogSize log_size;
 };
 
-// Reads the directory of master `name`, creating it if necessary. If a file is damaged, the result
+// Reads the directory of master `name`. An absent one is empty. If a file is damaged, the result
 // is the valid prefix of the history with INTEGRITY_DAMAGED, and the file stays as it is. Returns
 // FailedPrecondition for the directory of another cluster or master. `state_machine` may be null.
 // Reference and pointer parameters must outlive the call.
 Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
                                                   std::string cluster_id, std::string name,
                                                   StateMachine* state_machine);
+
+// Like LoadStoredState(), but a damaged state is extended with the files that the manifest does not
+// name, or that follow a damaged one. For the operator's recovery, which has no peer to fetch from.
+Task<absl::StatusOr<StoredState>> SalvageStoredState(Runtime& runtime, Disk& disk,
+                                                     std::string cluster_id, std::string name);
 
 }  // namespace rackfs::paxos

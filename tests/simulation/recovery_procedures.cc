@@ -1,7 +1,7 @@
 #include "simulation/recovery_procedures.h"
 
 #include "common/status.h"
-#include "metadata/state_snapshot.h"
+#include "metadata/lineage.h"
 #include "paxos/backup.h"
 #include "protocol/master_methods.h"
 
@@ -26,7 +26,7 @@ Task<absl::Status> RunBackup(SimulatedProcess& process, RpcClient& rpc_client, P
       (co_await rpc_client.Call(kAdministerMethod, leader_address, request, {deadline})).status());
   CO_ASSIGN_OR_RETURN(const BackupInfo backup,
                       co_await ExportBackup(runtime, rpc_client, std::move(options), *output,
-                                            std::move(name), metadata::ParseHistoryId, deadline));
+                                            std::move(name), metadata::ParseLineage, kTimeout));
   request.mutable_finish_backup()->set_log_index(backup.log_index);
   co_return (co_await rpc_client.Call(kAdministerMethod, leader_address, request, {deadline}))
       .status();
@@ -37,11 +37,14 @@ Task<absl::Status> SeedDirectory(Runtime& runtime, std::string directory, PaxosO
                                  std::string backup_name) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
   if (backup_name.empty()) {
-    co_return (co_await RestoreFromSurvivor(runtime, *disk, options, /*allow_damage=*/false))
+    co_return (co_await RestoreFromSurvivor(runtime, *disk, options, /*allow_damage=*/false,
+                                            metadata::BuildRestoreCommand))
         .status();
   }
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> input, runtime.OpenDisk(kBackupDirectory));
-  co_return (co_await RestoreFromBackup(runtime, *input, backup_name, *disk, options)).status();
+  co_return (co_await RestoreFromBackup(runtime, *input, backup_name, *disk, options,
+                                        metadata::BuildRestoreCommand))
+      .status();
 }
 
 absl::Status StartNewGroup(SimulatedCluster& cluster, ServerNode& seed,

@@ -89,8 +89,16 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const std::optional<uint64_t> initial_generation = disk_.store.FindGeneration(name.chunk_id);
   co_await sources.AddLocalReplica(committed);
 
-  absl::Status status = co_await BuildReplica(committed, sources, path);
-  if (status.ok()) status = co_await InstallCompleteReplica(committed, path, name);
+  proto::ChunkSummary content = committed;
+  if (const ReplicaFile* replica = sources.GetLocalReplica()) {
+    CO_ASSIGN_OR_RETURN(content,
+                        co_await AddLaterBytes(*replica, committed, IoPriority::kBackground));
+  }
+  ReplicaName complete_name = name;
+  complete_name.length = static_cast<uint32_t>(content.length());
+
+  absl::Status status = co_await BuildReplica(content, sources, path);
+  if (status.ok()) status = co_await InstallCompleteReplica(content, path, complete_name);
   if (status.ok()) co_return status;
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
     const absl::Status partial_status = co_await StorePartialReplica(

@@ -5,6 +5,7 @@
 #include "chunkserver/replica/replica_format.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/replica/replica_reader.h"
+#include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
@@ -51,6 +52,22 @@ Task<absl::Status> CheckStoredChecksums(const ReplicaFile& replica,
   CO_ASSIGN_OR_RETURN(const uint32_t crc32c,
                       co_await CombineStoredChecksums(replica, 0, committed.length()));
   co_return CheckCommittedCrc(committed, crc32c);
+}
+
+Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& replica,
+                                                        proto::ChunkSummary committed,
+                                                        IoPriority priority) {
+  const uint64_t offset = committed.length();
+  uint64_t end = replica.length;
+  if (!committed.keeps_later_bytes() || end <= offset) co_return committed;
+  CO_ASSIGN_OR_RETURN(
+      const Inspection inspection,
+      co_await InspectReplica(replica, offset, end - offset, {.priority = priority}));
+  if (!inspection.damaged_ranges.empty()) end = inspection.damaged_ranges.front().offset;
+  if (end <= offset) co_return committed;
+  committed.set_crc32c(CombineCrc32c(committed.crc32c(), inspection.crc32c, end - offset));
+  committed.set_length(end);
+  co_return committed;
 }
 
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {

@@ -16,6 +16,12 @@ absl::Status CheckCommittedCrc(const proto::ChunkSummary& committed, uint32_t ac
 Task<absl::Status> CheckStoredChecksums(const ReplicaFile& replica,
                                         const proto::ChunkSummary& committed);
 
+// Returns `committed`, extended by the intact bytes that follow it in `replica` if it has
+// `keeps_later_bytes`. Reads only those. An error is transient.
+Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& replica,
+                                                        proto::ChunkSummary committed,
+                                                        IoPriority priority);
+
 // Checks an unsealed replica, which must have no write in flight, against its committed prefix.
 // Then discards the records beyond that prefix, appends the index and syncs the file. Returns
 // DataLoss, and changes nothing, if the replica does not hold the prefix. May be repeated.

@@ -154,13 +154,15 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   };
   const ReplicaName name = inventory_.at(chunk_id).name;
   if (name.is_sealed) {
-    if (name.length == committed.length()) {
+    if (name.length == committed.length() ||
+        (name.length > committed.length() && committed.keeps_later_bytes())) {
       co_return report_bad_sectors(co_await CheckStoredChecksums(*replica, committed));
     }
     co_return absl::DataLossError(absl::StrFormat(
         "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
         chunk_id, committed.length(), name.length));
   }
+  CO_ASSIGN_OR_RETURN(committed, co_await AddLaterBytes(*replica, committed, IoPriority::kClient));
   const ReplicaName sealed_name{
       .chunk_id = chunk_id, .length = static_cast<uint32_t>(committed.length()), .is_sealed = true};
   absl::Status status = report_bad_sectors(co_await SealReplicaFile(*replica, committed));

@@ -5,6 +5,7 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/exit_status.h"
+#include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "cli/status_report.h"
 #include "client/administration.h"
@@ -26,6 +27,13 @@ void SetAdministrationAction(Command& command,
     build_request(request);
     return AdministerCluster(client, request).Get().status();
   });
+}
+
+absl::Status AcceptRestore(ClientConfig config) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
+  proto::AdministrationRequest request;
+  request.mutable_accept_restore();
+  return AdministerCluster(*client, request).Get().status();
 }
 
 absl::Status PrintDrainProgress(const std::string& target, const proto::DrainResponse& progress) {
@@ -189,9 +197,9 @@ void AddAdministrationCommands(Command& root) {
   AddRemoveServerCommand(root);
   AddMembershipCommands(root);
   AddRaiseFeatureLevelCommand(root);
-  SetAdministrationAction(
+  SetClientConfigAction(
       root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state"),
-      [](proto::AdministrationRequest& request) { request.mutable_accept_restore(); });
+      AcceptRestore, LoadClientOrMasterConfig);
 }
 
 }  // namespace rackfs

@@ -14,7 +14,7 @@
 #include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
-#include "metadata/state_snapshot.h"
+#include "metadata/lineage.h"
 #include "paxos/backup.h"
 #include "protocol/master_methods.h"
 #include "runtime/linux/linux_runtime.h"
@@ -51,10 +51,10 @@ class MasterStateTool {
     proto::AdministrationRequest request;
     request.mutable_start_backup();
     RETURN_IF_ERROR(runtime_.RunUntilComplete(SendToLeader(request, timeout)));
-    ASSIGN_OR_RETURN(const BackupInfo backup,
-                     runtime_.RunUntilComplete(
-                         ExportBackup(runtime_, rpc_client_, options_, *output, path.filename(),
-                                      metadata::ParseHistoryId, runtime_.GetTime() + timeout)));
+    ASSIGN_OR_RETURN(
+        const BackupInfo backup,
+        runtime_.RunUntilComplete(ExportBackup(runtime_, rpc_client_, options_, *output,
+                                               path.filename(), metadata::ParseLineage, timeout)));
     PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
                               FormatSize(backup.size_bytes), path.string()));
     request.mutable_finish_backup()->set_log_index(backup.log_index);
@@ -64,12 +64,15 @@ class MasterStateTool {
   absl::Status RestoreBackup(const fs::path& path) {
     ASSIGN_OR_RETURN(const auto input, OpenParentDirectory(path));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
-    return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_));
+    return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_,
+                                           metadata::BuildRestoreCommand));
   }
 
   absl::Status RecoverFromSurvivor(bool allow_damage) {
+    RETURN_IF_ERROR(CheckMasterDirectory(data_directory_));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
-    return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage));
+    return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage,
+                                             metadata::BuildRestoreCommand));
   }
 
   absl::Status InspectDirectory(bool is_json) {

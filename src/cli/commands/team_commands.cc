@@ -10,6 +10,7 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/exit_status.h"
+#include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
 #include "common/identifiers.h"
@@ -44,7 +45,7 @@ void SetKeyCreationAction(Command& command, const KeyCreator& create_key) {
   const auto& path = command.AddOption(
       "--client-config", "FILE", "New file for the key (mode 0600), or - for standard output");
   command.RequireOption("--client-config");
-  SetClientConfigAction(command, [&, create_key](ClientConfig config) -> absl::Status {
+  const auto write_key = [&, create_key](ClientConfig config) -> absl::Status {
     if (*path != "-") RETURN_IF_ERROR(ValidateKeyDestination(*path));
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
     ASSIGN_OR_RETURN(const AccessKey key, create_key(*client, team).Get());
@@ -56,7 +57,8 @@ void SetKeyCreationAction(Command& command, const KeyCreator& create_key) {
                             "`rackfs team key create` issues another key"));
     PrintLine(absl::StrFormat("Wrote key %d of team %s to %s", key.key_id, team, *path));
     return absl::OkStatus();
-  });
+  };
+  SetClientConfigAction(command, write_key, LoadClientOrMasterConfig);
 }
 
 std::map<std::string, std::string> FormatGrants(const TeamInfo& team) {

@@ -37,4 +37,13 @@ ClientConfig BuildAdministratorConfig(const NodeConfig& node, const ClusterKeys&
   return config;
 }
 
+absl::StatusOr<ClientConfig> LoadClientOrMasterConfig(const std::string& path) {
+  if (!LoadNodeConfig(path).ok()) return LoadClientConfig(path);
+  ASSIGN_OR_RETURN(const NodeSetup node, LoadNodeSetup(NodeRole::kMaster, path));
+  ClientConfig config = BuildAdministratorConfig(node.config, node.keys);
+  config.access_key = node.keys.GetServerKey().identity;
+  config.secret_key = node.keys.GetServerKey().secret;
+  return config;
+}
+
 }  // namespace rackfs

@@ -25,4 +25,8 @@ absl::StatusOr<NodeSetup> LoadNodeSetup(std::optional<NodeRole> role,
 // Returns the client configuration with the initial administrator's key of the cluster of `node`.
 ClientConfig BuildAdministratorConfig(const NodeConfig& node, const ClusterKeys& keys);
 
+// Like LoadClientConfig(), but also accepts the configuration of a master, whose cluster key has
+// the administrator's rights. A restored state can lack every access key that still has a secret.
+absl::StatusOr<ClientConfig> LoadClientOrMasterConfig(const std::string& path);
+
 }  // namespace rackfs

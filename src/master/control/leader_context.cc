@@ -74,6 +74,7 @@ void LeaderContext::AddCommittedChunk(
   summary.set_chunk_id(chunk_id);
   summary.set_length(record->length);
   summary.set_crc32c(record->crc32c);
+  summary.set_keeps_later_bytes(!GetChunks().WasIssued(chunk_id, GetState().GetEpoch()));
 }
 
 absl::Status LeaderContext::CheckActive() const {

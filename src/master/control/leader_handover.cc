@@ -113,7 +113,7 @@ double LeaderHandover::EstimateUsableFraction(const std::vector<Sample>& samples
 std::vector<Member> LeaderHandover::ListVotingPeers() const {
   std::vector<Member> peers;
   for (const MemberStatus& status : log_.GetMemberStatuses()) {
-    if (status.is_reachable && status.is_recovered && status.member != log_.GetLeader()) {
+    if (status.is_reachable && status.IsUpToDate() && status.member != log_.GetLeader()) {
       peers.push_back(status.member);
     }
   }

@@ -32,8 +32,8 @@ void BackupHolds::ReleaseChunk(ChunkId chunk_id) {
   holds_.erase(hold);
 }
 
-std::optional<ChunkId> BackupHolds::FindEndedHold(int64_t time_unix_ms,
-                                                  uint64_t lifetime_ms) const {
+std::optional<ChunkId> BackupHolds::FindEndedHold(int64_t time_unix_ms, uint64_t lifetime_ms,
+                                                  LogIndex end_log_index) const {
   if (release_order_.empty()) return std::nullopt;
   const ChunkId chunk_id = release_order_.begin()->second;
   const Hold& hold = holds_.at(chunk_id);
@@ -41,7 +41,7 @@ std::optional<ChunkId> BackupHolds::FindEndedHold(int64_t time_unix_ms,
       hold.backup_unix_ms <= time_unix_ms &&
       static_cast<uint64_t>(time_unix_ms) - static_cast<uint64_t>(hold.backup_unix_ms) >=
           lifetime_ms;
-  if (is_expired || hold.log_index < progress_.finished_log_index()) return chunk_id;
+  if (is_expired || hold.log_index < end_log_index) return chunk_id;
   return std::nullopt;
 }
 

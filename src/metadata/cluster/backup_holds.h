@@ -37,7 +37,12 @@ class BackupHolds {
   bool IsHeld(ChunkId chunk_id) const { return holds_.contains(chunk_id); }
 
   // Returns a held chunk whose backup has been superseded or is older than `lifetime_ms`.
-  std::optional<ChunkId> FindEndedHold(int64_t time_unix_ms, uint64_t lifetime_ms) const;
+  std::optional<ChunkId> FindEndedHold(int64_t time_unix_ms, uint64_t lifetime_ms) const {
+    return FindEndedHold(time_unix_ms, lifetime_ms, progress_.finished_log_index());
+  }
+  // Treats the holds before `end_log_index` as superseded.
+  std::optional<ChunkId> FindEndedHold(int64_t time_unix_ms, uint64_t lifetime_ms,
+                                       LogIndex end_log_index) const;
 
   // For snapshots.
   const proto::BackupProgress& GetProgress() const { return progress_; }

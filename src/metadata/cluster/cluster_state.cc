@@ -23,7 +23,7 @@ void ClusterState::EndCommand() {
   for (const ChunkId chunk_id : collection_candidates_) {
     const ChunkRecord* record = chunks_.FindChunk(chunk_id);
     if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0 ||
-        backup_holds_.IsHeld(chunk_id)) {
+        backup_holds_.IsHeld(chunk_id) || member_holds_.IsHeld(chunk_id)) {
       continue;
     }
     const uint32_t length = record->length;
@@ -97,6 +97,10 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return absl::OkStatus();
     case proto::ClusterCommand::kFinishBackup:
       backup_holds_.FinishBackup(command.finish_backup().log_index());
+      return absl::OkStatus();
+    case proto::ClusterCommand::kRecordRestore:
+      restores_.push_back(command.record_restore());
+      if (command.record_restore().is_backup()) backup_holds_.FinishBackup(log_index_);
       return absl::OkStatus();
     case proto::ClusterCommand::OPERATION_NOT_SET:
       break;
@@ -198,6 +202,18 @@ void ClusterState::ReleaseBackupHold(ChunkId chunk_id) {
   collection_candidates_.push_back(chunk_id);
 }
 
+void ClusterState::ReleaseMemberHold(ChunkId chunk_id) {
+  member_holds_.ReleaseChunk(chunk_id);
+  collection_candidates_.push_back(chunk_id);
+}
+
+void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
+  backup_holds_.HoldChunk(chunk_id);
+  if (HasFeatureLevel(kFeatureLevel3)) {
+    member_holds_.SetHold(chunk_id, {log_index_, latest_time_unix_ms_});
+  }
+}
+
 absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   if (command.epoch() <= epoch_ || command.epoch() > kMaxEpoch) {
     return absl::FailedPreconditionError(
@@ -215,9 +231,8 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
     unconfirmed_chunks_.erase(chunk_id);
     chunks_.RemoveChunk(chunk_id);
   }
-  // A restored backup cannot contain its own FinishBackup, after which the held chunks were
-  // deleted.
-  backup_holds_.FinishBackup(log_index_);
+  // Without RecordRestore, the state is taken to come from a backup.
+  if (!HasFeatureLevel(kFeatureLevel3)) backup_holds_.FinishBackup(log_index_);
   repair_tasks_.clear();
   repair_targets_.clear();
   pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());

@@ -90,8 +90,15 @@ class ClusterState {
   void RemoveReference(ChunkId chunk_id, uint64_t byte_count);
 
   const BackupHolds& GetBackupHolds() const { return backup_holds_; }
-  void HoldChunkForBackup(ChunkId chunk_id) { backup_holds_.HoldChunk(chunk_id); }
   void ReleaseBackupHold(ChunkId chunk_id);
+
+  // From feature level 3 on, the state of a master that has not stored a compaction is held like a
+  // backup, because that master can become the only survivor.
+  const BackupHolds& GetMemberHolds() const { return member_holds_; }
+  void ReleaseMemberHold(ChunkId chunk_id);
+
+  // Adds both kinds of hold for a chunk that compaction has copied from.
+  void HoldChunkForBackup(ChunkId chunk_id);
 
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
@@ -189,6 +196,8 @@ class ClusterState {
   absl::btree_set<ChunkId> unconfirmed_chunks_;
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;
   BackupHolds backup_holds_;
+  BackupHolds member_holds_;
+  std::vector<proto::RecordRestore> restores_;
   // One page for each disk.
   CopyOnWritePages<PendingDeletions> pending_deletions_;
 

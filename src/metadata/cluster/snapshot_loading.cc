@@ -111,6 +111,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
     feature_level_ = std::max(kFeatureLevel1, record.header().feature_level());
+    restores_.assign(record.header().restores().begin(), record.header().restores().end());
     if (epoch_ > kMaxEpoch) return MakeMalformedError("epoch");
     if (feature_level_ > kMaxFeatureLevel) return MakeMalformedError("feature_level");
   }
@@ -143,6 +144,9 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   }
   for (const Record::BackupHold& hold : record.backup_holds()) {
     backup_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
+  }
+  for (const Record::BackupHold& hold : record.member_holds()) {
+    member_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
   }
   return absl::OkStatus();
 }

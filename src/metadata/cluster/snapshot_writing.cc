@@ -47,6 +47,12 @@ void EncodeChunk(const ChunkRecord& chunk, Record& output) {
   for (const Replica replica : chunk.first_replicas) output.add_chunk_words(EncodeReplica(replica));
 }
 
+void EncodeHold(ChunkId chunk_id, BackupHolds::Hold hold, Record::BackupHold& output) {
+  output.set_chunk_id(chunk_id);
+  output.set_log_index(hold.log_index);
+  output.set_backup_unix_ms(hold.backup_unix_ms);
+}
+
 // Reads a sequence of sections. A section encodes one element per call and returns false at its
 // end.
 class SectionReader : public SnapshotReader {
@@ -124,6 +130,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   *header.mutable_background_policy() = background_policy_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
   if (feature_level_ > kFeatureLevel1) header.set_feature_level(feature_level_);
+  header.mutable_restores()->Add(restores_.begin(), restores_.end());
 
   auto reader = std::make_unique<SectionReader>();
   reader->AddCopy(1, std::array{header}, [](const Record::Header& value, Record& record) {
@@ -169,10 +176,11 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
                    });
   reader->AddCopy(kSmallElementBatchSize, backup_holds_.GetHolds(),
                   [](const auto& entry, Record& record) {
-                    Record::BackupHold& output = *record.add_backup_holds();
-                    output.set_chunk_id(entry.first);
-                    output.set_log_index(entry.second.log_index);
-                    output.set_backup_unix_ms(entry.second.backup_unix_ms);
+                    EncodeHold(entry.first, entry.second, *record.add_backup_holds());
+                  });
+  reader->AddCopy(kSmallElementBatchSize, member_holds_.GetHolds(),
+                  [](const auto& entry, Record& record) {
+                    EncodeHold(entry.first, entry.second, *record.add_member_holds());
                   });
   return reader;
 }

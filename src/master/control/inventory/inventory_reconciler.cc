@@ -176,7 +176,7 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
     differences.suspect_chunk_ids.push_back(chunk_id);
   } else if (!replica && !state.GetPendingDeletions(disk).contains(chunk_id) &&
              !state.IsRepairRunning(chunk_id, disk) &&
-             (has_committed_length || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()))) {
+             (record != nullptr || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()))) {
     differences.unlisted_chunk_ids.push_back(chunk_id);
   }
 }

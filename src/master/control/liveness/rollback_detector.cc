@@ -55,6 +55,7 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
     context_.SetFreezing(true);
     context_.Spawn(FreezeRestoredCluster());
   }
+  context_.Spawn(MonitorMembers());
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
@@ -80,6 +81,12 @@ Task<absl::Status> RollbackDetector::AcceptRestore() {
         "a chunkserver holds the data of another master group; restore that group's state, or stop "
         "the chunkserver: server=%s",
         foreign_server_name_));
+  }
+  if (const std::string name = FindMemberWithLostCommits(); !name.empty()) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "a master holds acknowledged changes that the others have lost; run `master-state recover` "
+        "on it to keep them, or stop it and empty its data directory: master=%s",
+        name));
   }
   if (!context_.IsFrozen()) co_return absl::OkStatus();
   if (context_.GetState().GetFreezeReason().empty()) {
@@ -131,6 +138,26 @@ Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderS
     if ((co_await Freeze(reason)).ok()) break;
   } while (co_await context_.Sleep(kRetryInterval));
   context_.SetFreezing(false);
+}
+
+std::string RollbackDetector::FindMemberWithLostCommits() const {
+  for (const MemberStatus& status : context_.master.GetLog().GetMemberStatuses()) {
+    if (status.has_lost_commits) return status.member.name;
+  }
+  return "";
+}
+
+Task<> RollbackDetector::MonitorMembers() {
+  while (co_await context_.Sleep(kRetryInterval)) {
+    const std::string name = FindMemberWithLostCommits();
+    if (name.empty() || context_.IsFrozen()) continue;
+    context_.SetFreezing(true);
+    // A failed proposal is repeated in the next iteration.
+    (co_await Freeze("a master holds acknowledged changes that the others have lost: master=" +
+                     name))
+        .IgnoreError();
+    context_.SetFreezing(false);
+  }
 }
 
 Task<> RollbackDetector::FreezeRestoredCluster() {

@@ -11,8 +11,8 @@ namespace rackfs {
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
                               const Leadership& leadership, LogIndex applied_log_index);
 
-// Freezes the cluster when an operator has restored the masters, or when a chunkserver has seen a
-// master state that they do not have.
+// Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
+// master has seen a state that the leader does not have.
 class RollbackDetector {
  public:
   explicit RollbackDetector(LeaderContext& context);
@@ -21,13 +21,16 @@ class RollbackDetector {
   // leader explains the stamp, the cluster is then frozen.
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
 
-  // Ends the freeze. Returns FailedPrecondition while a chunkserver of another history is running,
-  // and Unavailable until a chunkserver has reported and the client sessions have ended.
+  // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
+  // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
   Task<absl::Status> AcceptRestore();
 
  private:
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
   Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);
+  // Returns an empty string if there is none.
+  std::string FindMemberWithLostCommits() const;
+  Task<> MonitorMembers();
   Task<> FreezeRestoredCluster();
   Task<absl::Status> Freeze(std::string reason);
 

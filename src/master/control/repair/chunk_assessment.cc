@@ -143,9 +143,14 @@ class Assessor {
 
     // Repair in place preserves the copyset and reuses intact blocks. Every third attempt tries
     // another disk.
-    DiskList bad_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
-      return state != ReplicaState::kGood && view.IsInService();
-    });
+    // Damaged replicas come first: after a restore, they can hold bytes of a later backup.
+    DiskList bad_disks;
+    for (const ReplicaState bad_state : {ReplicaState::kDamaged, ReplicaState::kMissing}) {
+      std::ranges::copy(SelectDisks([&](ReplicaState state, const DiskView& view) {
+                          return state == bad_state && view.IsInService();
+                        }),
+                        std::back_inserter(bad_disks));
+    }
     const auto is_rack_taken = [&](DiskIndex disk) { return SharesRack(request.kept_disks, disk); };
     bad_disks.erase(std::ranges::remove_if(bad_disks, is_rack_taken).begin(), bad_disks.end());
     if (!bad_disks.empty() && history_.failure_count % 3 != 2) {

@@ -1,0 +1,50 @@
+#include "paxos/consensus_core.h"
+#include "paxos/testing/group_test_fixture.h"
+
+namespace rackfs::paxos {
+namespace {
+
+TEST(ReplayingMasterTest, IsNoCandidateUntilItHasAppliedItsLog) {
+  AcceptorState state{.integrity = wire::INTEGRITY_INTACT, .commit_index = 2};
+  state.log.Append({"first"});
+  state.log.Append({"second"});
+  ConsensusCore core("a", {{"a", "a:1"}, {"b", "b:1"}, {"c", "c:1"}}, std::move(state), 1);
+  ASSERT_TRUE(core.BeginWrite().has_value());
+  core.CompleteWrite(/*is_durable=*/true);
+  core.SetAppliedIndex(1);
+  for (uint64_t tick = 0; tick < 10 * kElectionTimeoutTicks; ++tick) {
+    core.Tick();
+    ASSERT_TRUE(core.TakeRequests(/*announces_commit_index=*/false).empty());
+  }
+  core.SetAppliedIndex(2);
+  core.Tick();
+  EXPECT_FALSE(core.TakeRequests(/*announces_commit_index=*/false).empty());
+}
+
+using MemberGroupTest = GroupTest;
+
+TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
+  settings_.snapshot_log_bytes = 64 * kKiB;
+  settings_.snapshot_transfer_rate = 256 * kKiB;
+  group_.SetSnapshotPaddingBytes(4 * kMiB);
+  StartGroup(1);
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  const auto get_status = [&] {
+    const auto statuses = group_.WaitForLeader().node->GetMemberStatuses();
+    return *std::ranges::find(statuses, follower.member, &MemberStatus::member);
+  };
+  follower.process->Pause();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(512 * kKiB, 'c')));
+    world_.RunFor(500ms);
+  }
+  follower.process->Resume();
+  world_.RunFor(5s);
+  EXPECT_TRUE(get_status().is_reachable);
+  EXPECT_FALSE(get_status().IsUpToDate());
+  ASSERT_TRUE(group_.WaitUntilConverged(1min));
+  EXPECT_TRUE(get_status().IsUpToDate());
+}
+
+}  // namespace
+}  // namespace rackfs::paxos

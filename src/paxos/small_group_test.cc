@@ -1,0 +1,77 @@
+// A group of three, whose restart rule has no spare vote for an old disk.
+#include "paxos/testing/group_test_fixture.h"
+
+namespace rackfs::paxos {
+namespace {
+
+class SmallGroupTest : public testing::Test {
+ protected:
+  // Commits `command_count` commands without `absent_`, and cuts all power after `idle_time`.
+  void CommitWithoutOneMaster(size_t command_count, Duration idle_time) {
+    group_.StartAll();
+    group_.CommitCommands(1);
+    ASSERT_TRUE(group_.WaitUntilConverged());
+    world_.RunFor(1s);
+    leader_ = &group_.WaitForLeader();
+    follower_ = group_.GetFollowers()[0];
+    absent_ = group_.GetFollowers()[1];
+    old_image_ = follower_->disk.SaveImage();
+    absent_->host.CutPower();
+    group_.CommitCommands(command_count);
+    world_.RunFor(idle_time);
+    leader_->host.CutPower();
+    follower_->host.CutPower();
+  }
+
+  void StartWithoutOldLeader() {
+    group_.Start(*follower_);
+    group_.Start(*absent_);
+    group_.WaitForLeader();
+  }
+
+  SimulatedGroup group_{3};
+  SimulatedWorld& world_ = group_.GetWorld();
+  SimulatedMaster* leader_ = nullptr;
+  SimulatedMaster* follower_ = nullptr;
+  SimulatedMaster* absent_ = nullptr;
+  SimulatedDisk::Image old_image_;
+};
+
+TEST_F(SmallGroupTest, ZeroedLastRecordLosesNoCommit) {
+  CommitWithoutOneMaster(1, 0s);
+  const std::string path = FindFiles(follower_->disk, ".log").at(0);
+  const size_t last_offset = follower_->disk.ReadFile(path).value().find_last_not_of('\0');
+  ASSERT_OK(follower_->disk.OverwriteBytes(path, last_offset - last_offset % Buffer::kAlignment,
+                                           std::string(Buffer::kAlignment, '\0')));
+  // The second start shows that the first has stored the record again.
+  group_.Start(*follower_);
+  world_.RunFor(1s);
+  follower_->host.CutPower();
+  StartWithoutOldLeader();
+  EXPECT_EQ(group_.WaitForLeader().state_machine->GetSummary().command_count, 2U);
+}
+
+TEST_F(SmallGroupTest, MasterWithLostCommitsAnswersNoRead) {
+  CommitWithoutOneMaster(300, 0s);
+  follower_->disk.RestoreImage(old_image_);
+  StartWithoutOldLeader();
+  group_.Start(*leader_);
+  for (int count = 0; count < 200; ++count) {
+    world_.RunFor(10ms);
+    ASSERT_FALSE(group_.WaitForReadIndex(*leader_).ok());
+  }
+}
+
+TEST_F(SmallGroupTest, LeaderLearnsOfASingleLostCommit) {
+  CommitWithoutOneMaster(1, 500ms);
+  follower_->disk.RestoreImage(old_image_);
+  StartWithoutOldLeader();
+  group_.Start(*leader_);
+  world_.RunFor(5s);
+  for (const MemberStatus& status : group_.WaitForLeader().node->GetMemberStatuses()) {
+    EXPECT_EQ(status.has_lost_commits, status.member == leader_->member) << status.member.name;
+  }
+}
+
+}  // namespace
+}  // namespace rackfs::paxos

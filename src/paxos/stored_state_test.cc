@@ -1,0 +1,146 @@
+// What a master makes of files that a crash or its disk has left behind.
+#include "paxos/backup.h"
+#include "paxos/testing/group_test_fixture.h"
+#include "runtime/file_utilities.h"
+
+namespace rackfs::paxos {
+namespace {
+
+constexpr uint64_t kBlockBytes = Buffer::kAlignment;
+
+class StoredStateTest : public GroupTest {
+ protected:
+  // Runs `procedure` on the directory of the stopped `master`.
+  template <typename Procedure>
+  auto RunOffline(SimulatedMaster& master, Procedure procedure) {
+    SimulatedProcess& process = master.host.StartProcess();
+    const auto disk = *process.GetRuntime().OpenDisk(SimulatedGroup::kDataDirectory);
+    PaxosOptions options = group_.GetOptions();
+    options.name = master.member.name;
+    auto result = world_.RunTask(process, procedure(process.GetRuntime(), *disk, options), 10min);
+    master.host.CutPower();
+    return result;
+  }
+
+  void CreateFile(SimulatedMaster& master, const std::string& path, size_t size) {
+    ASSERT_OK(RunOffline(master, [&](Runtime&, Disk& disk, const PaxosOptions&) {
+      return WriteChecksummedFile(disk, path, std::string(size, 'x'));
+    }));
+  }
+
+  // Makes the stopped first master a group of its own, and returns the commands that it has.
+  uint64_t CountSalvagedCommands() {
+    group_.GetOptions().initial_members = {masters_[0].member};
+    const auto epoch =
+        RunOffline(masters_[0], [](Runtime& runtime, Disk& disk, const PaxosOptions& options) {
+          return RestoreFromSurvivor(runtime, disk, options, /*allow_damage=*/true);
+        });
+    EXPECT_OK(epoch);
+    if (!epoch.ok()) return 0;
+    StartMasters({0});
+    return ElectsLeader() ? GetLeaderCommandCount() : 0;
+  }
+
+  // Returns the end of the last record in the master's only segment.
+  static uint64_t FindLogEnd(const SimulatedMaster& master) {
+    const std::string bytes = master.disk.ReadFile(FindFiles(master.disk, ".log").at(0)).value();
+    return (bytes.find_last_not_of('\0') / kBlockBytes + 1) * kBlockBytes;
+  }
+
+  static void MakeLogUnreadable(SimulatedMaster& master, uint64_t offset) {
+    ASSERT_OK(master.disk.SetFileFaults(FindFiles(master.disk, ".log").at(0),
+                                        {.unreadable_offset = offset}));
+  }
+};
+
+TEST_F(StoredStateTest, FilesOfAnInterruptedSnapshotDoNotFillTheDisks) {
+  constexpr size_t kSnapshotBytes = 4 * kMiB;
+  group_.SetSnapshotPaddingBytes(kSnapshotBytes);
+  settings_.snapshot_log_bytes = 64 * kKiB;
+  StartGroup(50);
+  world_.RunFor(5s);
+  for (const char* path : {"paxos/incoming-snapshot", "paxos/0000000000000001.snapshot"}) {
+    SCOPED_TRACE(path);
+    CutAllPower();
+    for (SimulatedMaster& master : masters_) {
+      master.disk.GetConditions().capacity_bytes = 3 * kSnapshotBytes - 512 * kKiB;
+      CreateFile(master, path, kSnapshotBytes - kMiB);
+    }
+    group_.StartAll();
+    for (int count = 0; count < 60; ++count) {
+      ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(128 * kKiB, 'c')));
+      world_.RunFor(1s);
+    }
+  }
+}
+
+TEST_F(StoredStateTest, SnapshotWithoutSpaceStartsNoSegmentForEachAttempt) {
+  group_.SetSnapshotPaddingBytes(4 * kMiB);
+  settings_.snapshot_log_bytes = 64 * kKiB;
+  StartGroup(50);
+  world_.RunFor(5s);
+  SimulatedDisk& disk = masters_[0].disk;
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes() + 3 * kMiB;
+  ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(kMiB, 'c')));
+  world_.RunFor(5s);
+  const size_t segment_count = FindFiles(disk, ".log").size();
+  for (int count = 0; count < 7; ++count) {
+    group_.CommitCommands(1);
+    world_.RunFor(2s);
+  }
+  EXPECT_LE(FindFiles(disk, ".log").size(), segment_count + 1);
+}
+
+TEST_F(StoredStateTest, RecordsBeforeAnUnreadableBlockAreSalvaged) {
+  StartGroup(20);
+  CutAllPower();
+  MakeLogUnreadable(masters_[0], FindLogEnd(masters_[0]));
+  EXPECT_EQ(CountSalvagedCommands(), 20U);
+}
+
+TEST_F(StoredStateTest, UnreadableBlockThatWasNeverUsedIsNoDamage) {
+  StartGroup(20);
+  CutAllPower();
+  for (SimulatedMaster& master : masters_) {
+    MakeLogUnreadable(master, FindLogEnd(master) + 2 * kBlockBytes);
+  }
+  group_.StartAll();
+  world_.RunFor(1min);
+  ASSERT_TRUE(ElectsLeader());
+  EXPECT_EQ(GetLeaderCommandCount(), 20U);
+}
+
+TEST_F(StoredStateTest, SurvivorWithDamagedManifestIsSalvagedFromItsFiles) {
+  settings_.snapshot_log_bytes = 128 * kKiB;
+  StartGroup(100);
+  for (int count = 0; count < 3; ++count) {
+    group_.Start(masters_[0]);
+    ASSERT_TRUE(group_.WaitUntilConverged());
+    group_.CommitCommands(1);
+  }
+  ASSERT_TRUE(group_.WaitUntilConverged());
+  CutAllPower();
+  ASSERT_OK(masters_[0].disk.FlipBit("paxos/manifest", 20));
+  // A start without a quorum replaces the manifest with one that names none of the files.
+  StartMasters({0});
+  world_.RunFor(5s);
+  CutAllPower();
+  EXPECT_EQ(CountSalvagedCommands(), 103U);
+}
+
+TEST_F(StoredStateTest, IdleMastersReplaceADamagedSegment) {
+  settings_.verification_interval = 5s;
+  StartGroup(5);
+  for (SimulatedMaster& master : masters_) {
+    ASSERT_OK(master.disk.FlipBit(FindFiles(master.disk, ".log").at(0), 20));
+  }
+  // One verification must suffice.
+  world_.RunFor(settings_.verification_interval);
+  CutAllPower();
+  group_.StartAll();
+  ASSERT_TRUE(ElectsLeader());
+  EXPECT_EQ(GetLeaderCommandCount(), 5U);
+}
+
+}  // namespace
+}  // namespace rackfs::paxos

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "runtime/disk.h"
+
+namespace rackfs::paxos {
+
+// Second copies of the last two log records, each in its own file. A last record that has turned to
+// zeros looks like an append that a power cut interrupted, so only a copy can show that it was
+// acknowledged. There are two, because an interrupted write destroys the copy that it replaces.
+//
+// Thread ownership: belongs to the runtime of `disk`. Lifetime: `disk` must outlive the object.
+class TailCopies {
+ public:
+  explicit TailCopies(Disk& disk) : disk_(disk) {}
+
+  // Durably replaces the older copy with `record`, a result of EncodeLogRecord(). One call may be
+  // pending.
+  Task<absl::Status> WriteCopy(Buffer record);
+
+  // Returns the encoded record at `offset` of the segment `file_id`, if a valid copy is readable.
+  Task<std::optional<std::string>> FindRecord(uint64_t file_id, uint64_t offset);
+
+ private:
+  Task<absl::Status> TryWriteCopy(Buffer record);
+
+  Disk& disk_;
+  std::array<std::shared_ptr<File>, 2> files_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace rackfs::paxos

@@ -1,0 +1,38 @@
+"""The operator's commands around a restore, when a key or a mount is missing."""
+
+import shutil
+from pathlib import Path
+
+
+def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    masters = cluster.get_nodes(role="master")
+    master_config = ("--config", masters[0].config_file)
+    cluster.write_file("/file", b"content")
+    cluster.run_command("master-state", "backup", tmp_path / "backup", *master_config)
+    cluster.stop_nodes()
+    for master in masters:
+        shutil.rmtree(master.data_directory)
+        Path(master.data_directory).mkdir()
+    cluster.run_command("master-state", "restore", tmp_path / "backup", *master_config)
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+
+    cluster.run_command("accept-restore", *master_config)
+    cluster.run_command("team", "key", "create", "admin", "--client-config", tmp_path / "new.toml",
+                        *master_config)
+
+    cluster.run_command("stat", "/file", "--config", tmp_path / "new.toml")
+
+
+def test_failed_recovery_formats_no_directory(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    master = cluster.get_nodes(role="master")[0]
+    cluster.stop_nodes()
+    shutil.rmtree(master.data_directory)
+    Path(master.data_directory).mkdir()
+    (tmp_path / "damaged").write_bytes(b"no backup")
+
+    for action in (["recover"], ["restore", tmp_path / "absent"],
+                   ["restore", tmp_path / "damaged"]):
+        cluster.get_error("master-state", *action, "--config", master.config_file)
+        assert not (Path(master.data_directory) / "paxos").exists()

@@ -1,0 +1,240 @@
+// What backups and survivors still restore after other restores, and after compaction.
+#include <gmock/gmock.h>
+
+#include "simulation/restore_fixture.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::HasSubstr;
+
+class RestoreDataTest : public RestoreTest {
+ protected:
+  void CreateDirectories(const std::string& prefix, int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_OK(
+          client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("%s%d", prefix, index))));
+    }
+  }
+
+  void SetCompactionRate(double fraction) {
+    ASSERT_OK(Administer([&](proto::AdministrationRequest& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(fraction);
+    }));
+  }
+
+  // Starts a cluster with a file "/log" that CompactLog() rewrites.
+  void StartWithFragmentedLog() {
+    options_.master.compaction_interval = 1s;
+    StartCluster(1);
+    SetCompactionRate(0);
+    ASSERT_OK(WriteText("/log", ""));
+    ASSERT_OK(WriteText("/other_log", ""));
+    for (int index = 0; index < 100; ++index) {
+      const std::string record = absl::StrFormat("%d,", index);
+      ASSERT_OK(AppendText("/log", record));
+      ASSERT_OK(AppendText("/other_log", record));
+      log_text_ += record;
+    }
+    GetWorld().RunFor(30s);
+  }
+
+  void CompactLog() {
+    SetCompactionRate(1);
+    GetWorld().RunFor(30s);
+    ASSERT_EQ(client_.RunTask(client_.core->GetFileInfo("/log")).value().extent_count, 1);
+  }
+
+  ServerNode& StopFollower() {
+    const Nodes masters = SelectNodes("master");
+    ServerNode& follower = *masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
+    CutPower({&follower});
+    return follower;
+  }
+
+  std::string log_text_;
+};
+
+TEST_F(RestoreDataTest, BackupIsNotReplacedByAStateThatBeganBeforeIt) {
+  StartCluster(1);
+  ServerNode& survivor = StopFollower();
+  CreateDirectories("/before", 20);
+  CreateBackup();
+  RecoverFrom(survivor);
+  ASSERT_OK(AcceptRestore());
+  CreateDirectories("/after", 200);
+  EXPECT_THAT(CreateMasterBackup(*cluster_, "backup").message(),
+              HasSubstr("holds state that the masters lack"));
+}
+
+TEST_F(RestoreDataTest, BackupIsReplacedByTheStatesThatDescendFromIt) {
+  StartCluster(1);
+  CreateBackup("older");
+  CreateBackup();
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  RecoverFrom(*cluster_->FindLeader());
+  CreateBackup();
+  ASSERT_OK(AcceptRestore());
+  CreateBackup();
+  CreateBackup("older");
+}
+
+TEST_F(RestoreDataTest, BackupFromBeforeARestoreAtAnOlderLevelIsKept) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  EXPECT_THAT(CreateMasterBackup(*cluster_, "backup").message(), HasSubstr("feature level 3"));
+}
+
+TEST_F(RestoreDataTest, RecoveryFromASurvivorDoesNotFinishAFailedBackup) {
+  StartWithFragmentedLog();
+  CreateBackup();
+  CompactLog();
+  ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
+  GetWorld().RunFor(1s);
+  RecoverFrom(*cluster_->FindLeader());
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+
+  RestoreBackup();
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, RestoredBackupForgetsTheChunksThatItsCompletionFreed) {
+  StartWithFragmentedLog();
+  CreateBackup();
+  CompactLog();
+  CreateBackup();
+  GetWorld().RunFor(30s);
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(FetchStatus().chunks().lost(), 0);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RestoreDataTest, CompactionKeepsTheChunksOfAMasterThatIsDown) {
+  StartWithFragmentedLog();
+  ServerNode& survivor = StopFollower();
+  CompactLog();
+  CreateBackup();
+  GetWorld().RunFor(30s);
+  RecoverFrom(survivor);
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {
+  StartWithFragmentedLog();
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  ServerNode& follower = StopFollower();
+  CompactLog();
+  // The holds must be part of a snapshot.
+  CreateBackup();
+  CutPower({cluster_->FindLeader()});
+  GetWorld().RunFor(30s);
+  EXPECT_TRUE(std::ranges::includes(ListReplicas(SelectNodes()), replicas));
+  StartNodes({&follower});
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(30s);
+  EXPECT_FALSE(std::ranges::includes(ListReplicas(SelectNodes()), replicas));
+}
+
+TEST_F(RestoreDataTest, TwoRestoresWithOneEpochIssueDifferentKeys) {
+  StartCluster(1);
+  CreateBackup();
+  CutPower(SelectNodes());
+  std::set<std::string> secrets;
+  for (const char* prefix : {"chunkserver0-", "chunkserver1-"}) {
+    RestoreBackup();
+    StartNodes(SelectNodes(prefix));
+    ASSERT_OK(AcceptRestore());
+    secrets.insert(client_.RunTask(client_.core->CreateTeam("team")).value().secret_key);
+    CutPower(SelectNodes(prefix));
+  }
+  EXPECT_EQ(secrets.size(), 2);
+}
+
+TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem) {
+  options_.master_count = 3;
+  StartCluster(1);
+  ServerNode& leader = *cluster_->FindLeader();
+  ServerNode& absent = StopFollower();
+  const Nodes masters = cluster_->GetRunningMasters();
+  ServerNode& follower = *masters[masters[0] == &leader ? 1 : 0];
+  const SimulatedDisk::Image old_image = follower.disks.front()->SaveImage();
+  CutPower(SelectNodes());
+  CreateDirectories("/acknowledged", 1);
+  GetWorld().RunFor(500ms);
+  CutPower({&leader, &follower});
+  follower.disks.front()->RestoreImage(old_image);
+  StartNodes({&absent, &follower});
+  GetWorld().RunFor(5s);
+  StartNodes({&leader});
+  GetWorld().RunFor(5s);
+
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("master=" + leader.GetName()));
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("master-state recover"));
+  RecoverFrom(leader);
+  EXPECT_OK(client_.RunTask(client_.core->GetFileInfo("/acknowledged0")));
+}
+
+TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
+  StartCluster(1);
+  for (const bool is_chunk_sealed : {false, true}) {
+    const std::string suffix = is_chunk_sealed ? "_sealed" : "_open";
+    SCOPED_TRACE(suffix);
+    ASSERT_OK(WriteText("/first" + suffix, "first"));
+    CreateBackup("older" + suffix);
+    ASSERT_OK(WriteText("/second" + suffix, "second"));
+    if (is_chunk_sealed) GetWorld().RunFor(30s);
+    CreateBackup("latest" + suffix);
+    RestoreBackup("older" + suffix);
+    ASSERT_OK(AcceptRestore());
+    GetWorld().RunFor(1min);
+    EXPECT_EQ(ReadText("/first" + suffix), "first");
+    EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+
+    RestoreBackup("latest" + suffix);
+    ASSERT_OK(AcceptRestore());
+    GetWorld().RunFor(1min);
+    EXPECT_EQ(ReadText("/second" + suffix), "second");
+  }
+}
+
+TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/before", "before"));
+  // A repair could find the replicas by choosing their disks as its destination.
+  const auto set_repair_rate = [&](double fraction) {
+    ASSERT_OK(Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_repair_rate(fraction);
+    }));
+  };
+  set_repair_rate(0);
+  CreateBackup("older");
+  set_repair_rate(1);
+  ASSERT_OK(WriteText("/after", "after"));
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/before")).value();
+  for (const ReplicaInfo& replica : layout.extents.front().replicas) {
+    ASSERT_OK(Drain(replica.server_name));
+    GetWorld().RunFor(30s);
+    ASSERT_TRUE(ListReplicas(SelectNodes(replica.server_name)).empty());
+  }
+  CreateBackup("latest");
+  RestoreBackup("older");
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(ReadText("/before"), "before");
+  set_repair_rate(1);
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+
+  RestoreBackup("latest");
+  EXPECT_EQ(ReadText("/after"), "after");
+}
+
+}  // namespace
+}  // namespace rackfs
