@@ -23,7 +23,7 @@ bool BacklogLimiter::AdmitOperation() {
     recovery_end_time_ = now + options_.recovery_duration;
   if (pending_count < limit) {
     backlog_start_ = {now, pending_count, recent_admissions_.GetValue(now)};
-  } else if (IsRefusing(now) || !IsExcessAllowed(now, limit)) {
+  } else if (may_refuse_ && (IsRefusing(now) || !IsExcessAllowed(now, limit))) {
     refusal_end_time_ = now + options_.refusal_duration;
     return false;
   }

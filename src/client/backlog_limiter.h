@@ -63,6 +63,8 @@ class BacklogLimiter {
     co_return result;
   }
 
+  void DisableRefusals() { may_refuse_ = false; }
+
  private:
   // The state at the latest arrival below the limit.
   struct BacklogStart {
@@ -87,6 +89,7 @@ class BacklogLimiter {
   const Options options_;
   CreditWindow* const credits_;
   const absl::Status refusal_;
+  bool may_refuse_ = true;
   uint64_t pending_count_ = 0;
   TimePoint refusal_end_time_ = TimePoint::min();
   BacklogStart backlog_start_;

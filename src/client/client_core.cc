@@ -75,6 +75,17 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenReadStream(F
   co_return CreateStreamReader(*context_, std::move(extents), range);
 }
 
+Task<absl::Status> ClientCore::DisableEarlyRefusals() {
+  for (BacklogLimiter* limiter :
+       {&context_->read_limiter, &context_->write_limiter, &context_->small_write_limiter,
+        &context_->masters.GetQueryLimiter(), &context_->masters.GetMutationLimiter()}) {
+    limiter->DisableRefusals();
+  }
+  context_->memory.writes.DisableRefusals();
+  context_->memory.demand_reads.DisableRefusals();
+  co_return absl::OkStatus();
+}
+
 Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> ClientCore::AcquireDelegation(
     uint64_t file_id, std::function<void()> on_recall) {
   return delegation_holder_->AcquireDelegation(file_id, std::move(on_recall));

@@ -157,6 +157,10 @@ class ClientCore {
   Task<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
       proto::AdministrationRequest request);
 
+  // Makes operations wait instead of failing early with kOverloaded. For a caller that bounds its
+  // own concurrency and cannot pass a retryable error on.
+  Task<absl::Status> DisableEarlyRefusals();
+
   // These two may be called on any thread. See MasterClient::GetRollbackCount().
   uint64_t GetRollbackCount() const;
   Duration GetTimeout() const;

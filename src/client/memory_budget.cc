@@ -25,7 +25,7 @@ Task<absl::StatusOr<Semaphore::Permit>> MemoryQueue::AcquireBytes(uint64_t byte_
                                                                   bool is_continuation) {
   if (Semaphore::Permit permit = TryAcquireBytes(byte_count)) co_return permit;
   const TimePoint now = runtime_.GetTime();
-  if (!is_continuation && !wait_start_times_.empty() &&
+  if (may_refuse_ && !is_continuation && !wait_start_times_.empty() &&
       now - *wait_start_times_.begin() > kMaxQueueDelay) {
     co_return MakeRefusal();
   }

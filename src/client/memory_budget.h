@@ -24,10 +24,14 @@ class MemoryQueue {
   // bytes do not continue an operation that has made progress.
   Task<absl::StatusOr<Semaphore::Permit>> AcquireBytes(uint64_t byte_count, bool is_continuation);
 
+  // Makes every operation wait for the timeout.
+  void DisableRefusals() { may_refuse_ = false; }
+
  private:
   Runtime& runtime_;
   Duration timeout_;
   Semaphore memory_;
+  bool may_refuse_ = true;
   std::multiset<TimePoint> wait_start_times_;
 };
 

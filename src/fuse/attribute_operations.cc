@@ -77,15 +77,7 @@ absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t 
   const bool may_be_cached_size = sizes_.MatchSize(inode, size) != SizeMatch::kNone;
   const Descriptor& descriptor = descriptors_.GetHandle(file);
   RETURN_IF_ERROR(FlushWrites(descriptor));
-  if (!may_be_cached_size || IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity)) {
-    return true;
-  }
-  ASSIGN_OR_RETURN(const FileInfo info, WaitForNode(client_.GetFileInfo(GetReference(inode))));
-  if (info.size == size) return false;
-  return WithReason(
-      absl::AbortedError(absl::StrFormat(
-          "the size has changed during a truncation: cached_size=%d size=%d", size, info.size)),
-      ErrorReason::kFileChanged);
+  return may_be_cached_size && !IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity);
 }
 
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
@@ -93,16 +85,28 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   RETURN_IF_ERROR(CheckNode(request, inode));
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
-  bool changes_size = is_truncation;
+  bool may_be_kernel = false;
   if (is_truncation && file != nullptr) {
-    ASSIGN_OR_RETURN(changes_size, CheckTruncation(request, inode, *file, values->st_size));
-    if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
+    ASSIGN_OR_RETURN(may_be_kernel, CheckTruncation(request, inode, *file, values->st_size));
   } else {
     TakeCapabilityQuery(request, inode);
     DrainWrites(inode);
   }
   const FileReference reference = GetReference(inode);
   FileInfo info;
+  bool changes_size = false;
+  if (is_truncation) {
+    ASSIGN_OR_RETURN(info, WaitForNode(client_.GetFileInfo(reference)));
+    changes_size = info.size != static_cast<uint64_t>(values->st_size);
+    // The kernel leaves the time of a truncation to the file system.
+    if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
+  }
+  if (changes_size && may_be_kernel) {
+    return WithReason(absl::AbortedError(absl::StrFormat(
+                          "the size has changed during a truncation: cached_size=%d size=%d",
+                          values->st_size, info.size)),
+                      ErrorReason::kFileChanged);
+  }
   // The kernel adds a mode to a truncation to clear the set-user-ID bit. That comes first, so that
   // no refusal follows the removal of data.
   FileUpdate update = BuildUpdate(*values, field_mask);
@@ -146,13 +150,13 @@ bool FileSystem::TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode) {
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
-                                 fuse_ino_t skipped_inode) {
+                                 fuse_ino_t skipped_inode, TimePoint deadline) {
   if (sizes_.IsSynchronized(file_id, skipped_inode)) {
     send_reply(absl::OkStatus());
     return;
   }
   tasks_.StartTask([=, this, send_reply = std::move(send_reply)] {
-    send_reply(sizes_.Synchronize(file_id, skipped_inode));
+    send_reply(sizes_.Synchronize(file_id, skipped_inode, deadline));
   });
 }
 

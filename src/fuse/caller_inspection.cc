@@ -248,7 +248,12 @@ bool IsIoWorker(pid_t thread_id) { return ReadThreadFile(thread_id, "comm").star
 
 bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
   const auto inspect = [=] {
-    return SearchMappings(thread_id, file) && !WaitForBlockedCall(thread_id).IsSplice();
+    const bool is_listed = SearchMappings(thread_id, file);
+    const SystemCall call = WaitForBlockedCall(thread_id);
+    // The mappings show the device of an overlay instead, but only a page fault blocks outside of
+    // a system call.
+    return is_listed ? !call.IsSplice()
+                     : call.state == "-1" || call.IsAnyOf({SYS_execve, SYS_execveat});
   };
   return RunInspection(inspect).value_or(true);
 }

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
 #include "common/status.h"
@@ -20,9 +21,10 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
-// An asynchronous write occupies one of the kernel's background requests, for which the read of a
-// page can wait. The write must therefore not wait for that page indefinitely.
-constexpr Duration kPageDropTimeout = 1s;
+// An asynchronous transfer occupies one of the kernel's background requests, for which the read of
+// a page or the holder of the inode's lock can wait. It must therefore not wait for those
+// indefinitely.
+constexpr Duration kKernelUpdateTimeout = 1s;
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
@@ -130,7 +132,7 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
   const bool is_writable = IsWritable(*file);
   // Without a delegation, only the query supplies the size.
   if (!is_writable && has_feature_level_2_) {
-    OpenNode(request, inode, *file, ContentState());
+    OpenNode(request, inode, *file, std::nullopt);
     return absl::OkStatus();
   }
   // Writes are buffered, and many programs ignore the error of close().
@@ -149,7 +151,7 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
 }
 
 void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_info& file,
-                          const ContentState& state) {
+                          const std::optional<ContentState>& state) {
   const uint64_t file_id = nodes_.GetFileId(inode);
   const auto handle_result =
       [=, this, file = file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
@@ -158,7 +160,7 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
           return;
         }
         AttachDescriptor(*std::move(opened), file);
-        sizes_.ObserveState(file_id, state);
+        if (state) sizes_.ObserveState(file_id, *state);
         SynchronizeSize(file_id, [=, this](const absl::Status& status) {
           if (!status.ok()) ReplyWithError(request, status);
           if (!status.ok() || fuse_reply_open(request, &file) != 0) DetachDescriptor(inode, file);
@@ -167,15 +169,17 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
   open_files_->OpenFile(file_id, inode, handle_result);
 }
 
-absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size_t size,
-                                  off_t offset, fuse_file_info* file) {
+absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                                  fuse_file_info* file) {
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !VerifyMapping(descriptor, fuse_req_ctx(request)->pid)) {
     return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }
-  if (file->lock_owner != 0) {
+  if (file->lock_owner == 0) {
+    descriptor.file->has_new_pages = true;
+  } else {
     RETURN_IF_ERROR(
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
@@ -191,17 +195,31 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t /*inode*/, size
     ASSIGN_OR_RETURN(
         parts, descriptor.reads.ReadSequentially(offset, size, state, descriptor.file->has_writer));
   }
+  // Without a recall, the kernel would answer the next asynchronous read from an outdated size. A
+  // change of the size waits for cached pages, so the read of one must not wait for it.
+  const bool updates_size = file->lock_owner != 0 && !state &&
+                            !(delegation && delegation->IsConfirmationCurrent()) &&
+                            sizes_.MayBeAtEnd(inode, offset + size + 1);
   AdvisoryLocks& locks = descriptor.file->locks;
+  if (!parts && (updates_size || locks.HasOwner())) {
+    ASSIGN_OR_RETURN(Buffer data, WaitForResult(descriptor.reads.ReadRange(offset, size, state)));
+    parts.emplace().push_back(std::move(data));
+  }
   if (locks.HasOwner()) {
-    if (!parts) {
-      ASSIGN_OR_RETURN(Buffer data, WaitForResult(descriptor.reads.ReadRange(offset, size, state)));
-      parts.emplace().push_back(std::move(data));
-    }
     RETURN_IF_ERROR(locks.VerifyLocks(delegation ? delegation->GetCurrentState() : std::nullopt));
   }
-  if (parts) {
-    // The query for these bytes can be the first to show a restore.
-    RETURN_IF_ERROR(CheckHistory(descriptor));
+  // The query for these bytes can be the first to show a restore.
+  RETURN_IF_ERROR(CheckHistory(descriptor));
+  if (parts && updates_size) {
+    ASSIGN_OR_RETURN(const FileInfo info, WaitForResult(client_.GetFileInfo(GetReference(inode))));
+    sizes_.ObserveState(info.file_id, GetContentState(info));
+    SynchronizeSize(
+        info.file_id,
+        [request, parts = *std::move(parts)](const absl::Status&) {
+          ReplyWithData(request, parts);
+        },
+        /*skipped_inode=*/0, TimePoint::clock::now() + kKernelUpdateTimeout);
+  } else if (parts) {
     ReplyWithData(request, *std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size, state),
@@ -281,7 +299,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     return absl::OkStatus();
   }
   tasks_.StartTask([this, inode, send_reply, shared_file = descriptor.file] {
-    open_files_->DropPages(*shared_file, inode, TimePoint::clock::now() + kPageDropTimeout)
+    open_files_->DropPages(*shared_file, inode, TimePoint::clock::now() + kKernelUpdateTimeout)
         .IgnoreError();
     send_reply();
   });
@@ -378,12 +396,28 @@ absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, of
   return absl::OkStatus();
 }
 
+absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_path,
+                                       dev_t device) {
+  device_ = device;
+  probe_.SetMountPath(std::move(mount_path));
+  if (has_feature_level_2_) {
+    if (const absl::Status status = watchdog_.Start(fuse_session_fd(session)); !status.ok()) {
+      spdlog::warn("the kernel will use old sizes and pages while this process is stopped: {}",
+                   status.ToString());
+    }
+    RETURN_IF_ERROR(tracker_->Start(device));
+  }
+  open_files_->Start(session);
+  return absl::OkStatus();
+}
+
 absl::Status FileSystem::CompleteOperations() {
   replies_.WaitUntilEmpty();
   sizes_.Cancel();
   pages_.Cancel();
   tasks_.Stop();
   tracker_->Stop();
+  watchdog_.Stop();
   return open_files_->CloseAll();
 }
 
@@ -405,10 +439,13 @@ void FileSystem::DrainWrites(fuse_ino_t inode) {
 void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file) {
   file.direct_io = 1;
   const bool is_writable = IsWritable(file);
-  if (is_writable) shared_file->has_writer = true;
+  if (is_writable) {
+    shared_file->has_writer = true;
+    sizes_.AddWriter(shared_file->file_id);
+  }
   const FileIdentity identity = {device_, shared_file->file_id};
   descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_,
-                                                      identity, count_rollbacks_()),
+                                                      stream_slots_, identity, count_rollbacks_()),
                          file);
 }
 

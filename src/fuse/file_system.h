@@ -45,16 +45,13 @@ class FileSystem {
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   // The file system must be unmounted.
-  ~FileSystem() { probe_.Stop(); }
+  ~FileSystem() {
+    watchdog_.Stop();
+    probe_.Stop();
+  }
 
   // Must precede the first operation. `device` is the st_dev of the mount at `mount_path`.
-  absl::Status AttachSession(fuse_session* session, std::string mount_path, dev_t device) {
-    device_ = device;
-    probe_.SetMountPath(std::move(mount_path));
-    if (has_feature_level_2_) RETURN_IF_ERROR(tracker_->Start(device));
-    open_files_->Start(session);
-    return absl::OkStatus();
-  }
+  absl::Status AttachSession(fuse_session* session, std::string mount_path, dev_t device);
 
   RequestAdmission GetAdmission() {
     return {.has_capacity = [this] { return replies_.HasCapacity(); },
@@ -128,10 +125,11 @@ class FileSystem {
     std::shared_ptr<SharedFile> file;
     bool is_writable;
     Client& client;
+    StreamSlots& stream_slots;
     FileIdentity identity;
     uint64_t initial_rollback_count;
     uint64_t initial_failure_count = file->writes.GetFailureCount();
-    ReadCursor reads{client, FileReference::FromId(file->file_id)};
+    ReadCursor reads{client, stream_slots, FileReference::FromId(file->file_id)};
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
@@ -167,14 +165,14 @@ class FileSystem {
   void StartCreate(fuse_req_t request, const NodeTable::Link& link, const PublishOptions& target,
                    const fuse_file_info& file);
   void OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_info& file,
-                const ContentState& state);
+                const std::optional<ContentState>& state);
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      fuse_file_info file);
 
   // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
-                       fuse_ino_t skipped_inode = 0);
+                       fuse_ino_t skipped_inode = 0, TimePoint deadline = kNoDeadline);
 
   // Where the bytes of a write belong. An append has no `offset`.
   struct WritePlacement {
@@ -185,7 +183,8 @@ class FileSystem {
                                                    int open_flags, uint64_t offset,
                                                    SizeMatch match) const;
 
-  // Returns false if a truncation through `file` must succeed without changing the content.
+  // Returns true if a truncation through `file` may be the kernel's own, which must change no
+  // content.
   absl::StatusOr<bool> CheckTruncation(fuse_req_t request, fuse_ino_t inode,
                                        const fuse_file_info& file, uint64_t size);
 
@@ -224,13 +223,15 @@ class FileSystem {
   PendingReplies replies_;
   BackgroundTasks tasks_;
   KernelProbe probe_;
-  KernelSizes sizes_{probe_, count_rollbacks_};
+  StopWatchdog watchdog_;
+  KernelSizes sizes_{probe_, watchdog_, count_rollbacks_};
   KernelPages pages_{probe_};
   KernelDirectories dentries_{nodes_, sizes_, probe_};
   const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
       client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);
   const std::shared_ptr<OpenFileTable> open_files_ = std::make_shared<OpenFileTable>(
       client_, has_feature_level_2_, sizes_, pages_, tasks_, replies_);
+  StreamSlots stream_slots_;
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;
   dev_t device_ = 0;

@@ -6,13 +6,26 @@
 #include "fuse/posix_mapping.h"
 
 namespace rackfs {
+namespace {
+
+// Covers the time from an observation until the kernel has used the reply that it leads to.
+constexpr Duration kExtensionDelay = 300ms;
+// FIONREAD returns 32 bits, and so does not show this extension.
+constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
+
+}  // namespace
 
 uint64_t KernelSizes::File::GetSize() const {
-  return std::max(state.size + unsubmitted_append_bytes, pending_end);
+  return std::max(state.size + unsubmitted_append_bytes, pending_end) +
+         (is_extended ? kExtensionBytes : 0);
 }
 
 bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_rollback_count) {
-  if (observed.version <= state.version && rollback_count == current_rollback_count) return false;
+  const bool was_extended = std::exchange(is_extended, false);
+  observation_time = TimePoint::clock::now();
+  if (observed.version <= state.version && rollback_count == current_rollback_count) {
+    return was_extended;
+  }
   rollback_count = current_rollback_count;
   state = observed;
   return true;
@@ -21,12 +34,26 @@ bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_r
 void KernelSizes::AddDescriptor(uint64_t file_id, uint64_t node_id) {
   const MutexLock lock(mutex_);
   ++files_[file_id].descriptor_counts_by_node[node_id];
+  UpdateWatchdog(files_[file_id]);
+}
+
+void KernelSizes::AddWriter(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  UpdateFile(file_id, [](File& file) {
+    file.has_writer = true;
+    file.is_extended = false;
+  });
+  UpdateWatchdog(files_.at(file_id));
 }
 
 void KernelSizes::RemoveDescriptor(uint64_t file_id, uint64_t node_id) {
   const MutexLock lock(mutex_);
+  ApplyWatchdogExtensions();
   auto& counts = files_.at(file_id).descriptor_counts_by_node;
-  if (--counts[node_id] == 0) counts.erase(node_id);
+  if (--counts[node_id] == 0) {
+    counts.erase(node_id);
+    watchdog_.RemoveNode(node_id);
+  }
   if (counts.empty()) files_.erase(file_id);
   change_.notify_all();
 }
@@ -151,8 +178,26 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
   if (sequence_ != old_sequence) StartLockingProbes(file_id);
 }
 
+void KernelSizes::SetOutdated(uint64_t file_id, bool is_outdated) {
+  const MutexLock lock(mutex_);
+  const uint64_t old_sequence = sequence_;
+  UpdateFile(file_id, [&](File& file) {
+    file.is_extended =
+        is_outdated && !file.has_writer &&
+        (file.is_extended || (file.synchronization.use_count() == 1 &&
+                              TimePoint::clock::now() >= file.observation_time + kExtensionDelay));
+  });
+  if (sequence_ != old_sequence) StartLockingProbes(file_id);
+}
+
+bool KernelSizes::MayBeAtEnd(uint64_t node_id, uint64_t offset) {
+  const MutexLock lock(mutex_);
+  return offset >= nodes_[node_id].min_size;
+}
+
 bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
   const MutexLock lock(mutex_);
+  ApplyWatchdogExtensions();
   const auto file = files_.find(file_id);
   if (file == files_.end()) return true;
   bool is_synchronized = true;
@@ -162,12 +207,17 @@ bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
   return is_synchronized;
 }
 
-absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id) {
+absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id,
+                                      TimePoint deadline) {
   MutexLock lock(mutex_);
   const uint64_t start_sequence = ++sequence_;
-  for (; !is_cancelled_; change_.wait(lock)) {
+  std::shared_ptr<void> synchronization;
+  for (; !is_cancelled_; change_.wait_until(lock, deadline)) {
+    ApplyWatchdogExtensions();
     const auto file = files_.find(file_id);
     if (file == files_.end()) return absl::OkStatus();
+    synchronization = file->second.synchronization;
+    file->second.observation_time = TimePoint::clock::now();
     bool is_complete = true;
     for (const auto& [node_id, count] : file->second.descriptor_counts_by_node) {
       const Node& node = nodes_[node_id];
@@ -182,6 +232,9 @@ absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id
       if (node.locked_request_count > 0) StartProbe(file_id, node_id, /*locks_inode=*/false);
     }
     if (is_complete) return absl::OkStatus();
+    if (TimePoint::clock::now() >= deadline) {
+      return absl::DeadlineExceededError("the kernel has not taken the size of the file");
+    }
   }
   return absl::CancelledError("the mount is ending");
 }
@@ -193,6 +246,7 @@ void KernelSizes::Cancel() {
 }
 
 void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> change) {
+  ApplyWatchdogExtensions();
   const auto entry = files_.find(file_id);
   if (entry == files_.end()) return;
   File& file = entry->second;
@@ -201,6 +255,30 @@ void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> ch
   if (file.GetSize() == old_size) return;
   file.change_sequence = ++sequence_;
   change_.notify_all();
+  UpdateWatchdog(file);
+}
+
+void KernelSizes::UpdateWatchdog(const File& file) {
+  for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+    watchdog_.SetNode(node_id, file.has_writer ? 0 : file.state.size + kExtensionBytes);
+  }
+}
+
+void KernelSizes::ApplyWatchdogExtensions() {
+  const uint64_t count = watchdog_.GetExtensionCount();
+  if (std::exchange(extension_count_, count) == count) return;
+  for (auto& [file_id, file] : files_) {
+    file.change_sequence = ++sequence_;
+    if (file.has_writer) continue;
+    // The extension ends with the lapse, unless a reply is about to use the exact size.
+    file.is_extended = file.synchronization.use_count() == 1;
+    for (const auto& [node_id, descriptor_count] : file.descriptor_counts_by_node) {
+      Node& node = nodes_[node_id];
+      node.max_size = std::max(node.max_size, file.state.size + kExtensionBytes);
+      node.verified_sequence = 0;
+    }
+    StartLockingProbes(file_id);
+  }
 }
 
 bool KernelSizes::HasSize(uint64_t node_id, uint64_t size) {

@@ -14,7 +14,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "common/clock.h"
 #include "fuse/kernel_probe.h"
+#include "fuse/stop_watchdog.h"
 #include "rackfs/types.h"
 
 namespace rackfs {
@@ -45,11 +47,13 @@ class KernelSizes {
   // Kept until the reply to a request for which the kernel holds the lock of the inode.
   using LockedRequest = std::shared_ptr<void>;
 
-  KernelSizes(KernelProbe& probe, RollbackCounter count_rollbacks)
-      : probe_(probe), count_rollbacks_(std::move(count_rollbacks)) {}
+  KernelSizes(KernelProbe& probe, StopWatchdog& watchdog, RollbackCounter count_rollbacks)
+      : probe_(probe), watchdog_(watchdog), count_rollbacks_(std::move(count_rollbacks)) {}
 
   void AddDescriptor(uint64_t file_id, uint64_t node_id);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
+  // An append would take its offset from an extended size, so this file gets none.
+  void AddWriter(uint64_t file_id);
   void ForgetNode(uint64_t node_id);
   std::vector<uint64_t> ListOpenNodes(uint64_t file_id);
 
@@ -77,9 +81,18 @@ class KernelSizes {
   // `pending_end` is the end of the writes that remain unacknowledged, or zero.
   void CompleteWrites(uint64_t file_id, const ContentState& state, uint64_t pending_end);
 
+  // While the size of a file may be outdated, the kernel gets an extended one. A read at the old
+  // end then sends a request instead of returning the end of the file. Call this periodically. Any
+  // observed state ends the extension, and suspends it for a moment.
+  void SetOutdated(uint64_t file_id, bool is_outdated);
+  // Returns true if the kernel may take `offset` for the end of the file, or for a position after
+  // it.
+  bool MayBeAtEnd(uint64_t node_id, uint64_t offset);
+
   bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
   // Waits until each open node of the file has had a size that was current after the call began.
-  absl::Status Synchronize(uint64_t file_id, uint64_t skipped_node_id = 0);
+  absl::Status Synchronize(uint64_t file_id, uint64_t skipped_node_id = 0,
+                           TimePoint deadline = kNoDeadline);
 
   // Makes Synchronize() fail from now on.
   void Cancel();
@@ -102,12 +115,18 @@ class KernelSizes {
 
   struct File {
     uint64_t GetSize() const;
-    // Returns false, without a change, unless `observed` is newer than `state` or is the first
-    // state after a rollback.
+    // Takes `observed` if it is newer than `state` or is the first state after a rollback. Returns
+    // true if the size can have changed.
     bool Observe(const ContentState& observed, uint64_t current_rollback_count);
 
     ContentState state;
     uint64_t rollback_count = 0;
+    bool has_writer = false;
+    bool is_extended = false;
+    // The kernel can be about to use the exact size until shortly after this time, and while a call
+    // of Synchronize() holds a copy of the pointer.
+    TimePoint observation_time;
+    std::shared_ptr<void> synchronization = std::make_shared<int>();
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
     uint64_t pending_end = 0;
     uint64_t unsubmitted_append_bytes = 0;
@@ -119,6 +138,9 @@ class KernelSizes {
   // Ignores a file that is not open.
   void UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> change)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateWatchdog(const File& file);
+  // Records the sizes that the watchdog has raised while this process was stopped.
+  void ApplyWatchdogExtensions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void OfferCurrentSize(Node& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasSize(uint64_t node_id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartLockingProbes(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -128,12 +150,14 @@ class KernelSizes {
                      const absl::StatusOr<uint64_t>& size);
 
   KernelProbe& probe_;
+  StopWatchdog& watchdog_;
   const RollbackCounter count_rollbacks_;
   Mutex mutex_;
   std::condition_variable change_;
   std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);
   std::unordered_map<uint64_t, File> files_ ABSL_GUARDED_BY(mutex_);
   uint64_t sequence_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t extension_count_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
   bool is_cancelled_ ABSL_GUARDED_BY(mutex_) = false;
 };

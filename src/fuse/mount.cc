@@ -135,7 +135,10 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   } else {
     RETURN_IF_ERROR(relative_status);
   }
-  const ClientCore& core = ClientLoop::FromClient(client).GetCore();
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  ClientCore& core = loop.GetCore();
+  // The mount has no retryable errno, and has already accepted the bytes of a buffered write.
+  RETURN_IF_ERROR(loop.StartOperation(core.DisableEarlyRefusals()).Get());
   FileSystem file_system(client, options.root_path, root, relative_status.ok(),
                          options.metadata_cache_timeout, core.GetTimeout(),
                          [&core] { return core.GetRollbackCount(); });

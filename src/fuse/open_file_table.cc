@@ -11,6 +11,8 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kWriteBackInterval = 1s;
+// The leader waits 600 ms longer than a delegation is valid.
+constexpr Duration kLapseCheckInterval = 100ms;
 constexpr Duration kInodePollInterval = 1ms;
 // Each worker waits for one commit at a time.
 constexpr size_t kMaxWorkerCount = 128;
@@ -20,6 +22,7 @@ constexpr size_t kMaxWorkerCount = 128;
 void OpenFileTable::Start(fuse_session* session) {
   session_ = session;
   tasks_.StartTask([this] { RunWriteBack(); });
+  if (has_feature_level_2_) tasks_.StartTask([this] { RunLapseChecks(); });
 }
 
 void OpenFileTable::OpenFile(uint64_t file_id, uint64_t node_id, OpenCallback callback) {
@@ -151,6 +154,19 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
     file.delegation->ConfirmVersion(state.version);
   } else if (!absl::IsCancelled(status)) {
     spdlog::error("recall failed: file_id={} error={}", file.file_id, status.ToString());
+  }
+}
+
+void OpenFileTable::RunLapseChecks() {
+  while (tasks_.Sleep(kLapseCheckInterval)) {
+    for (const auto& file : ListFiles()) {
+      const bool has_lapsed = !file->delegation->IsConfirmationCurrent();
+      sizes_.SetOutdated(file->file_id, has_lapsed);
+      if (!has_lapsed || !file->has_new_pages.exchange(false)) continue;
+      for (const uint64_t node_id : sizes_.ListOpenNodes(file->file_id)) {
+        pages_.StartDroppingPages(node_id);
+      }
+    }
   }
 }
 

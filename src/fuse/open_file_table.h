@@ -41,6 +41,8 @@ struct SharedFile {
   std::atomic<bool> has_writer = false;
   // Set before the first read into the page cache.
   std::atomic<bool> has_cached_pages = false;
+  // Set by each such read, and cleared when a lapse drops the pages.
+  std::atomic<bool> has_new_pages = false;
   // Set while the file waits for a write-back, and during it.
   std::atomic<bool> has_write_back = false;
 
@@ -94,6 +96,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   std::vector<std::shared_ptr<SharedFile>> ListFiles();
   void ReceiveRecall(uint64_t file_id);
   void AnswerRecall(SharedFile& file);
+  // Keeps the kernel from answering alone for the files whose delegations have lapsed.
+  void RunLapseChecks();
   void RunWriteBack();
   void RunWriteBackWorker();
 

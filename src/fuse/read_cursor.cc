@@ -17,6 +17,9 @@ constexpr uint64_t kFullReadAheadThresholdBytes = 16 * kMiB;
 constexpr uint64_t kMaxRangeCountWithoutReader = 1;
 // Blocks that are requested early are taken without a wakeup of the client's thread.
 constexpr size_t kRequestedBlockCount = 2;
+// Further sequential readers use range reads.
+constexpr size_t kMaxStreamCount = 32;
+constexpr Duration kStreamIdleTimeout = 1s;
 
 uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
   uint64_t size = 0;
@@ -25,6 +28,31 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 }
 
 }  // namespace
+
+bool StreamSlots::AcquireSlot(ReadCursor* cursor) {
+  const MutexLock lock(mutex_);
+  if (cursors_.contains(cursor)) return true;
+  if (cursors_.size() == kMaxStreamCount) {
+    const auto idle_cursor = std::ranges::find_if(cursors_, &ReadCursor::CloseIdleStream);
+    if (idle_cursor == cursors_.end()) return false;
+    cursors_.erase(idle_cursor);
+  }
+  cursors_.insert(cursor);
+  return true;
+}
+
+void StreamSlots::ReleaseSlot(ReadCursor* cursor) {
+  const MutexLock lock(mutex_);
+  cursors_.erase(cursor);
+}
+
+bool ReadCursor::CloseIdleStream() {
+  if (!mutex_.TryLock()) return false;
+  if (TimePoint::clock::now() >= stream_use_time_ + kStreamIdleTimeout) CloseStream();
+  const bool is_closed = !stream_;
+  mutex_.Unlock();
+  return is_closed;
+}
 
 absl::StatusOr<std::optional<std::vector<Buffer>>> ReadCursor::ReadSequentially(
     uint64_t offset, uint64_t length, std::optional<ContentState> state, bool expects_rewrite) {
@@ -37,8 +65,9 @@ absl::StatusOr<std::optional<std::vector<Buffer>>> ReadCursor::ReadSequentially(
     return std::nullopt;
   }
   absl::Status status;
-  if (is_continuation) {
+  if (is_continuation && (stream_ || slots_.AcquireSlot(this))) {
     auto parts = ReadFromStream(offset, length, state);
+    stream_use_time_ = TimePoint::clock::now();
     if (parts.ok() && parts->has_value()) return parts;
     status = parts.status();
   }

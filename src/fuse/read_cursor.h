@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "fuse/request_loop.h"
@@ -10,15 +11,36 @@
 
 namespace rackfs {
 
+class ReadCursor;
+
+// Bounds the number of cursors that have a stream, because the blocks that they have taken from it
+// are outside the memory budget of the client.
+//
+// Thread ownership: thread-safe. Lifetime: must outlive the cursors.
+class StreamSlots {
+ public:
+  // Returns true if `cursor` has a slot, which it can take from an idle cursor.
+  bool AcquireSlot(ReadCursor* cursor);
+  void ReleaseSlot(ReadCursor* cursor);
+
+ private:
+  Mutex mutex_;
+  std::set<ReadCursor*> cursors_ ABSL_GUARDED_BY(mutex_);
+};
+
 // The reads of one descriptor. Sequential reads are served from a stream with read-ahead. Each read
 // has the `state` of a valid delegation, or otherwise asks the masters whether the file has
 // changed. A rewrite discards the read-ahead, which from then on is limited to half of the bytes
 // read since the latest rewrite, until those outweigh a full window.
 //
-// Thread ownership: thread-safe. Lifetime: `client` must outlive it.
+// Thread ownership: thread-safe. Lifetime: `client` and `slots` must outlive it.
 class ReadCursor {
  public:
-  ReadCursor(Client& client, FileReference file) : client_(client), file_(std::move(file)) {}
+  ReadCursor(Client& client, StreamSlots& slots, FileReference file)
+      : client_(client), slots_(slots), file_(std::move(file)) {}
+  ReadCursor(const ReadCursor&) = delete;
+  ReadCursor& operator=(const ReadCursor&) = delete;
+  ~ReadCursor() { slots_.ReleaseSlot(this); }
 
   // Call this first for each read. Returns the parts of the range, which is shorter than `length`
   // only at the end of the file, or nullopt if the caller must use ReadRange(). May block.
@@ -29,6 +51,9 @@ class ReadCursor {
 
   Future<absl::StatusOr<Buffer>> ReadRange(uint64_t offset, uint64_t length,
                                            std::optional<ContentState> state);
+
+  // Returns true if the cursor has no stream afterwards. Does not block.
+  bool CloseIdleStream();
 
  private:
   // Returns nullopt if the stream cannot supply the current bytes.
@@ -46,6 +71,7 @@ class ReadCursor {
   void ObserveState(const ContentState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
+  StreamSlots& slots_;
   const FileReference file_;
 
   FifoMutex mutex_;
@@ -57,6 +83,7 @@ class ReadCursor {
   // has been observed or is expected.
   std::optional<uint64_t> bytes_since_rewrite_ ABSL_GUARDED_BY(mutex_);
   std::optional<ReadStream> stream_ ABSL_GUARDED_BY(mutex_);
+  TimePoint stream_use_time_ ABSL_GUARDED_BY(mutex_);
   uint64_t stream_end_ ABSL_GUARDED_BY(mutex_) = 0;
   // The bytes at next_offset_ that the stream has already returned, and its calls that follow them.
   Buffer remainder_ ABSL_GUARDED_BY(mutex_);

@@ -59,8 +59,7 @@ class PendingReplies {
     AddReply(request, std::move(future), std::move(send_reply), /*is_node_operation=*/true);
   }
 
-  // Further requests must wait while this is false, because the client would refuse a large
-  // backlog, and the mount has no retryable errno.
+  // Further requests must wait while this is false, which bounds the backlog of the client.
   bool HasCapacity();
   void WaitUntilEmpty();
 

@@ -241,6 +241,13 @@ void FifoMutex::Lock() {
   while (ticket != holder_ticket_) holder_change_.wait(lock);
 }
 
+bool FifoMutex::TryLock() {
+  const MutexLock lock(mutex_);
+  if (next_ticket_ != holder_ticket_) return false;
+  ++next_ticket_;
+  return true;
+}
+
 void FifoMutex::Unlock() {
   const MutexLock lock(mutex_);
   ++holder_ticket_;

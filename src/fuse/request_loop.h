@@ -48,6 +48,7 @@ class ABSL_LOCKABLE FifoMutex {
  public:
   // If it must wait, releases the receiver role after it has joined the queue.
   void Lock() ABSL_EXCLUSIVE_LOCK_FUNCTION();
+  bool TryLock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true);
   void Unlock() ABSL_UNLOCK_FUNCTION();
 
  private:

@@ -1,5 +1,6 @@
 """A mount that keeps running while servers are down, or while the masters are restored."""
 
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -114,3 +115,28 @@ def test_write_back_does_not_wait_for_another_file(memory_cluster, tmp_path):
             os.write(descriptor, b"line\n")
         # Each commit that is in flight has a thread.
         wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/task")) >= initial_count + 10)
+
+
+def test_stall_does_not_refuse_writes_behind_full_buffers(memory_cluster, tmp_path):
+    def write_content(descriptor, size):
+        assert os.write(descriptor, bytes(size)) == size
+        os.fsync(descriptor)
+
+    stream_count = 36
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    chunkservers = memory_cluster.get_nodes(role="chunkserver")
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=10m") as mount,
+          contextlib.ExitStack() as stack, ThreadPoolExecutor(stream_count + 1) as executor):
+        flags = os.O_CREAT | os.O_WRONLY | os.O_APPEND
+        log, *streams = [stack.enter_context(open_descriptor(mount / str(index), flags))
+                         for index in range(stream_count + 1)]
+        with contextlib.ExitStack() as pauses:
+            for node in chunkservers:
+                pauses.enter_context(pause_process(node))
+            results = [executor.submit(write_content, stream, 4 * MIB) for stream in streams]
+            # Other clients refuse new writes once one has waited 4 s for memory.
+            concurrent.futures.wait(results, timeout=5)
+            results.append(executor.submit(write_content, log, 4 * MIB))
+            concurrent.futures.wait(results, timeout=0.5)
+        for result in results:
+            result.result()

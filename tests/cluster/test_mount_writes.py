@@ -130,3 +130,10 @@ def test_overwrite_of_an_acknowledged_append_succeeds(mount, other_mount):
         for result in results:
             result.result()
     assert (mount / "file").read_bytes() == b"header\0\0" + b"b" * 100
+
+
+def test_truncation_of_an_empty_file_sets_its_time(mount):
+    (mount / "stamp").touch()
+    os.utime(mount / "stamp", (1, 1))
+    (mount / "stamp").write_bytes(b"")
+    assert (mount / "stamp").stat().st_mtime > 1

@@ -50,6 +50,7 @@ class MasterClient {
   // The master that answered the latest call for the leader.
   Address GetLeaderAddress() const { return masters_[leader_index_].address; }
 
+  BacklogLimiter& GetQueryLimiter() { return query_limiter_; }
   BacklogLimiter& GetMutationLimiter() { return mutation_limiter_; }
 
   // Returns the index of the master at `address`, which is added if it is unknown.

@@ -1,0 +1,94 @@
+"""The calls that the kernel would answer alone while its mount gets no recalls."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import io_uring
+from local_cluster import MIB, generate_bytes, wait_until
+from mounts import open_descriptor, pause_process, run_abortable_mount, run_mount_process
+from test_mount_coherence import get_kernel_size
+from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
+
+CLUSTER_OPTIONS = "--racks=3", "--chunkservers-per-rack=1"
+
+
+def has_extended_size(descriptor):
+    """Sends no request to the mount."""
+    return get_cached_size(descriptor) > 1 << 32
+
+
+def get_cached_size(descriptor):
+    at_empty_path, at_statx_dont_sync, statx_size, size_offset = 0x1000, 0x4000, 0x200, 40
+    attributes = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL(None).statx(descriptor, b"", at_empty_path | at_statx_dont_sync, statx_size,
+                                   attributes) == 0
+    return ctypes.c_uint64.from_buffer(attributes, size_offset).value
+
+
+def count_resident_bytes(path):
+    """Returns the resident size of this process's mapping of `path`."""
+    fields = Path("/proc/self/smaps").read_text().partition(str(path))[2].split()
+    return int(fields[fields.index("Rss:") + 1]) * 1024
+
+
+def test_stopped_mount_gives_no_false_end_of_file(shared_cluster, directory, mount, tmp_path):
+    (mount / "file").write_bytes(b"first,")
+    with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
+          open_descriptor(tmp_path / "paused/file", os.O_RDONLY | os.O_DIRECT) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        with pause_process(process):
+            wait_until(lambda: has_extended_size(descriptor))
+            assert get_kernel_size(descriptor) == 6
+            with open(mount / "file", "ab") as file:
+                file.write(b"second")
+            content = executor.submit(io_uring.read_range, descriptor, 100, 6)
+            with contextlib.suppress(TimeoutError):
+                content.result(0.2)
+        assert content.result() == b"second"
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 12
+
+
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["disconnected", "stopped"])
+def test_lapse_drops_pages_and_hides_the_end_of_the_file(memory_cluster, tmp_path, is_stopped):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    memory_cluster.write_file("/file", b"content")
+    masters = memory_cluster.get_nodes(role="master")
+    path = tmp_path / "mount/file"
+    with (run_mount_process(memory_cluster, tmp_path / "mount") as process,
+          open_descriptor(path, os.O_RDONLY) as descriptor,
+          mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping):
+        assert mapping[:] == b"content"
+        with contextlib.ExitStack() as pauses:
+            for paused in [process] if is_stopped else masters:
+                pauses.enter_context(pause_process(paused))
+            wait_until(lambda: has_extended_size(descriptor) and count_resident_bytes(path) == 0)
+            assert get_kernel_size(descriptor) == 7
+        wait_until(lambda: get_cached_size(descriptor) == 7)
+        assert mapping[:] == b"content"
+
+
+@pytest.mark.root
+def test_killing_a_stopped_mount_ends_its_callers(shared_cluster, directory, tmp_path):
+    """The watchdog waits for the page that the program reads."""
+    shared_cluster.write_file(f"{directory}/file", generate_bytes(MIB))
+    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory) as process:
+        program = subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        program.stdout.readline()
+        process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: all(") T" in path.read_text()
+                               for path in Path(f"/proc/{process.pid}/task").glob("*/stat")))
+        program.stdin.close()
+        wait_until(lambda: count_uninterruptible_threads(program) > 0)
+        shared_cluster.run_command("truncate", f"{directory}/file", "--size=1")
+        process.kill()
+        assert program.wait(60) == -signal.SIGBUS

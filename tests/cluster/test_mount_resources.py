@@ -1,0 +1,35 @@
+"""The memory of a mount, and its use below other file systems."""
+
+import contextlib
+import mmap
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from local_cluster import KIB, MIB, generate_bytes
+from mounts import open_descriptor, run_mount_process, run_program
+
+
+@pytest.mark.root
+def test_program_runs_through_an_overlay(mount, tmp_path):
+    shutil.copy("/bin/echo", mount)
+    for name in ("empty", "overlay"):
+        (tmp_path / name).mkdir()
+    script = f"mount -t overlay overlay -o lowerdir=empty:{mount} overlay && overlay/echo text"
+    assert run_program("unshare", "--mount", "sh", "-c", script, cwd=tmp_path) == b"text\n"
+
+
+@pytest.mark.timed
+def test_idle_descriptors_hold_no_read_ahead(shared_cluster, directory, tmp_path):
+    content = generate_bytes(4 * MIB)
+    shared_cluster.write_file(f"{directory}/file", content)
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          contextlib.ExitStack() as stack):
+        for _ in range(300):
+            descriptor = stack.enter_context(open_descriptor(tmp_path / "mount/file", os.O_RDONLY))
+            for offset in (0, 256 * KIB):
+                assert os.read(descriptor, 256 * KIB) == content[offset:offset + 256 * KIB]
+        resident_page_count = int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
+        assert resident_page_count * mmap.PAGESIZE < 512 * MIB
