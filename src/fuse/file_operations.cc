@@ -441,7 +441,7 @@ void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_
   const bool is_writable = IsWritable(file);
   if (is_writable) {
     shared_file->has_writer = true;
-    sizes_.AddWriter(shared_file->file_id);
+    sizes_.ChangeWriterCount(shared_file->file_id, 1);
   }
   const FileIdentity identity = {device_, shared_file->file_id};
   descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_,
@@ -450,7 +450,9 @@ void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_
 }
 
 void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {
-  open_files_->CloseFile(descriptors_.RemoveHandle(file)->file->file_id, inode);
+  const std::unique_ptr<Descriptor> descriptor = descriptors_.RemoveHandle(file);
+  if (descriptor->is_writable) sizes_.ChangeWriterCount(descriptor->file->file_id, -1);
+  open_files_->CloseFile(descriptor->file->file_id, inode);
 }
 
 }  // namespace rackfs

@@ -37,10 +37,10 @@ void KernelSizes::AddDescriptor(uint64_t file_id, uint64_t node_id) {
   UpdateWatchdog(files_[file_id]);
 }
 
-void KernelSizes::AddWriter(uint64_t file_id) {
+void KernelSizes::ChangeWriterCount(uint64_t file_id, int difference) {
   const MutexLock lock(mutex_);
-  UpdateFile(file_id, [](File& file) {
-    file.has_writer = true;
+  UpdateFile(file_id, [&](File& file) {
+    file.writer_count += difference;
     file.is_extended = false;
   });
   UpdateWatchdog(files_.at(file_id));
@@ -183,7 +183,7 @@ void KernelSizes::SetOutdated(uint64_t file_id, bool is_outdated) {
   const uint64_t old_sequence = sequence_;
   UpdateFile(file_id, [&](File& file) {
     file.is_extended =
-        is_outdated && !file.has_writer &&
+        is_outdated && file.writer_count == 0 &&
         (file.is_extended || (file.synchronization.use_count() == 1 &&
                               TimePoint::clock::now() >= file.observation_time + kExtensionDelay));
   });
@@ -260,7 +260,7 @@ void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> ch
 
 void KernelSizes::UpdateWatchdog(const File& file) {
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    watchdog_.SetNode(node_id, file.has_writer ? 0 : file.state.size + kExtensionBytes);
+    watchdog_.SetNode(node_id, file.writer_count > 0 ? 0 : file.state.size + kExtensionBytes);
   }
 }
 
@@ -269,7 +269,7 @@ void KernelSizes::ApplyWatchdogExtensions() {
   if (std::exchange(extension_count_, count) == count) return;
   for (auto& [file_id, file] : files_) {
     file.change_sequence = ++sequence_;
-    if (file.has_writer) continue;
+    if (file.writer_count > 0) continue;
     // The extension ends with the lapse, unless a reply is about to use the exact size.
     file.is_extended = file.synchronization.use_count() == 1;
     for (const auto& [node_id, descriptor_count] : file.descriptor_counts_by_node) {

@@ -52,8 +52,9 @@ class KernelSizes {
 
   void AddDescriptor(uint64_t file_id, uint64_t node_id);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
-  // An append would take its offset from an extended size, so this file gets none.
-  void AddWriter(uint64_t file_id);
+  // An append would take its offset from an extended size, so a file with a writable descriptor
+  // gets none.
+  void ChangeWriterCount(uint64_t file_id, int difference);
   void ForgetNode(uint64_t node_id);
   std::vector<uint64_t> ListOpenNodes(uint64_t file_id);
 
@@ -121,7 +122,7 @@ class KernelSizes {
 
     ContentState state;
     uint64_t rollback_count = 0;
-    bool has_writer = false;
+    int writer_count = 0;
     bool is_extended = false;
     // The kernel can be about to use the exact size until shortly after this time, and while a call
     // of Synchronize() holds a copy of the pointer.

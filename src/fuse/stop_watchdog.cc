@@ -136,12 +136,11 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   CloseOtherDescriptors(descriptors);
   pid_t dropping_process_id = 0;
-  int stopped_count = 0;
+  int64_t stopped_count = 0;
   for (pollfd end = {.fd = descriptors.lifetime}; poll(&end, 1, kPollPeriodMs) <= 0;) {
     if (!IsRunning(dropping_process_id)) dropping_process_id = 0;
-    if (!IsStopped(descriptors.mount_status)) {
-      stopped_count = 0;
-    } else if (stopped_count < kStoppedPollCount && ++stopped_count == kStoppedPollCount) {
+    stopped_count = IsStopped(descriptors.mount_status) ? stopped_count + 1 : 0;
+    if (stopped_count == kStoppedPollCount) {
       ExtendSizes(state, descriptors.device);
       if (dropping_process_id == 0) {
         dropping_process_id = StartDroppingPages(state, descriptors.device);
