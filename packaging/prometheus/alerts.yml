@@ -164,7 +164,9 @@ groups:
           summary: Prometheus cannot scrape {{ $labels.instance }}.
 
       - alert: RackfsMastersNotScraped
-        expr: absent(rackfs_paxos_is_leader)
+        expr: >-
+          count by (job) (up{job=~"rackfs.*"}) unless count by (job) (rackfs_paxos_is_leader)
+          or absent(up{job=~"rackfs.*"})
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -87,6 +87,12 @@ def build_series(instance, initial_values, changed_values):
             for name, value in initial_values.items()]
 
 
+def test_loss_of_all_masters_of_one_of_two_clusters_is_critical(tmp_path):
+    series = build_series("leader", HEALTHY_LEADER, {})
+    series.append({"series": 'up{job="rackfs-second",instance="master"}', "values": "0x151"})
+    check_firing_alerts(tmp_path, series, ["RackfsMastersNotScraped", "RackfsProcessDown"])
+
+
 def test_rules_are_valid():
     subprocess.run([PROMTOOL, "check", "rules", "--lint-fatal", ALERT_RULES], check=True)
 
