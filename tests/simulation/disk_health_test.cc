@@ -4,7 +4,22 @@
 namespace rackfs {
 namespace {
 
-using DiskHealthTest = ControlTest;
+Task<absl::Status> CreateQuarantineFile(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
+  co_return co_await WriteChecksummedFile(*disk, "quarantine", "");
+}
+
+class DiskHealthTest : public ControlTest {
+ protected:
+  void RestartWithQuarantinedDisk(ServerNode& node) {
+    CutPower({&node});
+    SimulatedProcess& process = node.host->StartProcess();
+    ASSERT_OK(GetWorld().RunTask(
+        process, CreateQuarantineFile(process.GetRuntime(), node.disk_directories.front())));
+    node.host->KillProcesses();
+    StartNodes({&node});
+  }
+};
 
 TEST_F(DiskHealthTest, ScrubRepairsUnreadableReplicasAndContinuesAfterThem) {
   options_.rack_count = 3;
@@ -51,27 +66,42 @@ TEST_F(DiskHealthTest, DiskThatCorruptsWritesIsReportedAndEvacuated) {
   ExpectFullRedundancy();
 }
 
-Task<absl::Status> CreateQuarantineFile(Runtime& runtime, std::string directory) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
-  co_return co_await WriteChecksummedFile(*disk, "quarantine", "");
-}
-
 TEST_F(DiskHealthTest, QuarantinedDiskIsRepairedWhileRebalancingIsPaused) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;
   StartCluster(12);
   ASSERT_OK(Administer(
       [](auto& request) { request.mutable_update_background_policy()->set_rebalance_rate(0); }));
-  ServerNode& node = *SelectNodes().front();
-  CutPower({&node});
-  SimulatedProcess& process = node.host->StartProcess();
-  ASSERT_OK(GetWorld().RunTask(
-      process, CreateQuarantineFile(process.GetRuntime(), node.disk_directories.front())));
-  node.host->KillProcesses();
-  StartNodes({&node});
+  RestartWithQuarantinedDisk(*SelectNodes().front());
   GetWorld().RunFor(3min);
   EXPECT_EQ(FetchStatus().faulty_disks(), 1);
   EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+}
+
+TEST_F(DiskHealthTest, FileCheckDoesNotCountAReplicaOnAQuarantinedDisk) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  RestartWithQuarantinedDisk(*SelectNodes().front());
+  GetWorld().RunFor(10s);
+  const FileCheck check = client_.RunTask(client_.core->CheckFile("/data/file", {})).value();
+  EXPECT_EQ(check.under_replicated_ranges.size(), 1);
+  EXPECT_EQ(check.problems.size(), 1);
+}
+
+TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(12);
+  ServerNode& node = *SelectNodes().front();
+  for (int stall_count = 0; stall_count < 6; ++stall_count) {
+    node.disks.front()->GetConditions().is_stalled = true;
+    GetWorld().RunFor(30s);
+    node.disks.front()->GetConditions().is_stalled = false;
+    GetWorld().RunFor(3s);
+  }
+  CutPower({&node});
+  ExpectFullRedundancy();
 }
 
 TEST_F(DiskHealthTest, DiskThatStartsQuarantinedIsReportedAndSuppliesItsLastReplicas) {

@@ -70,6 +70,15 @@ std::shared_ptr<const proto::Heartbeat> LivenessMonitor::GetHeartbeat(
   return server_index < arrivals_.size() ? arrivals_[server_index].heartbeat : nullptr;
 }
 
+bool LivenessMonitor::IsDiskUnhealthy(ServerIndex server_index, DiskId disk_id) const {
+  if (server_index >= arrivals_.size() || arrivals_[server_index].heartbeat == nullptr)
+    return false;
+  return std::ranges::any_of(arrivals_[server_index].heartbeat->disks(),
+                             [&](const proto::DiskHealth& disk) {
+                               return disk.is_unhealthy() && disk.disk_id() == disk_id;
+                             });
+}
+
 std::vector<std::shared_ptr<const proto::Heartbeat>> LivenessMonitor::GetUnregisteredHeartbeats()
     const {
   std::vector<std::shared_ptr<const proto::Heartbeat>> heartbeats;

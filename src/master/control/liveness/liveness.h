@@ -56,6 +56,9 @@ class LivenessMonitor {
     return server_index < arrivals_.size() && arrivals_[server_index].heartbeat.get() == heartbeat;
   }
 
+  // True if the latest heartbeat of the server reports the disk as unhealthy.
+  bool IsDiskUnhealthy(ServerIndex server_index, DiskId disk_id) const;
+
   // Recent heartbeats whose name is not in the server table, in name order.
   std::vector<std::shared_ptr<const proto::Heartbeat>> GetUnregisteredHeartbeats() const;
 

@@ -215,15 +215,12 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   const bool is_working = view.is_reachable && server.is_live && !health->is_unhealthy();
   view.condition = GetCondition(disk_index, is_working);
 
-  // This drain is not logged, so it ends when the disk works again.
+  // This drain is not logged, so it ends soon after the disk works again.
   const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
                           !context_.IsFrozen() && !IsInMaintenance(record);
   const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
                              context_.liveness.GetUnreliableServers().contains(disk.server_index);
-  const bool is_evacuated =
-      TrackDuration(is_failing, context_.GetTime(), disk_times_[disk_index].failing_since) >
-          context_.settings.GetFailureTimeout() ||
-      is_unreliable;
+  const bool is_evacuated = TrackFailure(disk_index, is_failing) || is_unreliable;
   view.is_evacuated = is_evacuated;
   view.is_draining = disk.is_draining || is_evacuated;
   view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
@@ -252,6 +249,19 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   if (open_chunk_count > 0 && (is_evacuated || view.condition == DiskCondition::kOverdue)) {
     seal_queue_.Schedule(disk_index);
   }
+}
+
+bool ServerMonitor::TrackFailure(DiskIndex disk_index, bool is_failing) {
+  DiskTimes& times = disk_times_[disk_index];
+  const Duration timeout = context_.settings.GetFailureTimeout();
+  const Duration elapsed_time =
+      context_.GetTime() - std::exchange(times.refresh_time, context_.GetTime());
+  const Duration change =
+      std::exchange(times.is_failing, is_failing) ? elapsed_time : -elapsed_time;
+  // The margin keeps a short recovery from ending the drain.
+  times.failing_balance =
+      std::clamp(times.failing_balance + change, Duration(), timeout + timeout / 4);
+  return times.failing_balance > timeout;
 }
 
 DiskCondition ServerMonitor::GetCondition(DiskIndex disk_index, bool is_working) {

@@ -57,7 +57,11 @@ class ServerMonitor {
   };
 
   struct DiskTimes {
-    std::optional<TimePoint> failing_since;
+    // The time for which the disk was failing, minus the time for which it was not.
+    Duration failing_balance{};
+    // The time and the result of the previous refresh.
+    TimePoint refresh_time;
+    bool is_failing = false;
     std::optional<TimePoint> dead_since;
   };
 
@@ -71,6 +75,9 @@ class ServerMonitor {
   bool IsHeard(ServerIndex server_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server);
+  // Returns true if the disk has been failing for most of the time, for the failure timeout or
+  // more.
+  bool TrackFailure(DiskIndex disk_index, bool is_failing);
   DiskCondition GetCondition(DiskIndex disk_index, bool is_working);
   bool IsFailingRequests(ServerIndex server_index);
   Duration GetConfirmedSilence(ServerIndex server_index) const;

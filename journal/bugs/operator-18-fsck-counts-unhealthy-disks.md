@@ -1,0 +1,13 @@
+# `fsck` counted replicas on unhealthy disks as good
+
+**Found by** a model that tested the operator's procedures (`fsck_counts_unhealthy_disks.py`).
+
+**How it showed.** With two quarantined disks, `status` reported data at risk and advised `fsck`, which named nothing.
+
+**Cause.** A lookup described a replica from the logged state and the server's silence. A disk's health is only in its heartbeats.
+
+**Fix.** A replica on a disk that the latest heartbeat reports as unhealthy is `suspect`. Readers therefore also try it last.
+
+**Cost.** A lookup scans the heartbeat's disks for each replica. That was not measured.
+
+**Test.** `DiskHealthTest.FileCheckDoesNotCountAReplicaOnAQuarantinedDisk` failed before the fix.
