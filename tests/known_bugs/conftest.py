@@ -1,0 +1,4 @@
+"""The fixtures of tests/cluster that the tests of known bugs use."""
+
+from cluster.conftest import (  # noqa: F401
+    cluster, create_file_system, directory, memory_directory, mount, other_mount, shared_cluster)
