@@ -16,17 +16,31 @@ using LoadResult = absl::StatusOr<std::unique_ptr<ServedDisk>>;
 constexpr int kLoadTimeoutFactor = 3;
 
 constexpr int kLoadAttemptCount = 3;
+constexpr int kIdentityAttemptCount = 16;
 constexpr Duration kRetryDelay = 200ms;
+
+struct LoadedIdentity {
+  proto::DiskIdentity identity;
+  bool is_stored = true;
+};
 
 // A disk whose id is lost gets a new one, under which the leader finds its replicas. That requires
 // a history id in its fence, without which another cluster's replicas would be deleted as orphans.
-// A disk without replicas needs none.
-Task<absl::StatusOr<proto::DiskIdentity>> RepairIdentity(ServerContext& server, Disk& disk) {
-  auto identity = co_await RecoverDiskIdentity(disk);
-  if (!absl::IsDataLoss(identity.status())) co_return identity;
+// A disk without replicas needs none. `error` is the result of reading the identity file.
+Task<absl::StatusOr<LoadedIdentity>> RepairIdentity(ServerContext& server, Disk& disk,
+                                                    absl::Status error) {
   Device device(server.runtime, disk);
   FenceFile fence_file(device, server.fence);
-  CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
+  // An I/O error counts as damage only if it persists while the rest of the disk is readable.
+  const int attempt_count = absl::IsDataLoss(error) ? 1 : kIdentityAttemptCount;
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
+    const auto identity = co_await RecoverDiskIdentity(disk);
+    if (identity.ok()) co_return LoadedIdentity{*identity};
+    if (!absl::IsDataLoss(identity.status()) && identity.status().code() != error.code()) {
+      co_return absl::IsDataLoss(error) ? identity.status() : error;
+    }
+    CO_RETURN_IF_ERROR(co_await fence_file.LoadState());
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> replica_entries,
                       co_await disk.ListDirectory(kReplicaDirectory));
   if (!replica_entries.empty() && !fence_file.GetStoredState().has_highest_stamp()) {
@@ -34,17 +48,16 @@ Task<absl::StatusOr<proto::DiskIdentity>> RepairIdentity(ServerContext& server, 
         "the identity file is damaged; if the disk belongs to this cluster, remove that file and "
         "start with --format, which keeps the replicas");
   }
-  co_return co_await FormatDisk(server.runtime, disk, server.options.cluster_id);
+  const auto identity = co_await FormatDisk(server.runtime, disk, server.options.cluster_id);
+  if (identity.ok()) co_return LoadedIdentity{*identity};
+  if (replica_entries.empty()) co_return identity.status();
+  co_return LoadedIdentity{MakeDiskIdentity(server.runtime, server.options.cluster_id),
+                           /*is_stored=*/false};
 }
 
 Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& server, Disk& disk,
-                                                               std::string path, bool may_format) {
+                                                               bool may_format) {
   auto identity = co_await ReadDiskIdentity(disk);
-  if (absl::IsDataLoss(identity.status())) {
-    identity = co_await RepairIdentity(server, disk);
-    if (identity.ok()) spdlog::warn("repaired the damaged identity file of disk {}", path);
-    co_return identity;
-  }
   if (!absl::IsNotFound(identity.status())) co_return identity;
   if (!may_format) {
     co_return absl::NotFoundError(
@@ -57,11 +70,26 @@ Task<absl::StatusOr<proto::DiskIdentity>> ReadOrCreateIdentity(ServerContext& se
   co_return co_await FormatDisk(server.runtime, disk, server.options.cluster_id);
 }
 
+Task<absl::StatusOr<LoadedIdentity>> LoadIdentity(ServerContext& server, Disk& disk,
+                                                  std::string path, bool may_format) {
+  const auto identity = co_await ReadOrCreateIdentity(server, disk, may_format);
+  if (identity.ok()) co_return LoadedIdentity{*identity};
+  if (!absl::IsDataLoss(identity.status()) && !absl::IsInternal(identity.status()))
+    co_return identity.status();
+  auto repaired = co_await RepairIdentity(server, disk, identity.status());
+  if (repaired.ok()) {
+    spdlog::warn("recovered from an error of the identity file of disk {}: {}", path,
+                 identity.status().ToString());
+  }
+  co_return repaired;
+}
+
 // FailedPrecondition means that the configuration is wrong, rather than the disk.
 Task<LoadResult> LoadOpenDisk(ServerContext& server, std::shared_ptr<Disk> disk, std::string path,
                               bool may_format) {
-  CO_ASSIGN_OR_RETURN(const proto::DiskIdentity identity,
-                      co_await ReadOrCreateIdentity(server, *disk, path, may_format));
+  CO_ASSIGN_OR_RETURN(const LoadedIdentity loaded,
+                      co_await LoadIdentity(server, *disk, path, may_format));
+  const proto::DiskIdentity& identity = loaded.identity;
   if (identity.cluster_id() != server.options.cluster_id) {
     co_return absl::FailedPreconditionError(
         absl::StrFormat("the disk belongs to another cluster: expected_cluster_id=%s "
@@ -71,6 +99,7 @@ Task<LoadResult> LoadOpenDisk(ServerContext& server, std::shared_ptr<Disk> disk,
   auto served_disk =
       std::make_unique<ServedDisk>(server, std::move(disk), std::move(path), identity);
   CO_RETURN_IF_ERROR(co_await served_disk->LoadState());
+  if (!loaded.is_stored) served_disk->MarkIdentityUnstored();
   co_return served_disk;
 }
 
@@ -104,6 +133,8 @@ Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
   const auto old_disk = std::ranges::find(server.disks, disk->path, &ServedDisk::path);
   if (old_disk != server.disks.end()) {
     (*old_disk)->device.MarkReplaced();
+    // The same file system may be mounted again.
+    (*old_disk)->disk->ReleaseLock();
     server.replaced_disks.push_back(std::move(*old_disk));
     server.disks.erase(old_disk);
   }

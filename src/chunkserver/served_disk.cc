@@ -67,23 +67,34 @@ Task<absl::Status> ServedDisk::RenewId(std::string cluster_id) {
   if (std::exchange(is_writing_identity, true)) {
     co_return absl::UnavailableError("the disk id is being replaced: path=" + path);
   }
-  const auto new_identity = co_await FormatDisk(device.GetRuntime(), *disk, std::move(cluster_id));
+  const proto::DiskIdentity new_identity =
+      MakeDiskIdentity(device.GetRuntime(), std::move(cluster_id));
+  const absl::Status status = co_await device.Run(WriteDiskIdentity(*disk, new_identity));
   is_writing_identity = false;
-  CO_RETURN_IF_ERROR(new_identity.status());
   spdlog::warn("disk {} is a copy of another one: old_disk_id={:016x} new_disk_id={:016x}", path,
-               id, new_identity->disk_id());
-  identity = *new_identity;
+               id, new_identity.disk_id());
+  identity = new_identity;
   id = identity.disk_id();
   store.SetDiskId(id);
+  is_identity_stored = true;
+  if (!status.ok()) MarkIdentityUnstored();
   co_return absl::OkStatus();
 }
 
+void ServedDisk::MarkIdentityUnstored() {
+  is_identity_stored = false;
+  spdlog::warn("cannot store the id of disk {}, so it is only a repair source", path);
+  monitor.RecordProbeFailure();
+}
+
 Task<absl::Status> ServedDisk::VerifyIdentity() {
-  absl::Status status = (co_await device.Run(ReadDiskIdentity(*disk))).status();
+  absl::Status status = absl::DataLossError("the identity file lacks the disk id: path=" + path);
+  if (is_identity_stored) status = (co_await device.Run(ReadDiskIdentity(*disk))).status();
   if (!absl::IsDataLoss(status) || std::exchange(is_writing_identity, true)) co_return status;
-  spdlog::warn("rewriting the damaged identity file of disk {}", path);
+  if (is_identity_stored) spdlog::warn("rewriting the damaged identity file of disk {}", path);
   status = co_await device.Run(WriteDiskIdentity(*disk, identity));
   is_writing_identity = false;
+  is_identity_stored |= status.ok();
   co_return status;
 }
 

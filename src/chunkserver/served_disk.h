@@ -26,8 +26,11 @@ struct ServedDisk {
   // Reads the fence and the inventory. The fence of the server is not changed.
   Task<absl::Status> LoadState();
 
-  // Durably replaces the id of a disk that is a copy of another one.
+  // Replaces the id of a disk that is a copy of another one, also if the disk cannot store it.
   Task<absl::Status> RenewId(std::string cluster_id);
+
+  // Makes the disk unhealthy, and so only a source of repairs, until a probe has stored `identity`.
+  void MarkIdentityUnstored();
 
   // Rewrites the identity file if it is damaged.
   Task<absl::Status> VerifyIdentity();
@@ -58,6 +61,7 @@ struct ServedDisk {
   DiskMonitor monitor;
   ReplicaStore store;
   bool is_writing_identity = false;
+  bool is_identity_stored = true;
 };
 
 }  // namespace rackfs

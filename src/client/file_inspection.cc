@@ -92,6 +92,10 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
     problems.push_back(
         make_problem({part.range.offset + start - chunk_offset, end - start}, "damaged"));
   }
+  if (response->has_damaged_metadata()) {
+    // The range is empty, because all bytes may still be readable.
+    problems.push_back(make_problem({part.range.offset, 0}, "damaged record header or index"));
+  }
   co_return problems;
 }
 

@@ -100,6 +100,9 @@ class Disk {
   virtual Task<absl::Status> RemoveFile(std::string path) = 0;
 
   virtual Task<absl::StatusOr<DiskSpace>> GetSpace() = 0;
+
+  // Lets the directory be opened again while this object exists. No operation may start afterwards.
+  virtual void ReleaseLock() {}
 };
 
 }  // namespace rackfs

@@ -42,8 +42,7 @@ Task<absl::Status> WriteDiskIdentity(Disk& disk, const proto::DiskIdentity& iden
   return WriteChecksummedFile(disk, kIdentityPath, identity.SerializeAsString());
 }
 
-Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
-                                                     std::string cluster_id) {
+proto::DiskIdentity MakeDiskIdentity(Runtime& runtime, std::string cluster_id) {
   DiskId disk_id = 0;
   while (disk_id == 0)
     runtime.FillSecureRandom({reinterpret_cast<char*>(&disk_id), sizeof(disk_id)});
@@ -51,6 +50,12 @@ Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& dis
   identity.set_format_version(kDiskFormatVersion);
   identity.set_disk_id(disk_id);
   identity.set_cluster_id(std::move(cluster_id));
+  return identity;
+}
+
+Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
+                                                     std::string cluster_id) {
+  const proto::DiskIdentity identity = MakeDiskIdentity(runtime, std::move(cluster_id));
   CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(kReplicaDirectory));
   CO_RETURN_IF_ERROR(co_await FenceFile::AllocateFile(disk));
   CO_RETURN_IF_ERROR(co_await disk.SyncDirectory("."));

@@ -21,6 +21,9 @@ Task<absl::StatusOr<proto::DiskIdentity>> RecoverDiskIdentity(Disk& disk);
 
 Task<absl::Status> WriteDiskIdentity(Disk& disk, const proto::DiskIdentity& identity);
 
+// Returns an identity with a new disk id.
+proto::DiskIdentity MakeDiskIdentity(Runtime& runtime, std::string cluster_id);
+
 // Creates the layout of a chunkserver disk with a new disk id. Keeps any replicas that it holds.
 Task<absl::StatusOr<proto::DiskIdentity>> FormatDisk(Runtime& runtime, Disk& disk,
                                                      std::string cluster_id);

@@ -91,8 +91,12 @@ Task<> DiskMonitor::ProbeDisk() {
     first_probe_failure_time_.reset();
   } else if (!first_probe_failure_time_) {
     spdlog::error("disk {} is failing: {}", path_, status.ToString());
-    first_probe_failure_time_ = runtime_.GetTime();
+    RecordProbeFailure();
   }
+}
+
+void DiskMonitor::RecordProbeFailure() {
+  first_probe_failure_time_ = first_probe_failure_time_.value_or(runtime_.GetTime());
 }
 
 void DiskMonitor::QuarantineDisk() {

@@ -47,8 +47,11 @@ class DiskMonitor {
 
   // Accounts for `bytes` of new data, or returns ResourceExhausted if they would use the reserve.
   // Returns Unavailable if the disk is quarantined, so that it acknowledges no write.
-  // Compaction, which frees space, sets `may_use_reserve`.
+  // Compaction, which frees space, and urgent repairs set `may_use_reserve`.
   absl::Status ReserveSpace(uint64_t bytes, bool may_use_reserve = false);
+
+  // Makes the disk unhealthy until a probe succeeds.
+  void RecordProbeFailure();
 
   // True once probes have failed for a long time, until one succeeds.
   bool HasFailed() const;

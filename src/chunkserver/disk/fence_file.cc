@@ -60,8 +60,9 @@ Task<absl::Status> FenceFile::AllocateFile(Disk& disk) {
 }
 
 Task<absl::Status> FenceFile::LoadState() {
-  const auto file = co_await device_.OpenFile(kFencePath, OpenMode::kReadOnly);
-  if (absl::IsNotFound(file.status())) co_return absl::OkStatus();
+  const auto file = co_await device_.OpenStoredFile(kFencePath);
+  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status()))
+    co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(file.status());
   CO_ASSIGN_OR_RETURN(const Buffer sectors,
                       co_await device_.ReadSectors(**file, 0, kSectorCount * kSectorBytes,
@@ -92,7 +93,12 @@ Task<absl::Status> FenceFile::PersistState() {
 
 Task<absl::Status> FenceFile::WriteState() {
   auto file = co_await device_.OpenFile(kFencePath, OpenMode::kReadWrite);
-  if (absl::IsNotFound(file.status())) {
+  bool is_damaged = false;
+  if (absl::IsInternal(file.status())) {
+    is_damaged = absl::IsDataLoss((co_await device_.OpenStoredFile(kFencePath)).status());
+  }
+  if (is_damaged) CO_RETURN_IF_ERROR(co_await device_.RemoveFile(kFencePath));
+  if (is_damaged || absl::IsNotFound(file.status())) {
     is_initialized_ = false;
     file = co_await device_.OpenFile(kFencePath, OpenMode::kCreateNew);
   }

@@ -16,10 +16,10 @@ Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& d
                                             uint64_t length, TimePoint deadline) {
   BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline);
   if (!range.data.empty()) co_return range;
-  // This read classifies the error and records a finding. Beyond the end it needs no disk time.
+  // This read classifies the error and records a finding. Without a block it needs no disk time.
   length = GetBlockLength(offset, length);
   auto read = disk.store.ReadRange(replica, offset, length, IoPriority::kBackground);
-  if (offset >= replica->length) co_return co_await read;
+  if (offset >= replica->length || !replica->index.ContainsOffset(offset)) co_return co_await read;
   const uint64_t bytes = EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));
   CO_ASSIGN_OR_RETURN(const auto slot, co_await disk.AdmitRepairIo(bytes, deadline));
   co_return co_await read;
@@ -42,13 +42,15 @@ Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
   }
   const auto replica = co_await disk.store.GetReplica(request.chunk_id());
   absl::Status status = replica.status();
-  if (status.ok() && (request.has_required_chunk() || !files.empty())) {
+  if (status.ok() && committed.length() > 0) {
     CO_ASSIGN_OR_RETURN(const ContentMatch match,
                         co_await MatchCommittedChunk(**replica, committed));
-    if (match == ContentMatch::kDifferent) disk.store.ReportDamage(**replica);
-    if (match == ContentMatch::kDifferent ||
-        (match == ContentMatch::kUnknown && request.has_required_chunk())) {
-      status = absl::DataLossError(absl::StrFormat(
+    const bool is_different = match == ContentMatch::kDifferent;
+    if (is_different) disk.store.ReportDamage(**replica);
+    // A short replica may be a prefix, which the CRC of a complete copy can confirm.
+    if ((is_different && ((*replica)->length >= committed.length() || !files.empty())) ||
+        (match != ContentMatch::kEqual && request.has_required_chunk())) {
+      status = absl::NotFoundError(absl::StrFormat(
           "replica does not yield the committed CRC: chunk_id=%016x", request.chunk_id()));
     }
   }

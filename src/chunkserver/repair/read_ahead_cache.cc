@@ -32,6 +32,9 @@ BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
 Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, const ReplicaFile& replica,
                                                uint64_t offset, uint64_t length,
                                                TimePoint deadline) {
+  // A range that the replica has lost takes no disk time.
+  if (!replica.index.ContainsOffset(offset)) co_return BlockRange{};
+  length = std::min(length, replica.index.GetChunkEnd() - offset);
   CO_ASSIGN_OR_RETURN(const auto slot,
                       co_await disk.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline));
   co_return co_await ReadBlocks(replica, offset, length, IoPriority::kBackground);

@@ -124,7 +124,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFil
                                                       uint64_t& unreadable_end) {
   BlockRange range =
       co_await server_.read_ahead_cache.ReadPrefix(disk_, file, offset, length, deadline_);
-  if (range.data.empty() && offset < file->length) {
+  if (range.data.empty() && offset < file->length && file->index.ContainsOffset(offset)) {
     // One block suffices to classify the error.
     length = GetBlockLength(offset, length);
     CO_ASSIGN_OR_RETURN(const auto slot, co_await disk_.AdmitRepairIo(

@@ -90,7 +90,10 @@ Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer 
   }
   const absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, output.size());
   permit.reset();
-  fetch_status_.Update(data.status());
+  // DataLoss tells the leader not to try this source again.
+  fetch_status_.Update(!data.ok() && sources.HasSkippedSource()
+                           ? absl::UnavailableError(data.status().message())
+                           : data.status());
   if (data.ok()) std::ranges::copy(data->GetView(), output.data());
 }
 

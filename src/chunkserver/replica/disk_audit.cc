@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "chunkserver/disk/disk_identity.h"
+#include "chunkserver/replica/replica_format.h"
 #include "chunkserver/replica/replica_inspector.h"
 
 namespace rackfs {
@@ -43,6 +44,15 @@ Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
   const uint64_t replica_length = (*replica)->length;
   CO_ASSIGN_OR_RETURN(Inspection inspection,
                       co_await InspectReplica(**replica, 0, length.value_or(replica_length), {}));
+  if (!name.is_sealed && !length) {
+    // The scan takes a damaged last header for the end of the file.
+    const uint64_t file_end = (*replica)->index.GetFileEnd();
+    CO_ASSIGN_OR_RETURN(const Buffer sector,
+                        co_await device.ReadSectors(*(*replica)->file, file_end, kSectorBytes,
+                                                    IoPriority::kBackground));
+    inspection.has_damaged_metadata |=
+        !CanFollowLastRecord(name.chunk_id, file_end, sector.GetView());
+  }
   co_return ReplicaAudit{.chunk_id = name.chunk_id,
                          .path = name.FormatPath(),
                          .is_sealed = name.is_sealed,

@@ -105,6 +105,13 @@ std::optional<RecordHeader> DecodeRecordHeader(ChunkId chunk_id, uint64_t file_o
   return RecordHeader{record, {body->begin() + 2, body->end()}};
 }
 
+bool CanFollowLastRecord(ChunkId chunk_id, uint64_t file_offset, std::string_view sector) {
+  if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+  Preamble preamble{};
+  std::memcpy(&preamble, sector.data(), std::min(sizeof(preamble), sector.size()));
+  return preamble.magic == kIndexMagic || DecodeRecordHeader(chunk_id, file_offset, sector);
+}
+
 Buffer EncodeIndex(ChunkId chunk_id, const ReplicaIndex& index) {
   std::vector<uint32_t> body;
   for (size_t record_index = 0; record_index < index.GetRecords().size(); ++record_index) {

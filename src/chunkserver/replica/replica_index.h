@@ -78,6 +78,12 @@ class ReplicaIndex {
   // Returns the first block that ends beyond `chunk_offset`. After a gap it starts beyond it too.
   std::optional<Block> FindBlock(uint64_t chunk_offset) const;
 
+  // False within a gap and beyond the last record.
+  bool ContainsOffset(uint64_t chunk_offset) const {
+    const std::optional<Block> block = FindBlock(chunk_offset);
+    return block && block->chunk_offset <= chunk_offset;
+  }
+
   // Returns the end of the block or gap that contains `chunk_offset`. The gap after the last record
   // ends at kMaxChunkBytes.
   uint64_t FindNextBlockBoundary(uint64_t chunk_offset) const;

@@ -12,7 +12,8 @@ namespace {
 // Returns the consecutive blocks from `offset` towards `end` that one disk read should cover. The
 // bound on that read matters for tiny records, whose padding far exceeds their data.
 std::vector<Block> PlanRead(const ReplicaIndex& index, uint64_t offset, uint64_t end) {
-  const uint64_t max_file_bytes = (end - offset) * 9 / 8 + 4 * kBlockBytes;
+  const uint64_t max_file_bytes =
+      std::max((end - offset) * 9 / 8 + 4 * kBlockBytes, kMaxFrameBytes);
   std::vector<Block> blocks;
   while (offset < end) {
     const std::optional<Block> block = index.FindBlock(offset);
@@ -53,7 +54,8 @@ Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, ui
 }  // namespace
 
 Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t offset,
-                                            uint64_t length, IoContext context) {
+                                            uint64_t length, IoContext context,
+                                            TimePoint interruption_time) {
   const uint64_t end = std::min(offset + length, replica.length);
   BlockRange range;
   std::vector<Buffer> parts;
@@ -68,9 +70,13 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t
                                             context, replica.bad_sectors.get()));
     parts.push_back(ExtractBlocks(blocks, sectors, offset, end, range));
     offset += parts.back().size();
+    // Releases the padding, for which no memory is reserved.
+    if (sectors.size() > parts.back().size() * 9 / 8 + 4 * kBlockBytes) {
+      parts.back() = Buffer::CopyFrom(parts.back().GetView());
+    }
     if (offset < blocks.back().GetChunkEnd() || offset == end) break;
-    // Releases the padding before the next read.
-    parts.back() = Buffer::CopyFrom(parts.back().GetView());
+    range.is_interrupted = replica.device.GetRuntime().GetTime() >= interruption_time;
+    if (range.is_interrupted) break;
   }
   range.data = Buffer::Concatenate(parts);
   co_return range;

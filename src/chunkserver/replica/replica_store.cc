@@ -14,6 +14,9 @@ namespace {
 
 constexpr Duration kRemovalRetryInterval = 5s;
 
+// After this time a read returns the blocks that it has, which its deadline would discard.
+constexpr Duration kMaxReadDuration = 500ms;
+
 // Further obsolete files stay until the next start-up.
 constexpr size_t kMaxDeferredRemovalCount = 1024;
 
@@ -98,8 +101,12 @@ Task<absl::StatusOr<BlockRange>> ReplicaStore::ReadRange(std::shared_ptr<Replica
                                                          IoContext context) {
   // Bytes beyond the end are not damage: they can be in flight, or discarded by a seal.
   const uint64_t expected_end = std::min(offset + length, replica->length);
-  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, context));
-  if (offset + range.data.size() < std::min(expected_end, replica->length)) ReportDamage(*replica);
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadBlocks(*replica, offset, length, context,
+                                                            runtime_.GetTime() + kMaxReadDuration));
+  if (!range.is_interrupted &&
+      offset + range.data.size() < std::min(expected_end, replica->length)) {
+    ReportDamage(*replica);
+  }
   if (!range.data.empty()) co_return range;
   co_return absl::DataLossError(absl::StrFormat(
       "replica is damaged or short: chunk_id=%016x disk_id=%016x offset=%d replica_length=%d",
@@ -176,6 +183,9 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
     // The next attempt starts from what the device holds.
     readable_replicas_.Erase(chunk_id);
   }
+  // Only steps after the comparison need space. The replica accepts no write under its open name
+  // either, and each later reconciliation of the disk repeats the seal.
+  if (GetReason(status) == ErrorReason::kNoSpace) co_return absl::OkStatus();
   co_return status;
 }
 

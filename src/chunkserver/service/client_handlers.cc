@@ -122,6 +122,7 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
       const Inspection inspection,
       co_await store.InspectRange(*replica, header.offset(), header.length(), options));
   reply.header.set_crc32c(inspection.crc32c);
+  reply.header.set_has_damaged_metadata(inspection.has_damaged_metadata);
   for (const DamagedRange& damaged : inspection.damaged_ranges) {
     proto::ByteRange& range = *reply.header.add_damaged_ranges();
     range.set_offset(damaged.offset);

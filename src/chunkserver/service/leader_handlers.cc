@@ -41,12 +41,13 @@ class ItemRunner {
              const char* operation_name)
       : server_(server), stamp_(stamp), deadline_(deadline), operation_name_(operation_name) {}
 
-  // An item that cannot start before the deadline or a newer ballot is REPLICA_OUTCOME_RETRY.
+  // An item that cannot start before the deadline or a newer ballot has `skipped_outcome`.
   template <typename Items, typename StartItem>
-  Task<Message<proto::ReplicaOutcomes>> RunItems(const Items& items, size_t concurrency,
-                                                 StartItem start_item) {
+  Task<Message<proto::ReplicaOutcomes>> RunItems(
+      const Items& items, size_t concurrency, StartItem start_item,
+      proto::ReplicaOutcome skipped_outcome = proto::REPLICA_OUTCOME_RETRY) {
     Message<proto::ReplicaOutcomes> reply;
-    reply.header.mutable_outcomes()->Resize(items.size(), proto::REPLICA_OUTCOME_RETRY);
+    reply.header.mutable_outcomes()->Resize(items.size(), skipped_outcome);
     TaskGroup group(server_.runtime);
     for (int index = 0; index < items.size(); ++index) {
       co_await group.WaitForCapacity(concurrency);
@@ -193,7 +194,8 @@ Reply<proto::ReplicaOutcomes> SealReplicas(ServerContext& server, RequestContext
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   ItemRunner runner(server, header.stamp(), context.deadline, "seal");
   auto reply = co_await runner.RunItems(header.chunks(), kSealConcurrency,
-                                        std::bind_front(&ReplicaStore::SealReplica, &disk->store));
+                                        std::bind_front(&ReplicaStore::SealReplica, &disk->store),
+                                        proto::REPLICA_OUTCOME_NOT_ATTEMPTED);
   co_return co_await SyncOutcomes(*disk, std::move(reply));
 }
 

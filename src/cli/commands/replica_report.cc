@@ -16,6 +16,7 @@ std::string FormatReplicaLocation(const ReplicaInfo& replica) {
 }
 
 std::string FormatByteRange(uint64_t offset, uint64_t length) {
+  if (length == 0) return absl::StrFormat("offset %d", offset);
   return absl::StrFormat("bytes %d-%d", offset, offset + length - 1);
 }
 

@@ -329,6 +329,8 @@ class LinuxDisk : public Disk {
         });
   }
 
+  void ReleaseLock() override { flock(root_->descriptor.GetValue(), LOCK_UN); }
+
  private:
   static Task<absl::StatusOr<std::shared_ptr<File>>> OpenLinuxFile(
       std::shared_ptr<ThreadPool> pool, std::shared_ptr<RootDirectory> root, std::string path,

@@ -201,6 +201,7 @@ class SimulatedDisk::DiskHandle final : public Disk {
   Task<absl::Status> RenameFile(std::string source, std::string destination) override {
     CO_RETURN_IF_ERROR(co_await AccessDevice(source));
     CO_RETURN_IF_ERROR(CheckWritable(source));
+    if (disk_.conditions_.has_full_directories) co_return MakeSimulatedDiskError(ENOSPC, source);
     co_return file_system_.RenameFile(source, destination);
   }
 

@@ -32,6 +32,8 @@ struct DiskConditions {
   bool is_stalled = false;
   // Operations that need space fail with ENOSPC, regardless of the capacity.
   bool is_full = false;
+  // Renames fail with ENOSPC, as when a directory needs another block.
+  bool has_full_directories = false;
   // Modifications fail with EROFS.
   bool is_read_only = false;
   // Each write to a file with this path prefix stores one flipped bit.

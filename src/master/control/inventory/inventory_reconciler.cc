@@ -160,7 +160,7 @@ void InventoryReconciler::CompareRange(DiskIndex disk, ChunkId start_after_chunk
     while (stored_id != page.chunk_ids().end() && *stored_id < chunk_id) ++stored_id;
     const bool is_stored = stored_id != page.chunk_ids().end() && *stored_id == chunk_id;
     if (!is_stored && chunk_id > start_after_chunk_id &&
-        !chunks.GetInventory(disk).bad_slots.contains(*slot)) {
+        chunks.FindReplica(chunk_id, disk) != ReplicaState::kMissing) {
       differences.suspect_chunk_ids.push_back(chunk_id);
     }
   }
@@ -185,17 +185,26 @@ Task<absl::Status> InventoryReconciler::ResolveDifferences(DiskIndex disk,
                                                            Differences differences) {
   // Comes first, because a read-only disk refuses the seals below.
   CO_RETURN_IF_ERROR(co_await LogUnlistedReplicas(disk, std::move(differences.unlisted_chunk_ids)));
-  const std::vector<ChunkId>& suspects = differences.suspect_chunk_ids;
-  for (size_t index = 0; index < suspects.size(); index += kMaxBatchSize) {
+  std::vector<ChunkId>& suspects = differences.suspect_chunk_ids;
+  for (size_t index = 0; index < suspects.size();) {
     std::vector<ChunkId> batch(suspects.begin() + index,
                                suspects.begin() + std::min(index + kMaxBatchSize, suspects.size()));
+    index += batch.size();
     CO_ASSIGN_OR_RETURN(OutcomesByChunk outcomes,
                         co_await checker_.SealReplicas(disk, std::move(batch)));
     // A replica that cannot be checked must neither count nor block the disk. If it is intact,
     // repair in place adopts it.
+    size_t postponed_count = 0;
     for (auto& [chunk_id, outcome] : outcomes) {
+      if (outcome == proto::REPLICA_OUTCOME_NOT_ATTEMPTED) {
+        suspects.push_back(chunk_id);
+        ++postponed_count;
+      }
       outcome = outcome == proto::REPLICA_OUTCOME_RETRY ? proto::REPLICA_OUTCOME_DAMAGED
                                                         : proto::REPLICA_OUTCOME_OK;
+    }
+    if (postponed_count > 0 && postponed_count == outcomes.size()) {
+      co_return absl::UnavailableError("the disk has started no seal of the batch");
     }
     CO_RETURN_IF_ERROR(co_await checker_.MarkReplicas(disk, std::move(outcomes)));
   }

@@ -57,6 +57,10 @@ Task<absl::Status> SealConfirmer::SealBatch(DiskIndex disk) {
   bool has_unsealed_replica = false;
   for (const ChunkId chunk_id : chunk_ids) {
     const auto outcome = outcomes.find(chunk_id);
+    if (outcome != outcomes.end() && outcome->second == proto::REPLICA_OUTCOME_NOT_ATTEMPTED) {
+      has_unsealed_replica = true;
+      continue;
+    }
     if (outcome != outcomes.end() && outcome->second == proto::REPLICA_OUTCOME_RETRY) {
       if (++waiting_replicas_[disk][chunk_id] < kMaxAttemptCount) {
         has_unsealed_replica = true;

@@ -1,0 +1,84 @@
+// Unsealed replicas on disks that are full, slow or damaged.
+#include "chunkserver/testing.h"
+
+namespace rackfs {
+namespace {
+
+using ::testing::IsEmpty;
+
+class OpenReplicaTest : public ChunkserverTest {
+ protected:
+  bool HasDamagedMetadataInAudit() {
+    first_.process->Kill();
+    SimulatedProcess& process = first_.host->StartProcess();
+    const auto disk = process.GetRuntime().OpenDisk("/data").value();
+    const DiskAudit audit = world_.RunTask(process, AuditDisk(process.GetRuntime(), *disk)).value();
+    process.Kill();
+    return audit.replicas.at(0).has_damaged_metadata;
+  }
+};
+
+TEST_F(OpenReplicaTest, SealSucceedsIfItsRenameFindsNoSpace) {
+  WriteSealedChunk({&first_}, 10);
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2000), 1000).GetPrefix(1000);
+  DiskConditions& conditions = first_.disk->GetConditions();
+  conditions.has_full_directories = true;
+  EXPECT_EQ(Await(Seal(first_, {chunk.id, std::string(1000, 'x')})), kDamaged);
+  EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
+  EXPECT_EQ(GetReason(Await(WriteFrame({&first_}, chunk, 0, 1000))), ErrorReason::kChunkSealed);
+  EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
+
+  conditions.has_full_directories = false;
+  EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
+  EXPECT_THAT(first_.FindReplicaPath(chunk), ::testing::EndsWith(".sealed"));
+}
+
+TEST_F(OpenReplicaTest, DeepCheckAndAuditReportADamagedLastHeader) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2 * kBlockBytes), kBlockBytes);
+  ASSERT_OK(first_.disk->FlipBit(first_.FindReplicaPath(chunk), 4096 + kBlockBytes + 12));
+  auto request = MakeReadRequest<proto::CheckRangeRequest>(first_, chunk.id, 0, chunk.data.size());
+  request.set_verify_data(true);
+  EXPECT_TRUE(Await(Call(kCheckRangeMethod, first_, request))->header.has_damaged_metadata());
+  EXPECT_TRUE(HasDamagedMetadataInAudit());
+}
+
+TEST_F(OpenReplicaTest, AuditAcceptsTheIndexOfAFullChunk) {
+  chunk_capacity_ = kMiB;
+  WriteChunk({&first_}, MakeChunk(kMiB));
+  EXPECT_FALSE(HasDamagedMetadataInAudit());
+}
+
+TEST_F(OpenReplicaTest, AuditAcceptsTheZerosAfterSmallAppends) {
+  WriteChunk({&first_}, MakeChunk(100'000), 1000);
+  EXPECT_FALSE(HasDamagedMetadataInAudit());
+}
+
+TEST_F(OpenReplicaTest, ReadOfTinyRecordsOnASlowDiskReturnsAPrefix) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2500 * 16), 16);
+  first_.disk->GetConditions().access_latency = 1500ms;
+  timeout_ = 3s;
+  for (uint64_t offset = 0; offset < chunk.data.size();) {
+    ASSERT_OK_AND_ASSIGN(const std::string bytes,
+                         Await(Read(first_, chunk.id, offset, chunk.data.size() - offset)));
+    ASSERT_EQ(bytes, chunk.data.substr(offset, bytes.size()));
+    offset += bytes.size();
+  }
+  EXPECT_THAT(GetFindings(first_), IsEmpty());
+}
+
+TEST_F(OpenReplicaTest, ReplicaThatALateWriteHasCreatedIsNotServed) {
+  const TestChunk chunk = WriteSealedChunk({&first_}, 2000);
+  proto::ChunkGrant grant = MakeGrant(chunk.id);
+  *grant.mutable_committed_chunk() = chunk.GetSummary();
+  for (const uint64_t length : {1000, 2000}) {
+    ASSERT_EQ(Await(Delete(first_, chunk)), kOk);
+    RestartNode(first_);
+    WriteChunk({&first_}, {chunk.id, MakeChunk(length).data});
+    auto request = MakeReadRequest<proto::ReadChunkRequest>(first_, chunk.id, 0, 10);
+    request.set_read_token(SignGrant(grant));
+    EXPECT_TRUE(absl::IsDataLoss(Await(Call(kReadChunkMethod, first_, request)).status()));
+  }
+}
+
+}  // namespace
+}  // namespace rackfs
