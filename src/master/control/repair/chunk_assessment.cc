@@ -128,21 +128,31 @@ class Assessor {
   std::optional<RepairRequest> PlanCopy(RepairPriority priority, DiskList kept_disks) const {
     RepairRequest request = {.priority = priority,
                              .sources = SelectGoodDisks(DiskCondition::kHealthy),
+                             .expiry_count = history_.expiry_count,
                              .kept_disks = std::move(kept_disks),
                              .avoided_destination = history_.failed_destination};
     if (request.sources.empty() || history_.has_unreadable_block || history_.failure_count >= 2) {
       // Includes replicas marked missing: a transient fault may have hidden them.
       request.needs_all_sources = true;
+      request.failed_source = history_.failed_source;
       request.sources = SelectDisks(
           [](ReplicaState /*state*/, const DiskView& view) { return view.IsReadable(); });
       std::ranges::copy_if(unlisted_disks_, std::back_inserter(request.sources),
                            [&](DiskIndex disk) { return disks_[disk].IsReadable(); });
+    } else if (const auto* source = std::ranges::find(request.sources, history_.failed_source);
+               source != request.sources.end() && request.sources.size() > 1) {
+      request.sources.erase(source);
     }
     if (request.sources.empty()) return std::nullopt;
     if (history_.allows_partial_copy) PlanPartialCopy(request);
+    const bool is_exhausted =
+        request.allows_partial_copy ? history_.has_failed_partial_copy : history_.has_failed_merge;
+    if (is_exhausted && CountGoodRacks(DiskCondition::kHealthy) == 0) {
+      request.priority = RepairPriority::kLostChunk;
+    }
 
     // Repair in place preserves the copyset and reuses intact blocks. Every third attempt tries
-    // another disk.
+    // another disk, unless the sources are at fault.
     // Damaged replicas come first: after a restore, they can hold bytes of a later backup.
     DiskList bad_disks;
     for (const ReplicaState bad_state : {ReplicaState::kDamaged, ReplicaState::kMissing}) {
@@ -153,8 +163,11 @@ class Assessor {
     }
     const auto is_rack_taken = [&](DiskIndex disk) { return SharesRack(request.kept_disks, disk); };
     bad_disks.erase(std::ranges::remove_if(bad_disks, is_rack_taken).begin(), bad_disks.end());
-    if (!bad_disks.empty() && history_.failure_count % 3 != 2) {
-      request.preferred_destination = bad_disks[history_.failure_count % bad_disks.size()];
+    if (!bad_disks.empty()) {
+      request.in_place_destination = bad_disks[history_.failure_count % bad_disks.size()];
+    }
+    if (history_.failure_count % 3 != 2 || !history_.failed_destination) {
+      request.preferred_destination = request.in_place_destination;
     }
     std::ranges::sort(request.sources);
     std::ranges::sort(request.kept_disks);
@@ -167,7 +180,8 @@ class Assessor {
     DiskList holders = SelectDisks([](ReplicaState state, const DiskView& view) {
       return state != ReplicaState::kMissing && view.IsMember();
     });
-    if (SelectFirstOfEachRack(holders).size() >= kReplicaCount) return;
+    request.allows_partial_update = SelectFirstOfEachRack(holders).size() >= kReplicaCount;
+    if (request.allows_partial_update) return;
     request.allows_partial_copy = true;
     request.kept_disks = std::move(holders);
   }

@@ -12,9 +12,17 @@
 
 namespace rackfs {
 
-// Ordered from most to least urgent.
-enum class RepairPriority : uint8_t { kLastReplica, kRepair, kTrim, kDrain, kRebalance };
-inline constexpr size_t kRepairPriorityCount = 5;
+// Ordered from most to least urgent. kLostChunk repeats an attempt for which all sources together
+// did not suffice.
+enum class RepairPriority : uint8_t {
+  kLastReplica,
+  kRepair,
+  kTrim,
+  kDrain,
+  kRebalance,
+  kLostChunk
+};
+inline constexpr size_t kRepairPriorityCount = 6;
 
 // The next step for a chunk: a copy or, for kTrim, the verification of the sources followed by the
 // removal of `trimmed_disks`. Chunks with equal requests can share a task.
@@ -25,12 +33,20 @@ struct RepairRequest {
   bool needs_all_sources = false;
   // Some block was intact nowhere, so the destination is to store all others.
   bool allows_partial_copy = false;
+  // The same, but only for a destination that has a damaged replica, which may lack more blocks.
+  bool allows_partial_update = false;
+  // If all sources are read, the one after this disk is tried first.
+  std::optional<DiskIndex> failed_source;
+  // The timeout of the task is doubled this many times.
+  uint32_t expiry_count = 0;
   // Sorted. The destination must be outside their racks.
   DiskList kept_disks;
   // Used if it is writable.
   std::optional<DiskIndex> preferred_destination;
   // Used only if there is no other.
   std::optional<DiskIndex> avoided_destination;
+  // A disk with a bad replica. If no destination is writable, this one is used although it is full.
+  std::optional<DiskIndex> in_place_destination;
   DiskList trimmed_disks;
 
   std::strong_ordering operator<=>(const RepairRequest&) const = default;
@@ -45,6 +61,14 @@ struct RepairHistory {
   bool has_unreadable_block = false;
   // In addition, the feature level can record a replica with gaps.
   bool allows_partial_copy = false;
+  // The source that the latest attempt tried first, if that attempt failed for a transient cause.
+  std::optional<DiskIndex> failed_source;
+  // The attempts that have reached their timeout.
+  uint32_t expiry_count = 0;
+  // An attempt that read all sources has found an unreadable block.
+  bool has_failed_merge = false;
+  // The latest partial copy has found no block to store.
+  bool has_failed_partial_copy = false;
 };
 
 // A replica that the rebalancer wants on another disk.

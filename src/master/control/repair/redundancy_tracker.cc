@@ -96,11 +96,11 @@ void RedundancyTracker::BeginTask(ChunkId chunk_id) {
 }
 
 void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
-                                std::optional<DiskIndex> destination) {
+                                const RepairTask& task) {
   busy_chunk_ids_.erase(busy_chunk_ids_.find(chunk_id));
   NoteChunkChange(chunk_id);
   if (!outcome) return;
-  if (outcome == proto::REPLICA_OUTCOME_OK && !destination) {
+  if (outcome == proto::REPLICA_OUTCOME_OK && !task.destination) {
     verification_requests_.erase(chunk_id);
     callbacks_.on_chunk_verified(chunk_id);
   }
@@ -109,15 +109,33 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
     return;
   }
   moves_.erase(chunk_id);
+  RecordFailure(chunk_id, *outcome, task);
+}
+
+void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outcome,
+                                      const RepairTask& task) {
+  // The attempt itself adds a replica or a pending deletion to its destination.
+  const bool has_new_source = ReviseBackoff(chunk_id, task.destination);
   Backoff& backoff = backoffs_[chunk_id];
   RepairHistory& history = backoff.history;
   const bool is_partial = outcome == proto::REPLICA_OUTCOME_PARTIAL;
-  if (is_partial) backoff.delays = {};
+  if (is_partial && task.request.allows_partial_copy) backoff.delays = {};
   const bool is_unreadable = is_partial || outcome == proto::REPLICA_OUTCOME_DAMAGED;
-  history.failed_destination = is_unreadable ? std::nullopt : destination;
+  history.failed_destination = is_unreadable ? std::nullopt : task.destination;
+  history.failed_source.reset();
+  if (!is_unreadable && !task.sources.empty()) history.failed_source = task.sources.front();
+  history.expiry_count += !is_unreadable && task.has_expired ? 1 : 0;
   history.has_unreadable_block |= is_unreadable;
   history.allows_partial_copy =
       history.has_unreadable_block && context_.GetState().HasFeatureLevel(kFeatureLevel2);
+  if (is_unreadable && !has_new_source) {
+    history.has_failed_merge |= task.request.needs_all_sources;
+    const bool was_partial_allowed =
+        task.request.allows_partial_copy ||
+        (task.request.allows_partial_update &&
+         context_.GetChunks().FindReplica(chunk_id, *task.destination) == ReplicaState::kDamaged);
+    if (was_partial_allowed) history.has_failed_partial_copy = !is_partial;
+  }
   ++history.failure_count;
   const Duration delay =
       backoff.delays.AdvanceDelay(kMinBackoff, is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
@@ -263,11 +281,8 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
     return;
   }
 
-  auto backoff = backoffs_.find(chunk_id);
-  if (backoff != backoffs_.end() && backoff->second.disks != ListChunkDisks(chunk_id)) {
-    ForgetBackoff(chunk_id);
-    backoff = backoffs_.end();
-  }
+  if (!busy_chunk_ids_.contains(chunk_id)) ReviseBackoff(chunk_id, std::nullopt);
+  const auto backoff = backoffs_.find(chunk_id);
   const auto move = moves_.find(chunk_id);
   ChunkAssessment assessment =
       AssessChunk(chunks.GetReplicas(chunk_id), assessed_disks_,
@@ -325,6 +340,26 @@ void RedundancyTracker::SetRedundancy(ChunkSlot slot, Redundancy redundancy) {
   ++redundancy_counts_[static_cast<size_t>(redundancy)];
 }
 
+bool RedundancyTracker::ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ignored_disk) {
+  const auto entry = backoffs_.find(chunk_id);
+  if (entry == backoffs_.end()) return false;
+  Backoff& backoff = entry->second;
+  ChunkDisks disks = ListChunkDisks(chunk_id);
+  if (ignored_disk) {
+    disks.EraseDisk(*ignored_disk);
+    backoff.disks.EraseDisk(*ignored_disk);
+  }
+  if (disks == backoff.disks) return false;
+  const bool has_new_source = std::ranges::any_of(disks.readable_disks, [&](const auto& disk) {
+    return std::ranges::count(backoff.disks.readable_disks, disk) == 0;
+  });
+  backoff_timers_.erase({backoff.end_time, chunk_id});
+  backoff = {.history = has_new_source ? RepairHistory() : backoff.history,
+             .end_time = TimePoint::min(),
+             .disks = std::move(disks)};
+  return has_new_source;
+}
+
 void RedundancyTracker::ForgetBackoff(ChunkId chunk_id) {
   if (const auto backoff = backoffs_.extract(chunk_id)) {
     backoff_timers_.erase({backoff.mapped().end_time, chunk_id});
@@ -333,15 +368,25 @@ void RedundancyTracker::ForgetBackoff(ChunkId chunk_id) {
 
 RedundancyTracker::ChunkDisks RedundancyTracker::ListChunkDisks(ChunkId chunk_id) const {
   ChunkDisks disks;
+  const auto add_if_readable = [&](DiskIndex disk) {
+    if (!assessed_disks_[disk].IsReadable()) return;
+    disks.readable_disks.emplace_back(
+        disk, context_.GetServers().GetServerOfDisk(disk).registration_log_index);
+  };
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     const DiskIndex disk = replica.disk_index;
-    if (assessed_disks_[disk].IsReadable()) disks.readable_disks.push_back(disk);
+    add_if_readable(disk);
     if (assessed_disks_[disk].IsMember()) disks.member_disks.push_back(disk);
   }
   for (const DiskIndex disk : context_.GetState().FindUnlistedReplicas(chunk_id)) {
-    if (assessed_disks_[disk].IsReadable()) disks.readable_disks.push_back(disk);
+    add_if_readable(disk);
   }
   return disks;
+}
+
+void RedundancyTracker::ChunkDisks::EraseDisk(DiskIndex disk) {
+  std::erase_if(readable_disks, [&](const auto& entry) { return entry.first == disk; });
+  member_disks.erase(std::ranges::remove(member_disks, disk).begin(), member_disks.end());
 }
 
 bool RedundancyTracker::MayLowerRedundancy(DiskIndex disk) const {

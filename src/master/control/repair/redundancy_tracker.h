@@ -12,6 +12,7 @@
 #include "common/exponential_backoff.h"
 #include "master/control/leader_context.h"
 #include "master/control/repair/repair_queue.h"
+#include "master/control/repair/repair_scheduler.h"
 #include "proto/administration.pb.h"
 #include "proto/chunkserver.pb.h"
 
@@ -44,7 +45,7 @@ class RedundancyTracker {
   // nullopt if the attempt says nothing about the chunk.
   void BeginTask(ChunkId chunk_id);
   void EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
-               std::optional<DiskIndex> destination);
+               const RepairTask& task);
 
   // The move is forgotten when it is complete, has failed or no longer applies.
   void RequestMove(ChunkId chunk_id, ReplicaMove move);
@@ -66,7 +67,10 @@ class RedundancyTracker {
 
   // The disks of a chunk that determine whether another attempt can achieve more.
   struct ChunkDisks {
-    DiskList readable_disks;
+    void EraseDisk(DiskIndex disk);
+
+    // With the log index of the server's registration, since a restart can bring new files.
+    std::vector<std::pair<DiskIndex, LogIndex>> readable_disks;
     DiskList member_disks;
 
     bool operator==(const ChunkDisks&) const = default;
@@ -102,6 +106,10 @@ class RedundancyTracker {
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
+  void RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outcome, const RepairTask& task);
+  // Ends the backoff if the disks of the chunk, other than `ignored_disk`, have changed, and
+  // forgets the history if they include a new source. Returns true in the second case.
+  bool ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ignored_disk);
   void ForgetBackoff(ChunkId chunk_id);
   ChunkDisks ListChunkDisks(ChunkId chunk_id) const;
   uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;

@@ -58,13 +58,20 @@ proto::RepairReplicasRequest RemoteRepairJob::BuildRequest(
 }
 
 void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request) const {
-  request.set_allows_partial_copy(task_.request.allows_partial_copy);
   const auto& logged_tasks = context_.GetState().GetRepairTasks();
   if (const auto logged_task = logged_tasks.find(task_id_); logged_task != logged_tasks.end()) {
     for (const ChunkId chunk_id : logged_task->second.chunk_ids()) {
       context_.AddSealedChunk(chunk_id, *request.mutable_chunks());
     }
   }
+  request.set_has_listed_replicas(std::ranges::all_of(request.chunks(), [&](const auto& chunk) {
+    return context_.GetChunks().FindReplica(chunk.chunk_id(), *task_.destination) ==
+           ReplicaState::kDamaged;
+  }));
+  request.set_allows_partial_copy(
+      task_.request.allows_partial_copy ||
+      (task_.request.allows_partial_update && request.has_listed_replicas()));
+  request.set_may_use_reserve(context_.GetCatalog().GetDisk(*task_.destination).is_full);
   for (const DiskIndex source : task_.sources) {
     if (source == task_.destination) continue;
     proto::ReplicaLocation& location = *request.add_sources();

@@ -13,8 +13,17 @@ constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
 
+// Lets a copy from a source that is slow, but keeps delivering, reach its end.
+constexpr uint32_t kMaxTimeoutDoublingCount = 4;
+
 Duration GetTaskTimeout(const RepairTask& task) {
-  return GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second);
+  // A destination that has a file of the chunk reads the copy back.
+  const RepairRequest& request = task.request;
+  const bool may_replace =
+      request.needs_all_sources || task.destination == request.in_place_destination;
+  return GetTransferTimeout(task.byte_count * (may_replace ? 2 : 1), task.chunk_ids.size(),
+                            task.bytes_per_second) *
+         (1 << std::min(request.expiry_count, kMaxTimeoutDoublingCount));
 }
 
 }  // namespace
@@ -70,9 +79,9 @@ Task<> RepairDispatcher::RunPass() {
 RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
   const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
   const double repair = GetRateFraction(policy.has_repair_rate(), policy.repair_rate());
-  if (dependencies_.monitor.IsRepairHeld()) return {repair};
+  if (dependencies_.monitor.IsRepairHeld()) return {repair, 0, 0, 0, 0, repair};
   const double move = GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
-  return {repair, repair, move, move, move};
+  return {repair, repair, move, move, move, repair};
 }
 
 void RepairDispatcher::BeginTask(const RepairTask& task) {
@@ -90,8 +99,7 @@ void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& ou
   for (const ChunkId chunk_id : task.chunk_ids) {
     const auto outcome = outcomes.find(chunk_id);
     dependencies_.tracker.EndTask(
-        chunk_id, outcome == outcomes.end() ? std::nullopt : std::optional(outcome->second),
-        task.destination);
+        chunk_id, outcome == outcomes.end() ? std::nullopt : std::optional(outcome->second), task);
   }
 }
 
@@ -107,7 +115,10 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   OutcomesByChunk outcomes;
   if (co_await handover_.ActivateRate(task)) {
     RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
+    // The destination stops early enough for its reply to arrive in time.
+    const TimePoint expiry_time = context_.GetTime() + GetTaskTimeout(task) * 7 / 8;
     outcomes = co_await job.StartJob();
+    task.has_expired = context_.GetTime() >= expiry_time;
   }
   co_await FinishCopies(task, *task_id, std::move(outcomes));
 }

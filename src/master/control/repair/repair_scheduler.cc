@@ -25,7 +25,12 @@ constexpr double kHighMinRateFraction = 0.75;
 constexpr double kUsedSpaceWeight = 0.1;
 
 DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
-  return request.needs_all_sources ? request.sources : DiskList{source};
+  if (!request.needs_all_sources) return {source};
+  DiskList sources = request.sources;
+  if (request.failed_source) {
+    std::ranges::rotate(sources, std::ranges::upper_bound(sources, *request.failed_source));
+  }
+  return sources;
 }
 
 double GetMinCapacity(const ResourceList& resources) {
@@ -43,7 +48,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   remaining_seconds_ = 0;
   std::vector<std::tuple<RepairPriority, double, RackIndex>> ranking;
   for (const auto& [rack, disks] : queue_.GetSourcesByRack()) {
-    RepairPriority priority = RepairPriority::kRebalance;
+    RepairPriority priority = RepairPriority::kLostChunk;
     double rack_seconds = 0;
     for (const DiskIndex disk : disks) {
       const RepairQueue::Source& source = queue_.GetSource(disk);
@@ -182,7 +187,33 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
     });
     group.used_destinations.erase(unusable.begin(), unusable.end());
   }
+  if (candidates.empty()) candidates = FindFullDestinations(group);
   return !candidates.empty();
+}
+
+DiskList RepairScheduler::FindFullDestinations(const RepairGroup& group) const {
+  const RepairRequest& request = *group.request;
+  const auto has_space = [&](DiskIndex disk) {
+    const DiskView& view = catalog_.GetDisk(disk);
+    return view.IsInService() && view.available_bytes > group.chunks.begin()->second;
+  };
+  std::optional<DiskIndex> best_disk = request.in_place_destination;
+  if (best_disk && !has_space(*best_disk)) best_disk.reset();
+  if (request.priority == RepairPriority::kLastReplica &&
+      (!best_disk || best_disk == request.avoided_destination)) {
+    const auto get_rack = [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack; };
+    const auto get_rank = [&](DiskIndex disk) {
+      return std::pair(disk != request.avoided_destination, catalog_.GetDisk(disk).available_bytes);
+    };
+    for (DiskIndex disk = 0; disk < catalog_.GetDiskCount(); ++disk) {
+      if (has_space(disk) &&
+          std::ranges::count(request.kept_disks, get_rack(disk), get_rack) == 0 &&
+          (!best_disk || get_rank(disk) > get_rank(*best_disk))) {
+        best_disk = disk;
+      }
+    }
+  }
+  return best_disk ? DiskList{*best_disk} : DiskList();
 }
 
 size_t RepairScheduler::CountUnusedDestinations(const RepairGroup& group, DiskIndex source) const {

@@ -25,6 +25,8 @@ struct RepairTask {
   ResourceList resources;
   // The fraction of each capacity that the priority of the task may use.
   double rate_fraction = 1;
+  // Set when a copy has run until its timeout.
+  bool has_expired = false;
 
   Duration GetNominalDuration() const {
     return FromSeconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
@@ -83,6 +85,10 @@ class RepairScheduler {
 
   // Returns false if `group` lacks a reachable source or a destination.
   bool RefreshDestinations(RepairGroup& group) const;
+
+  // Returns the disks whose reserve `group` may use: for a repair in place, which frees as much
+  // space as it takes, and for a last replica.
+  DiskList FindFullDestinations(const RepairGroup& group) const;
 
   // Returns how many destinations `group` may use besides those that it has used.
   size_t CountUnusedDestinations(const RepairGroup& group, DiskIndex source) const;
