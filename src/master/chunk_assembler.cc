@@ -23,9 +23,8 @@ constexpr Duration kBudgetPollInterval = 20ms;
 
 }  // namespace
 
-std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
-                                        uint64_t salt) {
-  if (context.GetChunks().FindChunk(chunk_id) == nullptr) return std::nullopt;
+DiskList ListSourceDisks(const LeaderContext& context, ChunkId chunk_id) {
+  if (context.GetChunks().FindChunk(chunk_id) == nullptr) return {};
   const DiskCatalog& catalog = context.GetCatalog();
   const ReplicaState state =
       LacksGoodReplica(context.GetState(), chunk_id) ? ReplicaState::kDamaged : ReplicaState::kGood;
@@ -36,6 +35,12 @@ std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId ch
       disks.push_back(DiskIndex{replica.disk_index});
     }
   }
+  return disks;
+}
+
+std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
+                                        uint64_t salt) {
+  const DiskList disks = ListSourceDisks(context, chunk_id);
   if (disks.empty()) return std::nullopt;
   return disks[HashReplica(chunk_id, salt) % disks.size()];
 }

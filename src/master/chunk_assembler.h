@@ -10,8 +10,11 @@
 
 namespace rackfs {
 
-// Returns the disk of a good replica on a healthy disk, or of a damaged one if the chunk
-// LacksGoodReplica(). `salt` selects among several.
+// Returns the healthy disks with a good replica, or with a damaged one if the chunk
+// LacksGoodReplica().
+DiskList ListSourceDisks(const LeaderContext& context, ChunkId chunk_id);
+
+// Returns one of those disks, which `salt` selects.
 std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
                                         uint64_t salt = 0);
 

@@ -107,22 +107,16 @@ Task<absl::StatusOr<proto::AllocatedChunk>> CompactionJob::AllocateChunk() {
 
 Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(DiskIndex disk) {
   const uint64_t salt = context_.runtime.GetRandom();
-  const auto find_source = [&](const proto::Extent& extent) {
-    const std::optional<DiskIndex> disk = FindSourceDisk(context_, extent.chunk_id(), salt);
-    // Only the committed CRC can verify what a damaged replica supplies.
-    return disk && (extent.has_crc32c() ||
-                    !LacksGoodReplica(context_.GetState(), extent.chunk_id()))
-               ? disk
-               : std::nullopt;
-  };
   std::erase_if(ranges_, [&](const CompactionRange& range) {
-    return std::ranges::any_of(range.extents,
-                               [&](const auto& extent) { return !find_source(extent); });
+    return std::ranges::any_of(range.extents, [&](const proto::Extent& extent) {
+      return !FindSourceDisk(context_, extent.chunk_id());
+    });
   });
   std::vector<ChunkAssembler::Source> sources;
   for (const CompactionRange& range : ranges_) {
     for (const proto::Extent& extent : range.extents) {
-      ChunkAssembler::Source& source = sources.emplace_back(extent, *find_source(extent));
+      ChunkAssembler::Source& source = sources.emplace_back(
+          extent, range.source_disk.value_or(*FindSourceDisk(context_, extent.chunk_id(), salt)));
       if (extent.has_crc32c()) continue;
       google::protobuf::RepeatedPtrField<proto::ChunkSummary> chunks;
       context_.AddCommittedChunk(extent.chunk_id(), chunks);
@@ -132,10 +126,12 @@ Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(Dis
   if (sources.empty()) co_return absl::AbortedError("no planned range is readable any more");
 
   ChunkAssembler assembler(term_, chunk_.chunk_id(), disk, sources);
-  CO_ASSIGN_OR_RETURN(std::vector<uint32_t> crc32cs, co_await assembler.WriteReplica());
+  absl::StatusOr<std::vector<uint32_t>> crc32cs = co_await assembler.WriteReplica();
+  has_unreadable_source_ = absl::IsDataLoss(crc32cs.status());
+  CO_RETURN_IF_ERROR(crc32cs.status());
   for (size_t index = 0; index < sources.size(); ++index) {
     const uint64_t length = sources[index].extent.length();
-    chunk_.set_crc32c(CombineCrc32c(chunk_.crc32c(), crc32cs[index], length));
+    chunk_.set_crc32c(CombineCrc32c(chunk_.crc32c(), (*crc32cs)[index], length));
     chunk_.set_length(chunk_.length() + length);
   }
   co_return crc32cs;
@@ -163,6 +159,7 @@ Task<> CompactionJob::SwapRanges(std::vector<uint32_t> extent_crc32cs) {
     replacement.set_length(range.length);
     const std::optional<uint32_t> crc32c = VerifyRange(range, remaining_crc32cs);
     remaining_crc32cs = remaining_crc32cs.subspan(range.extents.size());
+    has_unreadable_source_ |= !crc32c;
     if (!crc32c) continue;
     replacement.set_crc32c(*crc32c);
     co_await commits.WaitForCapacity(kMaxPendingCommitCount);

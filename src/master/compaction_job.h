@@ -23,6 +23,9 @@ class CompactionJob {
   // unchanged or completely replaced.
   Task<absl::Status> RewriteRanges();
 
+  // True if a source has lost a block of a range, or has other bytes than were committed.
+  bool HasUnreadableSource() const { return has_unreadable_source_; }
+
  private:
   Task<absl::Status> RewriteInSession();
   Task<absl::StatusOr<proto::AllocatedChunk>> AllocateChunk();
@@ -46,6 +49,7 @@ class CompactionJob {
   uint64_t last_sequence_ = 0;
   absl::btree_set<uint64_t> pending_sequences_;
   proto::ChunkSummary chunk_;
+  bool has_unreadable_source_ = false;
 };
 
 }  // namespace rackfs

@@ -69,9 +69,7 @@ CompactionPlanner::ExtentKind CompactionPlanner::ClassifyExtent(uint64_t file_of
   const bool is_small =
       extent.length() < std::min(kMaxSmallExtentBytes, options_.chunk_bytes / kMinRunLength);
   const bool is_damaged = LacksGoodReplica(state_.GetClusterState(), extent.chunk_id());
-  if (is_damaged && (!extent.has_crc32c() || extent.length() == chunk.length)) {
-    return ExtentKind::kKept;
-  }
+  if (is_damaged && extent.length() == chunk.length) return ExtentKind::kKept;
   if (!chunk.is_sealed || (!is_small && !is_damaged && chunk.referenced_bytes > chunk.length / 2)) {
     return ExtentKind::kKept;
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "metadata/metadata_state.h"
@@ -17,6 +18,8 @@ struct CompactionRange {
   std::vector<proto::Extent> extents;
   // The only extent may contain a lost block, so it must not share a job.
   bool is_in_damaged_chunk = false;
+  // For such a range, the replica to read. The compactor sets it.
+  std::optional<DiskIndex> source_disk;
 };
 
 // True if no available disk has a good replica of the chunk, which must exist.

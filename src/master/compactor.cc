@@ -6,6 +6,7 @@
 
 #include "master/chunk_assembler.h"
 #include "master/compaction_job.h"
+#include "master/compaction_order.h"
 #include "master/control/placement/reserve_placement.h"
 
 namespace rackfs {
@@ -17,6 +18,10 @@ constexpr size_t kDisksPerJob = 4;
 
 // Keeps the search of a large namespace at a few percent of the event loop.
 constexpr Duration kPausePerSlice = 10ms;
+
+bool IsClusterFull(const DiskCatalog& catalog) {
+  return catalog.GetWritableRacks().size() < kReplicaCount;
+}
 
 }  // namespace
 
@@ -40,30 +45,62 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
                                               .max_version = idle_version_,
                                               .time_unix_ms = log_.GetCommandTimeMs(),
                                               .is_chunk_readable = is_chunk_readable});
-  const uint64_t max_job_bytes =
-      std::min(settings_.chunk_bytes, FindReservePlacement(context.GetCatalog()).max_chunk_bytes);
-  Batch batch;
+  absl::erase_if(unreadable_sources_, [&](const ExtentSource& source) {
+    const ChunkId chunk_id = std::get<0>(source);
+    return context.GetChunks().FindChunk(chunk_id) == nullptr ||
+           !LacksGoodReplica(context.GetState(), chunk_id);
+  });
+  const bool was_full = IsClusterFull(context.GetCatalog());
+  CompactionOrder order(context.GetChunks());
+  Batch batch = {.max_bytes = ComputeMaxJobBytes(context.GetCatalog())};
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
       if (range.is_in_damaged_chunk) {
-        Batch single_range = {.ranges = {range}};
-        co_await StartJob(term, std::move(single_range));
-        continue;
+        co_await StartSalvageJob(term, std::move(range));
+      } else if (was_full) {
+        order.AddRange(range);
+      } else if (!IsClusterFull(context.GetCatalog())) {
+        co_await AddToBatch(term, batch, std::move(range));
       }
-      if (batch.byte_count + range.length > max_job_bytes ||
-          batch.extent_count + range.extents.size() > kMaxJobExtentCount) {
-        co_await StartJob(term, std::exchange(batch, {}));
-      }
-      batch.byte_count += range.length;
-      batch.extent_count += range.extents.size();
-      batch.ranges.push_back(std::move(range));
     }
   }
+  std::vector<CompactionRange> ordered_ranges = order.TakeRanges();
+  for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
   co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
   idle_version_ = planner.GetHighestVersion();
   co_return slice_count;
+}
+
+uint64_t Compactor::ComputeMaxJobBytes(const DiskCatalog& catalog) const {
+  return std::min(settings_.chunk_bytes, FindReservePlacement(catalog).max_chunk_bytes);
+}
+
+Task<> Compactor::AddToBatch(LeaderTerm& term, Batch& batch, CompactionRange range) {
+  if (batch.byte_count + range.length > batch.max_bytes ||
+      batch.extent_count + range.extents.size() > kMaxJobExtentCount) {
+    co_await StartJob(term, std::exchange(batch, {.max_bytes = batch.max_bytes}));
+  }
+  batch.byte_count += range.length;
+  batch.extent_count += range.extents.size();
+  batch.ranges.push_back(std::move(range));
+}
+
+Compactor::ExtentSource Compactor::MakeExtentSource(const CompactionRange& range, DiskIndex disk) {
+  const proto::Extent& extent = range.extents.front();
+  return {extent.chunk_id(), extent.chunk_offset(), extent.length(), disk};
+}
+
+Task<> Compactor::StartSalvageJob(LeaderTerm& term, CompactionRange range) {
+  const DiskList disks = ListSourceDisks(term.GetContext(), range.extents.front().chunk_id());
+  const auto* disk = std::ranges::find_if(disks, [&](DiskIndex candidate) {
+    return !unreadable_sources_.contains(MakeExtentSource(range, candidate));
+  });
+  if (disk == disks.end()) co_return;
+  range.source_disk = *disk;
+  Batch batch = {.ranges = {std::move(range)}};
+  co_await StartJob(term, std::move(batch));
 }
 
 Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
@@ -78,8 +115,12 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
 }
 
 Task<> Compactor::RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges) {
+  std::optional<ExtentSource> source;
+  if (const auto disk = ranges.front().source_disk)
+    source = MakeExtentSource(ranges.front(), *disk);
   CompactionJob job(term, log_, expiry_manager_, std::move(ranges));
   const absl::Status status = co_await job.RewriteRanges();
+  if (source && job.HasUnreadableSource()) unreadable_sources_.insert(*source);
   if (!status.ok()) spdlog::info("compaction postponed to the next pass: {}", status.ToString());
 }
 

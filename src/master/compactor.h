@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 #include <vector>
+
+#include <absl/container/btree_set.h>
 
 #include "master/command_log.h"
 #include "master/compaction_planner.h"
 #include "master/control/cluster_controller.h"
+#include "master/control/placement/disk_catalog.h"
 #include "master/expiry_manager.h"
 #include "runtime/synchronization.h"
 
@@ -33,12 +37,25 @@ class Compactor {
     std::vector<CompactionRange> ranges;
     uint64_t byte_count = 0;
     size_t extent_count = 0;
+    uint64_t max_bytes = 0;
   };
+
+  // The chunk, offset and length of an extent, and the disk from which it is read.
+  using ExtentSource = std::tuple<ChunkId, uint64_t, uint64_t, DiskIndex>;
+  static ExtentSource MakeExtentSource(const CompactionRange& range, DiskIndex disk);
 
   Task<> RunPasses();
 
   // Returns the number of slices of the search.
   Task<int64_t> RunPass(LeaderTerm& term);
+
+  uint64_t ComputeMaxJobBytes(const DiskCatalog& catalog) const;
+
+  // Starts the job of `batch` first if `range` does not fit. `batch` must outlive the call.
+  Task<> AddToBatch(LeaderTerm& term, Batch& batch, CompactionRange range);
+
+  // Copies a range of a damaged chunk from a replica that has not failed to supply it, if any.
+  Task<> StartSalvageJob(LeaderTerm& term, CompactionRange range);
 
   // Waits until compaction may use bandwidth and a job slot is free.
   Task<> StartJob(LeaderTerm& term, Batch batch);
@@ -50,6 +67,8 @@ class Compactor {
   ExpiryManager& expiry_manager_;
   const MasterSettings& settings_;
   TaskGroup jobs_;
+  // An entry stays until its chunk is repaired or freed.
+  absl::btree_set<ExtentSource> unreadable_sources_;
   // The highest file version of the previous pass. All files draw their versions from one counter,
   // so a file with no higher version has been unchanged for at least one interval.
   uint64_t idle_version_ = 0;

@@ -1,0 +1,234 @@
+// Repairs and compactions whose first attempts fail.
+#include <algorithm>
+#include <string>
+
+#include "simulation/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+// The offset in a replica file of a byte of the sixth block.
+constexpr uint64_t kDamagedFileOffset = 5 * kBlockBytes + kBlockBytes / 2;
+
+class RepairFailureTest : public ControlTest {
+ protected:
+  RepairFailureTest() {
+    options_.rack_count = 5;
+    options_.chunkservers_per_rack = 1;
+  }
+
+  // Returns the running servers with a file of the first chunk, or those without one.
+  Nodes SelectHolders(bool has_file = true) {
+    const auto files = FindReplicaFiles(0);
+    Nodes nodes = SelectNodes();
+    std::erase_if(nodes, [&](ServerNode* node) {
+      const auto is_on_node = [&](const auto& file) { return file.first == node->disks.front(); };
+      return !node->IsRunning() || std::ranges::any_of(files, is_on_node) != has_file;
+    });
+    return nodes;
+  }
+
+  static std::string FindReplicaPath(ServerNode& node) {
+    const std::string replica = *ListReplicas({&node}).begin();
+    return replica.substr(replica.find(':') + 1);
+  }
+
+  // Leaves one replica with a lost block and two partial copies. Returns the server of the first.
+  ServerNode& LoseOneBlock() {
+    const Nodes holders = SelectHolders();
+    EXPECT_OK(holders[0]->disks.front()->FlipBit(FindReplicaPath(*holders[0]), kDamagedFileOffset));
+    CutPower({holders[1], holders[2]});
+    GetWorld().RunFor(10min);
+    EXPECT_EQ(SelectHolders().size(), kReplicaCount);
+    return *holders[0];
+  }
+
+  // Applies `damage_file` to each partial copy while its server is down, and then loses the third.
+  void ExpectPartialCopiesAreRestored(
+      const std::function<absl::Status(SimulatedDisk&, const std::string&)>& damage_file) {
+    StartCluster(1);
+    ServerNode& survivor = LoseOneBlock();
+    for (ServerNode* node : SelectHolders()) {
+      if (node == &survivor) continue;
+      CutPower({node});
+      ASSERT_OK(damage_file(*node->disks.front(), FindReplicaPath(*node)));
+      StartNodes({node});
+      GetWorld().RunFor(30s);
+    }
+    CutPower({&survivor});
+    const auto reader = client_.RunTask(client_.core->OpenReader("/data/file")).value();
+    ASSERT_OK_AND_ASSIGN(const Buffer bytes, client_.RunTask(reader->Read(kMiB / 2, kMiB / 2)));
+    EXPECT_TRUE(bytes.GetView() == content_.GetView().substr(kMiB / 2));
+  }
+
+  // Leaves 3% of each disk, which is too little for new chunks.
+  void FillDisks() {
+    for (const ServerNode* node : SelectNodes()) {
+      SimulatedDisk& disk = *node->disks.front();
+      disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 100 / 97;
+    }
+    GetWorld().RunFor(5s);
+    ASSERT_EQ(FetchStatus().writable_racks(), 0);
+  }
+};
+
+TEST_F(RepairFailureTest, PartialCopyThatAnOldDiskLacksIsReplaced) {
+  ExpectPartialCopiesAreRestored(&SimulatedDisk::RemoveFile);
+}
+
+TEST_F(RepairFailureTest, TruncatedPartialCopyIsCompleted) {
+  ExpectPartialCopiesAreRestored(
+      [](SimulatedDisk& disk, const std::string& path) { return disk.TruncateFile(path, 0); });
+}
+
+TEST_F(RepairFailureTest, LostChunksDoNotDelayTheRepairOfOthers) {
+  constexpr size_t kLostChunkCount = 16;
+  options_.bandwidth.disk_bandwidth = 1'000'000;
+  options_.master.control.scrub_period = 24h;
+  options_.master.control.scrub_min_rate = 0;
+  StartCluster(kLostChunkCount);
+  for (size_t index = 0; index < kLostChunkCount; ++index) {
+    for (const auto& [disk, path] : FindReplicaFiles(index)) ASSERT_OK(disk->TruncateFile(path, 0));
+  }
+  content_ = content_.Slice(0, 1000);
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/lost")));
+  ASSERT_OK(WriteFile("/data/file"));
+  GetWorld().RunFor(15s);
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  const auto reader = client_.RunTask(client_.core->OpenReader("/data/lost")).value();
+  for (size_t index = 0; index < kLostChunkCount; ++index) {
+    ASSERT_FALSE(client_.RunTask(reader->Read(index * kMiB, 1)).ok());
+  }
+  CutPower({SelectHolders().front()});
+  GetWorld().RunFor(options_.master.control.dead_timeout + 20s);
+  EXPECT_EQ(SelectHolders().size(), kReplicaCount);
+}
+
+TEST_F(RepairFailureTest, SecondAttemptUsesTheOtherSource) {
+  options_.rack_count = 12;
+  StartCluster(1);
+  const Nodes holders = SelectHolders();
+  const Nodes destinations = SelectHolders(false);
+  CutPower({holders[2]});
+  // The source of the first attempt is not known in advance.
+  for (ServerNode* destination : destinations) {
+    GetWorld().GetNetwork().Partition({holders[0]->host->GetName(), holders[1]->host->GetName()},
+                                      {destination->host->GetName()});
+  }
+  const auto find_task = [&] {
+    const auto& tasks =
+        cluster_->FindLeader()->master->GetState()->GetClusterState().GetRepairTasks();
+    return tasks.empty() ? nullptr : &tasks.begin()->second;
+  };
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return find_task() != nullptr; }, 1min));
+  const DiskId first_source_id = find_task()->source_disk_ids(0);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return find_task() == nullptr; }, 1min));
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return find_task() != nullptr; }, 1min));
+  EXPECT_NE(find_task()->source_disk_ids(0), first_source_id);
+  // The failures on different destinations add up.
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return find_task() == nullptr; }, 1min));
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return find_task() != nullptr; }, 1min));
+  EXPECT_GE(find_task()->source_disk_ids_size(), 2);
+}
+
+TEST_F(RepairFailureTest, CopyFromSlowSourcesEnds) {
+  options_.bandwidth.host_bandwidth = 200'000;
+  StartCluster(1);
+  const Nodes holders = SelectHolders();
+  CutPower({holders[2]});
+  // A fifth of the rate of the task.
+  for (ServerNode* node : holders) node->host->GetInterface().egress.bytes_per_second = 10'000;
+  GetWorld().RunFor(15min);
+  EXPECT_EQ(ListReplicas(SelectHolders()).size(), kReplicaCount);
+}
+
+TEST_F(RepairFailureTest, FullClusterRepairsInPlace) {
+  options_.rack_count = 3;
+  StartCluster(48);
+  FillDisks();
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  ASSERT_OK(disk->FlipBit(path, kDamagedFileOffset));
+  GetWorld().RunFor(options_.master.control.scrub_period + 30s);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RepairFailureTest, SealsThatDoNotStartMarkNoReplicaAsDamaged) {
+  options_.rack_count = 3;
+  StartCluster(0);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(1000));
+  std::vector<ClientNode> writers;
+  for (int index = 0; index < 64; ++index) {
+    ClientNode& writer =
+        writers.emplace_back(cluster_->StartClient(absl::StrFormat("writer%d", index)));
+    ASSERT_OK(
+        writer.RunTask(writer.core->WriteFile({.path = absl::StrFormat("/%d", index)}, content_)));
+  }
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  // The first seals end between the deadline for starting one, 15.4 s, and that of the request.
+  SimulatedDisk& disk = *SelectNodes().front()->disks.front();
+  const uint64_t initial_read_bytes = disk.GetCounters().read_bytes;
+  ASSERT_TRUE(GetWorld().RunUntil(
+      [&] { return disk.GetCounters().read_bytes > initial_read_bytes + 8 * 4096; }, 1min));
+  disk.GetConditions().is_stalled = true;
+  GetWorld().RunFor(15900ms);
+  disk.GetConditions().is_stalled = false;
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 0);
+}
+
+TEST_F(RepairFailureTest, CompactionStopsCopyingAnExtentWithALostBlock) {
+  options_.rack_count = 3;
+  options_.master.compaction_interval = 1s;
+  StartCluster(0);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / 4));
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  ASSERT_OK(WriteFile("/data/file"));
+  ASSERT_OK(WriteFile("/data/other"));
+  GetWorld().RunFor(15s);
+  for (const auto& [disk, path] : FindReplicaFiles(0))
+    ASSERT_OK(disk->FlipBit(path, 3 * kBlockBytes + 8192));
+  ASSERT_FALSE(client_.RunTask(client_.core->ReadFile("/data/file")).ok());
+  GetWorld().RunFor(1min);
+  const auto has_open_chunk = [&] {
+    return !cluster_->FindLeader()
+                ->master->GetState()
+                ->GetClusterState()
+                .GetChunks()
+                .GetInventory(0)
+                .open_slots.empty();
+  };
+  EXPECT_FALSE(GetWorld().RunUntil(has_open_chunk, 10s));
+}
+
+TEST_F(RepairFailureTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesShare) {
+  constexpr int kFileCount = 8;
+  options_.rack_count = 3;
+  options_.master.compaction_interval = 1s;
+  StartCluster(0);
+  const auto set_compaction_rate = [&](double rate) {
+    return Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(rate);
+    });
+  };
+  ASSERT_OK(set_compaction_rate(0));
+  const Buffer record = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / kFileCount));
+  for (int index = 0; index < 40 * kFileCount; ++index) {
+    const std::string path = absl::StrFormat("/log%d", index % kFileCount);
+    if (index < kFileCount) ASSERT_OK(client_.RunTask(client_.core->OpenOrCreateFile(path)));
+    ASSERT_OK(client_.RunTask(client_.core->AppendRecord(path, record)));
+  }
+  GetWorld().RunFor(15s);
+  FillDisks();
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(
+        client_.RunTask(client_.core->Remove(absl::StrFormat("/log%d", index), {.purge = true})));
+  }
+  ASSERT_OK(set_compaction_rate(1));
+  GetWorld().RunFor(3min);
+  EXPECT_LT(SelectNodes().front()->disks.front()->GetUsedBytes(), 20 * kMiB);
+}
+
+}  // namespace
+}  // namespace rackfs
