@@ -12,6 +12,11 @@ frozen cluster reconciles no disk, and a disk that has just registered has not b
 target. They also wait for the listing of each available disk, and for the end of a freeze. The check is in the leader, so it holds at every
 feature level. A dead server's unknown content does not block, or a server that died before its first listing could never be removed.
 
+**Regression of the first version.** A model that tested the fix showed that one lost chunk blocked the drain of every server to which a copy
+of it had failed (`lost_chunk_blocks_unrelated_drain.py`): a failed copy leaves a pending deletion without a file. The drain and the deleter now ask
+the disk, and end such a deletion (`FailedCopiesOfALostChunkDoNotBlockTheDrainOfTheirDestinations`). A server that dies within
+`gc.deletion_delay` of such a copy cannot be asked, so it cannot be removed until the chunk is repaired or its files are purged.
+
 **Cost.** A drain can wait for the verification of three replicas of each chunk with an unlisted copy on the target.
 
 **Tests.** `ReplicaReleaseTest.DrainAndRemovalWaitForAnUnlistedLastReplica` and `DrainWaitsForTheVerificationOfTheListedReplicas` failed

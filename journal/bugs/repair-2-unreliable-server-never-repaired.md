@@ -18,6 +18,11 @@ drains the server as it drains a failing disk. It is not declared dead, so the e
 a storm. Nothing is drained for this reason during a mass fault, or while fewer than three other racks are writable. Maintenance does not
 count. Two clones that alternate miss nothing.
 
+**Regression of the first version.** The leader judged a mass fault by the number of unreliable servers. A model that tested the fix showed that
+after outages of all servers the balances fall through the threshold at different times, so that the last quarter of a healthy cluster was
+evacuated: 78 copies for 180 replicas (`cluster_wide_outages_evacuate_healthy_servers.py`). Each master now judges it by the servers with half of the
+threshold, and then names none (`UnevenRecoveryFromOutagesOfAllServersCausesNoCopy`).
+
 **Rejected, by reasoning.** Forgiving a quarter of the time: the rack of K19 would gain only 3.5 s in each cycle. Deriving the loss from the
 intervals that the request loop sees: a slow loop merges arrivals, so an overloaded master would blame every server.
 

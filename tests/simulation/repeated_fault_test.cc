@@ -64,6 +64,15 @@ TEST_F(RepeatedFaultTest, OutagesOfAllServersCauseNoCopyAndStopNoWrite) {
   EXPECT_EQ(FetchStatus().writable_racks(), options_.rack_count);
 }
 
+TEST_F(RepeatedFaultTest, UnevenRecoveryFromOutagesOfAllServersCausesNoCopy) {
+  StartCluster(8);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  RunOutages(SelectNodes(), 30, 2s, 500ms);
+  GetWorld().RunFor(20s);
+  RunOutages(SelectNodes("chunkserver0-"), 1, 2s, 3min);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
 TEST_F(RepeatedFaultTest, UnreliableThirdRackStaysWritable) {
   options_.rack_count = 3;
   options_.master_count = 3;

@@ -83,6 +83,24 @@ TEST_F(ReplicaReleaseTest, DrainAndRemovalWaitForAnUnlistedLastReplica) {
   ExpectFullRedundancy();
 }
 
+TEST_F(ReplicaReleaseTest, FailedCopiesOfALostChunkDoNotBlockTheDrainOfTheirDestinations) {
+  options_.master.control.deletion_delay = 1h;
+  ReplaceOneReplica();
+  const Nodes holders = SelectRunningHolders();
+  for (ServerNode* node : holders) {
+    const std::string replica = *ListReplicas({node}).begin();
+    ASSERT_OK(node->disks.front()->TruncateFile(replica.substr(replica.find(':') + 1), 0));
+  }
+  client_.RunTask(client_.core->ReadFile("/data/file")).IgnoreError();
+  GetWorld().RunFor(2min);
+
+  for (const ServerNode* node : SelectNodes()) {
+    if (node == absent_ || std::ranges::count(holders, node) > 0) continue;
+    EXPECT_EQ(Drain(node->GetName()).value().remaining_replicas(), 0);
+    EXPECT_OK(RemoveServer(*node));
+  }
+}
+
 TEST_F(ReplicaReleaseTest, DrainWaitsForTheVerificationOfTheListedReplicas) {
   options_.master.control.deletion_delay = 1h;
   ReplaceOneReplica();

@@ -86,22 +86,30 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& r
                              servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
     });
   }
+  std::vector<ChunkId> kept_chunk_ids;
   for (ChunkId next_chunk_id = 0;;) {
     const PendingDeletions& deletions = context.GetState().GetPendingDeletions(disk);
     auto entry = deletions.lower_bound(next_chunk_id);
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
-      if (release_checker.CheckReleasable(disk, entry->first, entry->second)) continue;
-      add_replica([&] {
-        return absl::StrFormat(
-            "the unlisted replica of chunk %016x is kept until three others have been verified",
-            entry->first);
-      });
+      if (!release_checker.CheckReleasable(disk, entry->first, entry->second))
+        kept_chunk_ids.push_back(entry->first);
     }
-    if (entry == deletions.end()) co_return absl::OkStatus();
+    if (entry == deletions.end()) break;
     next_chunk_id = entry->first;
     if (!co_await context.EndStep()) co_return context.CheckActive();
   }
+  // After a failure, the replicas count as present.
+  (co_await release_checker.DropAbsentReplicas(disk, kept_chunk_ids)).IgnoreError();
+  for (const ChunkId chunk_id : kept_chunk_ids) {
+    if (!context.GetState().GetPendingDeletions(disk).contains(chunk_id)) continue;
+    add_replica([&] {
+      return absl::StrFormat(
+          "the unlisted replica of chunk %016x is kept until three others have been verified",
+          chunk_id);
+    });
+  }
+  co_return context.CheckActive();
 }
 
 }  // namespace

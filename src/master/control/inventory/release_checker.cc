@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/control/repair/chunk_assessment.h"
+#include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 
@@ -23,6 +24,35 @@ bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
   }
   request_verification_(chunk_id);
   return false;
+}
+
+Task<absl::Status> ReleaseChecker::DropAbsentReplicas(DiskIndex disk,
+                                                      std::vector<ChunkId> chunk_ids) {
+  constexpr uint32_t kPageSize = 1024;
+  if (chunk_ids.empty() || !context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
+  proto::ClusterCommand command;
+  proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
+  completion.set_disk_id(context_.GetDiskId(disk));
+  completion.set_through_log_index(context_.master.GetLog().GetAppliedIndex());
+  for (auto chunk_id = chunk_ids.begin(); chunk_id != chunk_ids.end();) {
+    proto::ListReplicasRequest request;
+    request.set_disk_id(completion.disk_id());
+    request.set_start_after_chunk_id(*chunk_id - 1);
+    request.set_limit(kPageSize);
+    CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
+                        co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
+    if (page.has_more() && (page.chunk_ids().empty() || *page.chunk_ids().rbegin() < *chunk_id)) {
+      co_return absl::AbortedError("the listing is malformed");
+    }
+    const ChunkId last_chunk_id = page.has_more() ? *page.chunk_ids().rbegin() : UINT64_MAX;
+    for (; chunk_id != chunk_ids.end() && *chunk_id <= last_chunk_id; ++chunk_id) {
+      if (!std::ranges::binary_search(page.chunk_ids(), *chunk_id))
+        completion.add_chunk_ids(*chunk_id);
+    }
+  }
+  if (completion.chunk_ids().empty()) co_return absl::OkStatus();
+  for (const ChunkId chunk_id : completion.chunk_ids()) ForgetReplica(disk, chunk_id);
+  co_return (co_await context_.Propose(std::move(command))).status();
 }
 
 void ReleaseChecker::NoteVerification(ChunkId chunk_id) {

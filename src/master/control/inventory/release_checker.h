@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -22,6 +23,10 @@ class ReleaseChecker {
   // `deletion` is the pending deletion of `chunk_id` on `disk`. Requests a verification if only
   // that prevents the release.
   bool CheckReleasable(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion);
+
+  // Ends the pending deletions among the sorted `chunk_ids` for which `disk` has no file, as after
+  // a failed copy. Does nothing if the disk cannot be asked.
+  Task<absl::Status> DropAbsentReplicas(DiskIndex disk, std::vector<ChunkId> chunk_ids);
 
   void NoteVerification(ChunkId chunk_id);
   void ForgetReplica(DiskIndex disk, ChunkId chunk_id);

@@ -50,8 +50,9 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
     co_return absl::OkStatus();
   }
 
+  std::vector<ChunkId> kept_chunk_ids;
   const proto::DeleteReplicasRequest request =
-      SelectDeletions(disk, std::max(1.0, fraction * kMaxBatchSize));
+      SelectDeletions(disk, std::max(1.0, fraction * kMaxBatchSize), kept_chunk_ids);
   proto::ClusterCommand command;
   proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
   completion.set_disk_id(request.disk_id());
@@ -70,12 +71,14 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   if (!completion.chunk_ids().empty()) {
     CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
   }
+  CO_RETURN_IF_ERROR(co_await release_checker_.DropAbsentReplicas(disk, std::move(kept_chunk_ids)));
   queue_.Schedule(
       disk, cursors_.contains(disk) ? kBatchInterval : std::max(GetPollInterval(), kBatchInterval));
   co_return absl::OkStatus();
 }
 
-proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, size_t max_count) {
+proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, size_t max_count,
+                                                             std::vector<ChunkId>& kept_chunk_ids) {
   proto::DeleteReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(disk));
   const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(disk);
@@ -83,8 +86,9 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
   for (size_t examined_count = 0; entry != deletions.end() && examined_count < kMaxExaminedCount &&
                                   static_cast<size_t>(request.deletions_size()) < max_count;
        ++entry, ++examined_count) {
-    if (entry->second.log_index > due_log_index_ ||
-        !release_checker_.CheckReleasable(disk, entry->first, entry->second)) {
+    if (entry->second.log_index > due_log_index_) continue;
+    if (!release_checker_.CheckReleasable(disk, entry->first, entry->second)) {
+      if (entry->second.length == 0) kept_chunk_ids.push_back(entry->first);
       continue;
     }
     proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -26,7 +27,9 @@ class ReplicaDeleter {
   Task<absl::Status> DeleteBatch(DiskIndex disk);
 
   // Advances the disk's cursor over its pending deletions and returns those that are due.
-  proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count);
+  // Appends to `kept_chunk_ids` the due ones that must be kept and may have no file.
+  proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count,
+                                               std::vector<ChunkId>& kept_chunk_ids);
 
   Duration GetPollInterval() const;
 

@@ -336,9 +336,9 @@ void LivenessMonitor::AdoptPeerSilences(const std::vector<const PeerView*>& view
 void LivenessMonitor::UpdateUnreliableServers(const std::vector<const PeerView*>& views,
                                               size_t majority) {
   absl::btree_map<ServerIndex, size_t> vote_counts;
-  for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
-    if (reliability_.IsUnreliable(index)) ++vote_counts[index];
-  }
+  local_unreliable_servers_ = reliability_.ListUnreliableServers(
+      context_.GetClusterState().GetServers(), settings_.mass_silence_fraction);
+  for (const ServerIndex index : local_unreliable_servers_) ++vote_counts[index];
   for (const PeerView* view : views) {
     for (const ServerIndex index : view->unreliable_servers) ++vote_counts[index];
   }
@@ -381,9 +381,10 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   proto::LivenessView view;
   view.set_release_version(GetReleaseVersion());
   view.set_max_feature_level(kMaxFeatureLevel);
+  view.mutable_unreliable_server_indexes()->Add(local_unreliable_servers_.begin(),
+                                                local_unreliable_servers_.end());
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
   for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
-    if (reliability_.IsUnreliable(index)) view.add_unreliable_server_indexes(index);
     if (GetLocalSilence(index) < kMinReportedSilence) continue;
     view.add_server_indexes(index);
     view.add_silences_ms(ToMilliseconds(GetLocalSilence(index)));

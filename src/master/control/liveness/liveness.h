@@ -142,6 +142,7 @@ class LivenessMonitor {
   // Ended outages, of at most one dead timeout each, minus the uptime. At most two dead timeouts.
   std::vector<Duration> outage_balances_;
   ReliabilityTracker reliability_{settings_.dead_timeout};
+  std::vector<ServerIndex> local_unreliable_servers_;
   absl::btree_set<ServerIndex> unreliable_servers_;
   // By Arrival::sender_index: the server under which the latest arrival was stored.
   std::vector<ServerIndex> server_indexes_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "master/control/liveness/mass_fault.h"
+
 namespace rackfs {
 namespace {
 
@@ -22,9 +24,18 @@ void ReliabilityTracker::AddInterval(ServerIndex server_index, Duration interval
   balance = std::clamp(balance + change, Duration(), kMaxBalance * dead_timeout_);
 }
 
-bool ReliabilityTracker::IsUnreliable(ServerIndex server_index) const {
-  return server_index < balances_.size() &&
-         balances_[server_index] >= kUnreliableBalance * dead_timeout_;
+std::vector<ServerIndex> ReliabilityTracker::ListUnreliableServers(const ServerTable& servers,
+                                                                   double mass_fraction) const {
+  const Duration threshold = kUnreliableBalance * dead_timeout_;
+  std::vector<ServerIndex> unreliable_servers;
+  for (ServerIndex index = 0; index < balances_.size(); ++index) {
+    if (balances_[index] >= threshold) unreliable_servers.push_back(index);
+  }
+  const auto is_affected = [&](ServerIndex index) {
+    return index < balances_.size() && balances_[index] >= threshold / 2;
+  };
+  if (!unreliable_servers.empty() && IsMassFault(servers, mass_fraction, is_affected)) return {};
+  return unreliable_servers;
 }
 
 }  // namespace rackfs

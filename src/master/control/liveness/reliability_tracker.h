@@ -19,7 +19,10 @@ class ReliabilityTracker {
   // The server was absent for `missed_time` of the `interval` since the previous call for it.
   void AddInterval(ServerIndex server_index, Duration interval, Duration missed_time);
 
-  bool IsUnreliable(ServerIndex server_index) const;
+  // Returns none while so many servers have half of that balance that IsMassFault() holds. The
+  // margin covers the start and the end of a common fault, which the servers do not pass together.
+  std::vector<ServerIndex> ListUnreliableServers(const ServerTable& servers,
+                                                 double mass_fraction) const;
 
  private:
   const Duration dead_timeout_;

@@ -6,6 +6,7 @@
 
 #include "common/coverage_probe.h"
 #include "common/units.h"
+#include "master/control/liveness/mass_fault.h"
 
 namespace rackfs {
 namespace {
@@ -336,42 +337,25 @@ Task<absl::Status> ServerMonitor::SealOpenChunks(DiskIndex disk_index) {
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
-bool ServerMonitor::IsMassFault(absl::FunctionRef<bool(ServerIndex)> is_selected) const {
-  const ServerTable& servers = context_.GetServers();
-  std::vector<size_t> selected_counts(servers.GetRackCount());
-  size_t server_count = 0;
-  size_t selected_count = 0;
-  size_t worst_rack_count = 0;
-  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
-    const ServerRecord& server = servers.GetServer(index);
-    if (server.is_removed) continue;
-    ++server_count;
-    if (!is_selected(index)) continue;
-    ++selected_count;
-    worst_rack_count = std::max(worst_rack_count, ++selected_counts[server.rack_index]);
-  }
-  return static_cast<double>(selected_count - worst_rack_count) >
-         context_.settings.mass_silence_fraction * static_cast<double>(server_count);
-}
-
 void ServerMonitor::UpdateRepairHold() {
   const ControlSettings& settings = context_.settings;
   size_t silent_count = 0;
-  const bool is_held = IsMassFault([&](ServerIndex index) {
-    // The hold follows from the silences alone, so a new leader continues it.
-    const Duration silence = context_.liveness.GetLocalSilence(index);
-    const bool is_silent = silence >= settings.GetSuspectTimeout() &&
-                           silence <= settings.dead_timeout + settings.mass_silence_hold;
-    silent_count += is_silent ? 1 : 0;
-    return is_silent;
-  });
+  const bool is_held =
+      IsMassFault(context_.GetServers(), settings.mass_silence_fraction, [&](ServerIndex index) {
+        // The hold follows from the silences alone, so a new leader continues it.
+        const Duration silence = context_.liveness.GetLocalSilence(index);
+        const bool is_silent = silence >= settings.GetSuspectTimeout() &&
+                               silence <= settings.dead_timeout + settings.mass_silence_hold;
+        silent_count += is_silent ? 1 : 0;
+        return is_silent;
+      });
   if (std::exchange(is_repair_held_, is_held) != is_held) {
     spdlog::warn("restriction of repair to last replicas {}: silent_servers={}",
                  is_held ? "starts" : "ends", silent_count);
   }
 }
 
-// A fault of the whole network must not start a storm, and an unreliable rack is better than none.
+// An unreliable third rack is better than none.
 void ServerMonitor::UpdateUnreliableDrain() {
   const absl::btree_set<ServerIndex>& unreliable = context_.liveness.GetUnreliableServers();
   can_drain_unreliable_servers_ = false;
@@ -383,9 +367,7 @@ void ServerMonitor::UpdateUnreliableDrain() {
     const DiskView& view = catalog.GetDisk(disk);
     if (view.IsWritable() && !unreliable.contains(view.server)) other_racks.insert(view.rack);
   }
-  can_drain_unreliable_servers_ =
-      other_racks.size() >= kReplicaCount &&
-      !IsMassFault([&](ServerIndex index) { return unreliable.contains(index); });
+  can_drain_unreliable_servers_ = other_racks.size() >= kReplicaCount;
 }
 
 void ServerMonitor::UpdateTraffic() {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
-#include <absl/functional/function_ref.h>
 
 #include "master/control/liveness/server_registrar.h"
 #include "proto/administration.pb.h"
@@ -87,9 +86,6 @@ class ServerMonitor {
   bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
-  // True if `is_selected` holds for more than ControlSettings::mass_silence_fraction of the
-  // servers, not counting the rack with the most of them.
-  bool IsMassFault(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
   void UpdateRepairHold();
   void UpdateUnreliableDrain();
   void UpdateTraffic();
