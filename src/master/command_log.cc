@@ -51,6 +51,11 @@ absl::Status CommandLog::AdmitLeaderRequest(const Principal& principal) {
 }
 
 absl::Status CommandLog::CheckLeadership() const {
+  if (const std::string name = log_.GetRestoredMemberName(); !name.empty()) {
+    return WithReason(
+        absl::UnavailableError("these masters were superseded by a restore: master=" + name),
+        ErrorReason::kNotLeader);
+  }
   if (log_.GetLeadership()) return absl::OkStatus();
   const std::optional<Member> leader = log_.GetLeader();
   const absl::Status error =

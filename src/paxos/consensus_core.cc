@@ -21,6 +21,9 @@ constexpr uint64_t kDiskStallTicks = 5 * kElectionTimeoutTicks;
 
 constexpr size_t kMaxLagTicks = 2 * kElectionTimeoutTicks;
 
+// A restored member that has been silent for this long counts as stopped.
+constexpr uint64_t kEpochRefusalTicks = 4 * kElectionTimeoutTicks;
+
 // An idle master of a small group stores its commit index after this long.
 constexpr uint64_t kCommitIndexWriteTicks = 4;
 
@@ -42,6 +45,7 @@ ConsensusCore::ConsensusCore(std::string name, std::vector<Member> initial_membe
 void ConsensusCore::Tick() {
   ++tick_;
   TickCommitIndex();
+  if (tick_ > epoch_refusal_tick_ + kEpochRefusalTicks) restored_member_name_.clear();
   if (leader_) {
     TickLeader(*leader_);
     return;
@@ -103,7 +107,7 @@ void ConsensusCore::CompleteReply(const wire::ConsensusRequest& request,
   if (!request.has_accept()) return;
   acceptor_.CompleteAcceptReply(Decode(request.ballot()), reply);
   if (IsDiskFailing()) reply.set_requests_election(false);
-  reply.set_is_replaying(IsReplaying());
+  reply.set_is_lagging(IsReplaying() || IsDiskFailing());
   *reply.mutable_digest() = digest_;
 }
 
@@ -137,8 +141,19 @@ void ConsensusCore::HandleReply(const std::string& name, const RequestTag& tag,
   }
 }
 
+void ConsensusCore::HandleEpochRefusal(const std::string& name, uint64_t restore_epoch) {
+  // A master without entries belongs to no group, and adopts the greater epoch.
+  if (restore_epoch <= GetRestoreEpoch(acceptor_.GetPromisedBallot()) ||
+      acceptor_.GetLog().GetLastIndex() == 0 || !GetMembership().HasMember(name)) {
+    return;
+  }
+  restored_member_name_ = name;
+  epoch_refusal_tick_ = tick_;
+}
+
 wire::ReadVote ConsensusCore::GetReadVote() const {
   wire::ReadVote vote;
+  if (!restored_member_name_.empty()) return vote;
   if (acceptor_.IsRecovered()) {
     *vote.mutable_promised_ballot() = Encode(acceptor_.GetPromisedBallot());
   }

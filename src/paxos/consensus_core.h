@@ -42,6 +42,12 @@ class ConsensusCore {
   void HandleReply(const std::string& name, const RequestTag& tag,
                    const wire::ConsensusReply* reply);
 
+  // Reports that `name` has refused a request because it has `restore_epoch`.
+  void HandleEpochRefusal(const std::string& name, uint64_t restore_epoch);
+
+  // See ReplicatedLog::GetRestoredMemberName().
+  const std::string& GetRestoredMemberName() const { return restored_member_name_; }
+
   // A read collects votes after it has started, from this master and from others, by name.
   using ReadVotes = absl::InlinedVector<std::pair<std::string, wire::ReadVote>, 3>;
   wire::ReadVote GetReadVote() const;
@@ -123,6 +129,9 @@ class ConsensusCore {
   uint64_t election_count_ = 0;
   uint64_t highest_round_ = 0;
   std::map<std::string, uint64_t> boot_ids_;
+
+  std::string restored_member_name_;
+  uint64_t epoch_refusal_tick_ = 0;
 
   // One value for each recent tick.
   std::deque<LogIndex> commit_index_history_;

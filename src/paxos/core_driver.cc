@@ -131,6 +131,7 @@ Task<> CoreDriver::SendRequest(OutgoingRequest outgoing) {
       std::exchange(reported_refusals_[name], status) != status) {
     spdlog::error("master refuses consensus requests: name={} cause={}", name, status.ToString());
   }
+  if (!status.ok()) core_.HandleEpochRefusal(name, GetExpectedRestoreEpoch(status));
   core_.HandleReply(name, outgoing.tag, reply.ok() ? &*reply : nullptr);
   NotifyChange();
 }

@@ -46,5 +46,35 @@ TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
   EXPECT_TRUE(get_status().IsUpToDate());
 }
 
+TEST_F(MemberGroupTest, FollowerWithAFullDiskIsNeverUpToDate) {
+  StartGroup(1);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  follower.disk.GetConditions().error_probability = 1;
+  follower.disk.GetConditions().error_number = ENOSPC;
+  group_.CommitCommands(1);
+  world_.RunFor(500ms);
+  const auto is_up_to_date = [&] {
+    const auto statuses = leader.node->GetMemberStatuses();
+    return std::ranges::find(statuses, follower.member, &MemberStatus::member)->IsUpToDate();
+  };
+  EXPECT_FALSE(world_.RunUntil(is_up_to_date, 5s));
+}
+
+TEST_F(MemberGroupTest, MasterOfAnotherGroupDoesNotBecomeAMember) {
+  StartGroup(1);
+  group_.ClearHistory();
+  SimulatedMaster& leader = group_.WaitForLeader();
+  SimulatedMaster& other = group_.AddMaster();
+  group_.GetOptions().initial_members = {other.member};
+  group_.Start(other);
+  world_.RunFor(2s);
+  ASSERT_OK(group_.Propose(other, "command"));
+  EXPECT_FALSE(world_
+                   .RunTask(*leader.process,
+                            leader.node->ReplaceMember("", other.member, world_.GetTime() + 10s))
+                   .ok());
+}
+
 }  // namespace
 }  // namespace rackfs::paxos

@@ -102,7 +102,9 @@ bool Leader::TryChangeMembers(const std::vector<Member>& members) {
   size_t ready_count = 0;
   for (const Member& member : members) {
     const MemberStatus status = GetMemberStatus(member);
+    // A master of another group is recovered too, but stores none of this leader's entries.
     const bool is_ready = status.is_reachable && status.is_recovered &&
+                          status.durable_log_index >= acceptor_.GetLog().GetLastBallotIndex() &&
                           status.durable_log_index + kMaxLearnerLag >= acceptor_.GetCommitIndex();
     if (!is_ready && !GetMembership().HasMember(member.name)) return false;
     ready_count += is_ready ? 1 : 0;
@@ -142,7 +144,7 @@ MemberStatus Leader::GetMemberStatus(const Member& member) const {
           .is_reachable = IsReachable(peer),
           .is_recovered = peer.is_recovered && !peer.is_status_stale,
           .durable_log_index = peer.matched_index,
-          .is_lagging = peer.is_replaying,
+          .is_lagging = peer.is_lagging,
           .has_lost_commits = peer.has_lost_commits && IsReachable(peer)};
 }
 
@@ -244,7 +246,7 @@ void Leader::UpdateProgress(Peer& peer, const wire::ConsensusReply& reply) {
   peer.is_recovered |= reply.is_recovered();
   peer.matched_index = std::max(peer.matched_index, reply.matched_index());
   peer.reply_tick = tick_;
-  peer.is_replaying = reply.is_replaying();
+  peer.is_lagging = reply.is_lagging();
   peer.has_lost_commits = reply.has_lost_commits();
   peer.digest = reply.digest();
   if (reply.is_recovered() || reply.is_recovering()) peer.support_tick = tick_;

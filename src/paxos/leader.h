@@ -70,7 +70,7 @@ class Leader {
     uint64_t boot_id = 0;
     std::string configured_rack;
     bool is_recovered = false;
-    bool is_replaying = false;
+    bool is_lagging = false;
     bool has_lost_commits = false;
     // The latest call failed or was refused, so the peer may have restarted since its last reply.
     bool is_status_stale = false;

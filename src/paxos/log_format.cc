@@ -105,8 +105,8 @@ std::optional<std::string> ParseLogRecord(uint64_t file_id, uint64_t offset,
   return payload;
 }
 
-ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes) {
-  ParsedSegment segment;
+ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes, uint64_t start_offset) {
+  ParsedSegment segment{.valid_length = start_offset};
   while (std::optional<std::string> record =
              ParseLogRecord(file_id, segment.valid_length, bytes.substr(segment.valid_length))) {
     segment.valid_length += GetLogRecordBytes(record->size());

@@ -38,6 +38,7 @@ struct ParsedSegment {
   bool is_damaged = false;
 };
 
-ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes);
+// Ignores the bytes before `start_offset`, which count toward `valid_length`.
+ParsedSegment ParseLogSegment(uint64_t file_id, std::string_view bytes, uint64_t start_offset = 0);
 
 }  // namespace rackfs::paxos

@@ -89,7 +89,7 @@ Task<absl::Status> PaxosNode::WaitForReadIndex(TimePoint deadline) {
   // A master that cannot catch up soon sends its clients to the leader.
   const paxos::ConsensusCore& core = components_->driver.GetCore();
   if (core.IsDiverged() || core.IsDiskFailing() || core.GetAcceptor().HasLostCommits() ||
-      core.GetAcceptor().GetRequiredSnapshotIndex() > 0) {
+      !core.GetRestoredMemberName().empty() || core.GetAcceptor().GetRequiredSnapshotIndex() > 0) {
     co_return components_->driver.MakeNotLeaderError();
   }
   static const QueueWaitMetric wait_metric("paxos_read_index");
@@ -126,6 +126,10 @@ LogIndex PaxosNode::GetAppliedIndex() const {
 uint64_t PaxosNode::GetRestoreEpoch() const {
   if (!components_) return 0;
   return paxos::GetRestoreEpoch(components_->driver.GetCore().GetAcceptor().GetPromisedBallot());
+}
+
+std::string PaxosNode::GetRestoredMemberName() const {
+  return components_ ? components_->driver.GetCore().GetRestoredMemberName() : "";
 }
 
 std::vector<MemberStatus> PaxosNode::GetMemberStatuses() const {

@@ -36,6 +36,7 @@ class PaxosNode : public ReplicatedLog {
   std::optional<Member> GetLeader() const override;
   LogIndex GetAppliedIndex() const override;
   uint64_t GetRestoreEpoch() const override;
+  std::string GetRestoredMemberName() const override;
   std::vector<MemberStatus> GetMemberStatuses() const override;
   Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
                                    TimePoint deadline) override;

@@ -1,9 +1,15 @@
 #include "paxos/protocol.h"
 
+#include <absl/strings/cord.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+
 #include "common/status.h"
 
 namespace rackfs::paxos {
 namespace {
+
+constexpr const char* kRestoreEpochKey = "rackfs/restore_epoch";
 
 constexpr uint32_t kProtocolVersion = 1;
 
@@ -68,10 +74,18 @@ absl::Status ValidateEnvelope(const wire::Envelope& envelope, const std::string&
 
 absl::Status ValidateRestoreEpoch(uint64_t expected_epoch, uint64_t actual_epoch) {
   if (actual_epoch == expected_epoch) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  absl::Status status = absl::FailedPreconditionError(
       absl::StrFormat("restore epoch mismatch: expected=%d actual=%d; empty the directory of the "
                       "master with the lower epoch",
                       expected_epoch, actual_epoch));
+  status.SetPayload(kRestoreEpochKey, absl::Cord(absl::StrCat(expected_epoch)));
+  return status;
+}
+
+uint64_t GetExpectedRestoreEpoch(const absl::Status& status) {
+  const auto payload = status.GetPayload(kRestoreEpochKey);
+  uint64_t epoch = 0;
+  return payload && absl::SimpleAtoi(std::string(*payload), &epoch) ? epoch : 0;
 }
 
 }  // namespace rackfs::paxos

@@ -59,4 +59,7 @@ absl::Status ValidateEnvelope(const wire::Envelope& envelope, const std::string&
 // Returns FailedPrecondition if the two restore epochs differ.
 absl::Status ValidateRestoreEpoch(uint64_t expected_epoch, uint64_t actual_epoch);
 
+// Returns the `expected_epoch` of an error of ValidateRestoreEpoch(), and otherwise zero.
+uint64_t GetExpectedRestoreEpoch(const absl::Status& status);
+
 }  // namespace rackfs::paxos

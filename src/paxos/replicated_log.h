@@ -84,6 +84,10 @@ class ReplicatedLog {
   // Leadership::restore_epoch of the group that this master belongs to.
   virtual uint64_t GetRestoreEpoch() const = 0;
 
+  // Names a running member that an operator has made part of a newer group, or is empty. This group
+  // has then been superseded, and confirms no read.
+  virtual std::string GetRestoredMemberName() const = 0;
+
   // The current members. Reachability and progress are known only on the leader.
   virtual std::vector<MemberStatus> GetMemberStatuses() const = 0;
 

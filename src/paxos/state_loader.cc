@@ -44,7 +44,12 @@ class StateLoader {
   Task<absl::Status> LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy);
   // Extends `bytes`, the content of the open segment `file`, with the records that only TailCopies
   // still have, and writes those to the file.
-  Task<ParsedSegment> ParseOpenSegment(uint64_t file_id, File& file, std::string bytes);
+  Task<ParsedSegment> ParseOpenSegment(uint64_t file_id, File& file, std::string& bytes,
+                                       uint64_t start_offset);
+  // Returns the offset of the next valid record after the damage at `offset`, if the snapshot has
+  // all entries before that record. Each record repeats the promise, so nothing is then lost.
+  std::optional<uint64_t> SkipObsoleteRecords(uint64_t file_id, std::string_view bytes,
+                                              uint64_t offset) const;
   bool ReplayRecord(const std::string& bytes);
 
   Runtime& runtime_;
@@ -52,7 +57,6 @@ class StateLoader {
   StateMachine* state_machine_;
   StoredState state_;
   bool is_damaged_ = false;
-  bool is_manifest_rebuilt_ = false;
   TimePoint retry_deadline_ = kNoDeadline;
 };
 
@@ -74,7 +78,6 @@ Task<absl::StatusOr<StoredState>> StateLoader::Load(std::string cluster_id, std:
 Task<absl::StatusOr<StoredState>> StateLoader::LoadRebuiltManifest(Manifest manifest) {
   state_.manifest = std::move(manifest);
   is_damaged_ = true;
-  is_manifest_rebuilt_ = true;
   // The first load has outwaited transient errors.
   retry_deadline_ = runtime_.GetTime();
   return LoadFiles();
@@ -151,9 +154,8 @@ Task<absl::Status> StateLoader::LoadSegments() {
         co_await RunStep(
             [&] { return LoadSegment(segments[index], ReadErrorPolicy::kFail); },
             [&] { return LoadSegment(segments[index], ReadErrorPolicy::kSubstitute); }));
-    if (is_valid) continue;
-    if (segments[index].last_index == 0) segments[index].length = 0;
-    if (!is_manifest_rebuilt_) segments.resize(index + 1);
+    // A later segment is replayed too if it continues the snapshot or the valid entries.
+    if (!is_valid && segments[index].last_index == 0) segments[index].length = 0;
   }
   std::erase_if(segments, [](const Manifest::Segment& segment) { return segment.length == 0; });
   co_return absl::OkStatus();
@@ -170,34 +172,54 @@ Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErro
   if (policy == ReadErrorPolicy::kFail) CO_RETURN_IF_ERROR(sync_status);
   CO_ASSIGN_OR_RETURN(std::string bytes, co_await ReadSegment(*file, segment.length, policy));
 
-  ParsedSegment parsed;
-  if (segment.length) {
-    parsed = ParseLogSegment(segment.file_id, bytes);
-  } else {
-    parsed = co_await ParseOpenSegment(segment.file_id, *file, std::move(bytes));
-  }
-  // A segment enters the manifest after its first record is durable.
-  const bool is_complete = sync_status.ok() && !parsed.is_damaged && !parsed.records.empty() &&
-                           parsed.valid_length == segment.length.value_or(parsed.valid_length);
-  uint64_t& length = segment.length.emplace(0);
-  for (const std::string& record : parsed.records) {
-    if (!ReplayRecord(record)) {
-      co_return absl::DataLossError(absl::StrFormat("log record is inconsistent: path=%s", path));
+  const std::optional<uint64_t> expected_length = std::exchange(segment.length, 0);
+  for (std::optional<uint64_t> offset = 0; offset;) {
+    ParsedSegment parsed;
+    if (expected_length) {
+      parsed = ParseLogSegment(segment.file_id, bytes, *offset);
+    } else {
+      parsed = co_await ParseOpenSegment(segment.file_id, *file, bytes, *offset);
     }
-    length += GetLogRecordBytes(record.size());
-    state_.log_size.stored_bytes += GetLogRecordBytes(record.size());
-    state_.log_size.payload_bytes += record.size();
-    segment.last_index = std::max(segment.last_index, state_.acceptor.log.GetLastIndex());
+    for (const std::string& record : parsed.records) {
+      if (!ReplayRecord(record)) {
+        co_return absl::DataLossError(absl::StrFormat("log record is inconsistent: path=%s", path));
+      }
+      segment.length = *offset += GetLogRecordBytes(record.size());
+      state_.log_size.stored_bytes += GetLogRecordBytes(record.size());
+      state_.log_size.payload_bytes += record.size();
+      segment.last_index = std::max(segment.last_index, state_.acceptor.log.GetLastIndex());
+    }
+    // A segment enters the manifest after its first record is durable.
+    if (sync_status.ok() && !parsed.is_damaged && !parsed.records.empty() &&
+        parsed.valid_length == expected_length.value_or(parsed.valid_length)) {
+      co_return absl::OkStatus();
+    }
+    offset = SkipObsoleteRecords(segment.file_id, bytes, parsed.valid_length);
   }
-  if (is_complete) co_return absl::OkStatus();
   co_return absl::DataLossError(
-      absl::StrFormat("corrupt log record: path=%s offset=%d", path, parsed.valid_length));
+      absl::StrFormat("corrupt log record: path=%s offset=%d", path, segment.length.value_or(0)));
 }
 
-Task<ParsedSegment> StateLoader::ParseOpenSegment(uint64_t file_id, File& file, std::string bytes) {
+std::optional<uint64_t> StateLoader::SkipObsoleteRecords(uint64_t file_id, std::string_view bytes,
+                                                         uint64_t offset) const {
+  if (!state_.snapshot) return std::nullopt;
+  for (offset += Buffer::kAlignment; offset < bytes.size(); offset += Buffer::kAlignment) {
+    const std::optional<std::string> payload =
+        ParseLogRecord(file_id, offset, bytes.substr(offset));
+    if (!payload) continue;
+    wire::LogRecord record;
+    const bool is_covered = record.ParseFromString(*payload) &&
+                            record.span().previous().index() <= state_.snapshot->last.index;
+    return is_covered ? std::optional(offset) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+Task<ParsedSegment> StateLoader::ParseOpenSegment(uint64_t file_id, File& file, std::string& bytes,
+                                                  uint64_t start_offset) {
   TailCopies copies(disk_);
   while (true) {
-    ParsedSegment parsed = ParseLogSegment(file_id, bytes);
+    ParsedSegment parsed = ParseLogSegment(file_id, bytes, start_offset);
     const std::optional<std::string> copy =
         co_await copies.FindRecord(file_id, parsed.valid_length);
     if (!copy) co_return parsed;

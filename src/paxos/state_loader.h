@@ -32,7 +32,7 @@ Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
                                                   StateMachine* state_machine);
 
 // Like LoadStoredState(), but a damaged state is extended with the files that the manifest does not
-// name, or that follow a damaged one. For the operator's recovery, which has no peer to fetch from.
+// name. For the operator's recovery, which has no peer to fetch from.
 Task<absl::StatusOr<StoredState>> SalvageStoredState(Runtime& runtime, Disk& disk,
                                                      std::string cluster_id, std::string name);
 

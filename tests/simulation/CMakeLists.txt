@@ -27,11 +27,11 @@ endif()
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100 --require-coverage)
-  foreach(variant three-masters rollback streams)
+  foreach(variant three-masters rollback restore streams)
     add_test(NAME simulation_${variant} COMMAND rackfs_simulate --seeds 1..20 --variant ${variant})
   endforeach()
   set_tests_properties(simulation_model_test simulation_fixed_seeds simulation_three-masters
-                       simulation_rollback simulation_streams PROPERTIES LABELS long)
+                       simulation_rollback simulation_restore simulation_streams PROPERTIES LABELS long)
 
   # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
   foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654 36093)

@@ -33,6 +33,9 @@ class InvariantChecker {
   // Checks that every chunk has intact, synced replicas in three racks, outside the lost servers.
   absl::Status CheckFullRedundancy();
 
+  // Makes the state of restored masters count as the newest.
+  void ForgetAppliedIndex() { highest_applied_index_ = 0; }
+
   // Copies the newest state, which must exist, for CheckSavedStateIsIntact().
   void SaveCurrentState();
   // Like CheckFullRedundancy(), for the chunks and locations of the saved state.

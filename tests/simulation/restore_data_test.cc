@@ -181,6 +181,28 @@ TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem)
   EXPECT_OK(client_.RunTask(client_.core->GetFileInfo("/acknowledged0")));
 }
 
+TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingAndStayFrozen) {
+  options_.master_count = 3;
+  StartCluster(1);
+  const Nodes masters = SelectNodes("master");
+  const std::array images = {masters[1]->disks.front()->SaveImage(),
+                             masters[2]->disks.front()->SaveImage()};
+  RecoverFrom(*masters[0]);
+  // No chunkserver tells the old group of the new one.
+  CutPower(SelectNodes());
+  CutPower({masters[1], masters[2]});
+  masters[1]->disks.front()->RestoreImage(images[0]);
+  masters[2]->disks.front()->RestoreImage(images[1]);
+  StartNodes(masters);
+  client_ = cluster_->StartClient("second-client", 10s);
+
+  EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
+  EXPECT_FALSE(client_.RunTask(client_.core->GetFileInfo("/data")).ok());
+  CutPower({masters[0]});
+  GetWorld().RunFor(10s);
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("newer group: master=master0"));
+}
+
 TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
   StartCluster(1);
   for (const bool is_chunk_sealed : {false, true}) {

@@ -143,6 +143,13 @@ Scenario DrawRollbackScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawRestoreScenario(uint64_t seed) {
+  Scenario scenario = DrawScenario(seed);
+  scenario.restores_backups = true;
+  std::erase(scenario.faults.kinds, FaultKind::kReplaceMaster);
+  return scenario;
+}
+
 Scenario DrawStreamScenario(uint64_t seed) {
   SeededRandom random(seed);
   Scenario scenario = DrawScenario(seed);

@@ -40,6 +40,9 @@ struct Scenario {
   // Instead of the final purge, all masters restart with their disks of a random instant of the
   // load.
   bool ends_with_rollback = false;
+  // Before the final purge, the masters return to a backup of a random instant of the load, and
+  // then to a backup of its end, which must restore every file.
+  bool restores_backups = false;
   // A stream commits several times before its acknowledgement, and each sync hides an earlier
   // commit of unsynced bytes. This audits them all, which is too slow for long chunks.
   bool audits_every_commit = false;
@@ -54,6 +57,9 @@ Scenario DrawThreeMasterScenario(uint64_t seed);
 
 // Like DrawScenario(), with `ends_with_rollback` and constant members.
 Scenario DrawRollbackScenario(uint64_t seed);
+
+// Like DrawScenario(), with `restores_backups` and constant members.
+Scenario DrawRestoreScenario(uint64_t seed);
 
 // Like DrawScenario(), with `audits_every_commit` and streams of several bursts. A replica's sync
 // is slower than a commit, so a commit that does not wait for a deferred sync precedes it.

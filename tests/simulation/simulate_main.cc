@@ -25,6 +25,7 @@ constexpr unsigned kSeedTimeoutSeconds = 600;
 const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
     {"default", DrawScenario},
     {"three-masters", DrawThreeMasterScenario},
+    {"restore", DrawRestoreScenario},
     {"rollback", DrawRollbackScenario},
     {"streams", DrawStreamScenario}};
 

@@ -1,13 +1,16 @@
 #include "simulation/simulation.h"
 
 #include <algorithm>
+#include <map>
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "common/crc32c.h"
 #include "common/status.h"
 #include "runtime/synchronization.h"
 #include "simulation/invariant_checker.h"
+#include "simulation/recovery_procedures.h"
 #include "simulation/report_checker.h"
 #include "simulation/simulation_log.h"
 
@@ -24,6 +27,9 @@ constexpr Duration kLoadTimeout = 1h;
 constexpr uint64_t kMinAcknowledgementsPerAudit = 5;
 // Shorter than most syncs.
 constexpr Duration kCommitAuditInterval = 1ms;
+
+// By path.
+using FileChecksums = std::map<std::string, uint32_t>;
 
 class Simulation {
  public:
@@ -59,7 +65,7 @@ class Simulation {
     ScheduleMasterCheck();
     for (const auto phase :
          {&Simulation::CreateFiles, &Simulation::RunLoad, &Simulation::VerifyFiles,
-          &Simulation::WaitForRepair,
+          &Simulation::WaitForRepair, &Simulation::RestoreBackups,
           scenario_.ends_with_rollback ? &Simulation::RollBackMasters : &Simulation::PurgeFiles}) {
       if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
     }
@@ -92,6 +98,11 @@ class Simulation {
     injector_.StartFaults();
     if (scenario_.ends_with_rollback) ScheduleSavingOfMasterDisks();
     const TimePoint end_time = world_.GetTime() + scenario_.duration;
+    if (scenario_.restores_backups) {
+      world_.RunFor(world_.GetRandom().GetDuration(0s, scenario_.duration));
+      // Faults can prevent it, and the file is then absent or complete.
+      has_older_backup_ = CreateMasterBackup(cluster_, "older").ok();
+    }
     const auto is_complete = [&] {
       if (scenario_.audits_every_commit) AuditCommits();
       return world_.GetTime() >= end_time &&
@@ -129,10 +140,64 @@ class Simulation {
     return WaitForCondition(&InvariantChecker::CheckFullRedundancy);
   }
 
+  absl::Status RestoreBackups() {
+    if (!scenario_.restores_backups) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const FileChecksums expected_checksums, ReadAllFiles());
+    RETURN_IF_ERROR(CreateMasterBackup(cluster_, "latest"));
+    is_history_replaced_ = true;
+    if (has_older_backup_) RETURN_IF_ERROR(RestoreAndAccept("older"));
+    RETURN_IF_ERROR(RestoreAndAccept("latest"));
+    ASSIGN_OR_RETURN(const FileChecksums checksums, ReadAllFiles());
+    if (checksums != expected_checksums) return absl::InternalError("the restored files differ");
+    checker_.ForgetAppliedIndex();
+    return WaitForCondition(&InvariantChecker::CheckFullRedundancy);
+  }
+
+  absl::StatusOr<FileChecksums> ReadAllFiles() {
+    const ClientNode client = cluster_.StartClient("verifier");
+    FileChecksums checksums;
+    RETURN_IF_ERROR(RunStep(client, ReadTree(*client.core, "/", checksums), "reading failed"));
+    RETURN_IF_ERROR(CloseClient(client));
+    return checksums;
+  }
+
+  // `checksums` must outlive the call.
+  static Task<absl::Status> ReadTree(ClientCore& client, std::string directory,
+                                     FileChecksums& checksums) {
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      const ListOptions options{.start_after = *start_after};
+      CO_ASSIGN_OR_RETURN(const ListPage page, co_await client.ListDirectory(directory, options));
+      for (const FileInfo& entry : page.entries) {
+        const std::string path = directory + entry.name;
+        if (entry.is_directory) {
+          CO_RETURN_IF_ERROR(co_await ReadTree(client, path + "/", checksums));
+          continue;
+        }
+        CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await client.ReadFile(path));
+        checksums[path] = ComputeCrc32c(bytes.GetView());
+      }
+      start_after = page.next_start_after;
+    }
+    co_return absl::OkStatus();
+  }
+
+  absl::Status RestoreAndAccept(const std::string& backup_name) {
+    RETURN_IF_ERROR(RestoreMasterBackup(cluster_, backup_name));
+    world_.RunFor(10s);
+    const ClientNode client = cluster_.StartClient("verifier");
+    proto::AdministrationRequest request;
+    request.mutable_accept_restore();
+    RETURN_IF_ERROR(client.RunTask(client.core->AdministerCluster(request)).status());
+    world_.RunFor(30s);
+    return CloseClient(client);
+  }
+
   absl::Status PurgeFiles() {
     const ClientNode client = cluster_.StartClient("verifier");
     RETURN_IF_ERROR(RunStep(client, PurgeAllFiles(*client.core), "purge failed"));
     RETURN_IF_ERROR(CloseClient(client));
+    // The replicas of a lost history are never deleted.
+    if (is_history_replaced_) return absl::OkStatus();
     return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty);
   }
 
@@ -320,6 +385,7 @@ class Simulation {
   ClientNode team_client_;
   std::vector<std::pair<ServerNode*, SimulatedDisk::Image>> master_images_;
   bool is_history_replaced_ = false;
+  bool has_older_backup_ = false;
   bool is_load_running_ = false;
   size_t running_worker_count_ = 0;
   uint64_t next_audit_count_ = 0;

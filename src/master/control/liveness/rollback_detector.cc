@@ -149,13 +149,17 @@ std::string RollbackDetector::FindMemberWithLostCommits() const {
 
 Task<> RollbackDetector::MonitorMembers() {
   while (co_await context_.Sleep(kRetryInterval)) {
-    const std::string name = FindMemberWithLostCommits();
-    if (name.empty() || context_.IsFrozen()) continue;
+    std::string reason;
+    if (const std::string name = FindMemberWithLostCommits(); !name.empty()) {
+      reason = "a master holds acknowledged changes that the others have lost: master=" + name;
+    }
+    if (const std::string name = context_.master.GetLog().GetRestoredMemberName(); !name.empty()) {
+      reason = "a master has been restored into a newer group: master=" + name;
+    }
+    if (reason.empty() || context_.IsFrozen()) continue;
     context_.SetFreezing(true);
     // A failed proposal is repeated in the next iteration.
-    (co_await Freeze("a master holds acknowledged changes that the others have lost: master=" +
-                     name))
-        .IgnoreError();
+    (co_await Freeze(std::move(reason))).IgnoreError();
     context_.SetFreezing(false);
   }
 }

@@ -1,0 +1,17 @@
+# Compaction freed chunks that a stopped master referenced
+
+**Found by** a model that tested the operator's procedures (`recover_loses_compacted_file.py`).
+
+**How it showed.** `recover` from a master that had been down lost a file that nobody had changed.
+
+**Cause.** The source chunks of a compaction were held only for backups.
+
+**Fix.** From feature level 3 on they are also held until every member has stored the compaction, or for `trash.lifetime`. The manual now
+prefers a backup that is newer than all survivors.
+
+**Rejected and wrong guesses.** Delaying all deletions while a master is down needs no feature level, but then no purge would free space
+during the loss of a rack.
+
+**Cost.** While a master is down, compaction frees its space only after `trash.lifetime`.
+
+**Test.** `RestoreDataTest.CompactionKeepsTheChunksOfAMasterThatIsDown` failed before the fix.

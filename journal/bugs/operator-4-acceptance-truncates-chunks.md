@@ -1,0 +1,20 @@
+# Accepting an older backup truncated chunks that the latest one needs
+
+**Found by** a model that tested the operator's procedures (`accept_restore_truncates_later_data.py`).
+
+**How it showed.** After an older backup had been accepted by mistake, a file of the latest one was on no disk.
+
+**Cause.** The acceptance seals open chunks at their restored length. A longer open replica was cut, and a longer sealed one counted as
+damaged and was rewritten.
+
+**Fix.** The leader marks its requests for chunks of earlier epochs. For those, a longer replica with the right prefix is intact, and a seal
+or a repair in place keeps its intact later bytes. Repair now prefers the disk of a damaged replica to that of a missing one.
+
+**Rejected and wrong guesses.** The first version lacked that preference. When all three replicas had moved, repair rebuilt the prefix on
+the original disks and trimmed the longer files, which the test of operator-1 showed.
+
+**What remains.** A copy to another disk, by a drain or after a loss, holds only the accepted length.
+
+**Cost.** The digest of a disk with a longer replica differs from the masters', so its periodic audit lists the disk.
+
+**Test.** `RestoreDataTest.AcceptingAnOlderBackupKeepsTheBytesOfALaterOne` failed before the fix.

@@ -1,0 +1,16 @@
+# A backup replaced one with state that the masters lacked
+
+**Found by** a model that tested the operator's procedures (`backup_replaces_state_that_masters_lack.py`).
+
+**How it showed.** After a recovery from an older state and some use, the daily backup overwrote the only state with a file.
+
+**Cause.** It compared log indexes, which a restore reuses.
+
+**Fix.** The restore commands append a command with the ballot and index that the new group began from, and the state keeps that list. A
+backup of an earlier group is replaced only if one of those points covers it. A rollback without a restore has no such point, so it replaces
+nothing from before.
+
+**Cost.** Below feature level 3 the list is not kept, so the first backup after any restore is refused until the earlier file is moved away.
+
+**Test.** `RestoreDataTest.BackupIsNotReplacedByAStateThatBeganBeforeIt` and `BackupFromBeforeARestoreAtAnOlderLevelIsKept` failed before
+the fix.
