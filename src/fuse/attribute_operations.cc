@@ -10,6 +10,9 @@
 namespace rackfs {
 namespace {
 
+// Within ftruncate(), the truncation follows the query for security.capability at once.
+constexpr Duration kMaxCapabilityQueryAge = 500ms;
+
 FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
   FileUpdate update;
   if ((field_mask & FUSE_SET_ATTR_MODE) != 0)
@@ -71,13 +74,14 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
 absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t inode,
                                                  const fuse_file_info& file, uint64_t size) {
   // ftruncate() always asks for security.capability first, but so can the program.
-  if (!TakeCapabilityQuery(request, inode)) {
-    return absl::PermissionDeniedError("truncation by the kernel");
-  }
+  const std::optional<TimePoint> query_time = TakeCapabilityQuery(request, inode);
+  if (!query_time) return absl::PermissionDeniedError("truncation by the kernel");
+  const bool is_query_recent = TimePoint::clock::now() < *query_time + kMaxCapabilityQueryAge;
   const bool may_be_cached_size = sizes_.MatchSize(inode, size) != SizeMatch::kNone;
   const Descriptor& descriptor = descriptors_.GetHandle(file);
   RETURN_IF_ERROR(FlushWrites(descriptor));
-  return may_be_cached_size && !IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity);
+  return may_be_cached_size && !IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity)
+                                    .value_or(is_query_recent);
 }
 
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
@@ -134,19 +138,20 @@ absl::Status FileSystem::GetExtendedAttribute(fuse_req_t request, fuse_ino_t ino
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
   if (file && size == 0 && std::string_view(name) == "security.capability") {
     const MutexLock lock(file->mutex);
-    file->capability_query_thread_ids.insert(fuse_req_ctx(request)->pid);
+    file->capability_query_times[fuse_req_ctx(request)->pid] = TimePoint::clock::now();
   }
   // After ENOSYS the kernel would stop sending this request.
   fuse_reply_err(request, EOPNOTSUPP);
   return absl::OkStatus();
 }
 
-bool FileSystem::TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode) {
+std::optional<TimePoint> FileSystem::TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode) {
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
-  if (!file) return false;
+  if (!file) return std::nullopt;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   const MutexLock lock(file->mutex);
-  return file->capability_query_thread_ids.erase(thread_id) != 0;
+  const auto entry = file->capability_query_times.extract(thread_id);
+  return entry.empty() ? std::nullopt : std::optional(entry.mapped());
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

@@ -265,6 +265,9 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  TakeCapabilityQuery(request, inode);
+  const bool may_extend =
+      (file->flags & O_APPEND) != 0 || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
@@ -289,9 +292,16 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   const uint64_t file_id = descriptor.file->file_id;
   const auto send_reply = [=, this] {
     sizes_.RecordWriteReply(inode, offset + size);
-    SynchronizeSize(file_id, [request, size, locked_request](const absl::Status& /*status*/) {
+    if (!may_extend) {
       fuse_reply_write(request, size);
-    });
+      return;
+    }
+    SynchronizeSize(
+        file_id,
+        [request, size, locked_request](const absl::Status& /*status*/) {
+          fuse_reply_write(request, size);
+        },
+        /*skipped_inode=*/0, TimePoint::clock::now() + kKernelUpdateTimeout);
   };
   // The kernel drops the cached pages of `inode` only, not those of the file's other names.
   if (!descriptor.file->has_cached_pages || sizes_.ListOpenNodes(file_id).size() == 1) {

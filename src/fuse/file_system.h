@@ -57,7 +57,11 @@ class FileSystem {
     return {.has_capacity = [this] { return replies_.HasCapacity(); },
             .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); },
             .timeout = timeout_,
-            .get_failure_time = GetLastFailureTime};
+            .get_failure_time = GetLastFailureTime,
+            .on_failed_write =
+                [this](uint64_t handle_id) {
+                  descriptors_.GetHandle({.fh = handle_id}).file->writes.RecordRefusal();
+                }};
   }
 
   // Names, in namespace_operations.cc.
@@ -85,8 +89,9 @@ class FileSystem {
                              int field_mask, fuse_file_info* file);
   absl::Status GetExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name,
                                     size_t size);
-  // Returns true, once, if the sender of `request` has asked for security.capability of `inode`.
-  bool TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode);
+  // Returns, once, the time at which the sender of `request` asked for security.capability of
+  // `inode`.
+  std::optional<TimePoint> TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode);
 
   // Locks, in lock_operations.cc.
   absl::Status TestRecordLock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,

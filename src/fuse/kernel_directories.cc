@@ -103,11 +103,26 @@ void KernelDirectories::RelinkMovedDirectory(const NodeTable::Link& link) {
   const MutexLock lock(mutex_);
   for (auto [entry, end] = moves_.equal_range(link); entry != end; ++entry) {
     const auto node = nodes_.FindNode(entry->second.node_id);
-    if (TimePoint::clock::now() < entry->second.expiry_time && node && node->link != link &&
-        node->state == NodeTable::State::kTracked && nodes_.GetPath(node->node_id).ok()) {
-      probe_.StartLookup(GetDentryPath(node->node_id));
+    if (TimePoint::clock::now() < entry->second.expiry_time && node && node->link != link) {
+      StartRelinking(node->node_id);
     }
   }
+}
+
+void KernelDirectories::StartRelinking(uint64_t node_id) {
+  const auto node = nodes_.FindNode(node_id);
+  if (!node || node->state != NodeTable::State::kTracked || !nodes_.GetPath(node_id).ok()) return;
+  if (const auto [entry, is_new] = repetitions_by_node_.try_emplace(node_id); !is_new) {
+    entry->second = true;
+    return;
+  }
+  const std::string path = GetDentryPath(node_id);
+  probe_.StartProbe(path, ProbeCall::kLookUp, [=, this](const absl::StatusOr<uint64_t>& /*size*/) {
+    const MutexLock lock(mutex_);
+    if (repetitions_by_node_.extract(node_id).mapped() || GetDentryPath(node_id) != path) {
+      StartRelinking(node_id);
+    }
+  });
 }
 
 std::string KernelDirectories::GetDentryPath(uint64_t node_id) const {

@@ -45,7 +45,7 @@ class KernelDirectories {
 
   // A lookup of the former name of a directory can get its negative reply after the dentry has
   // moved. The kernel then unlinks that dentry, so that getcwd() fails, and looks the name up once
-  // more. Call RelinkMovedDirectory() for every lookup, to undo that.
+  // more. Call RelinkMovedDirectory() for every lookup but those of probes, to undo that.
   void RecordMove(uint64_t node_id, const NodeTable::Link& former_link);
   void RelinkMovedDirectory(const NodeTable::Link& link);
 
@@ -55,6 +55,8 @@ class KernelDirectories {
     TimePoint expiry_time;
   };
 
+  // Looks up the node's path, and again if that has changed or another call has come meanwhile.
+  void StartRelinking(uint64_t node_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the path of the node's dentry from the root of the mount.
   std::string GetDentryPath(uint64_t node_id) const;
   void UnlinkDentry(const NodeTable::Node& node, TimePoint deadline);
@@ -70,6 +72,8 @@ class KernelDirectories {
   std::atomic<int> own_change_count_ = 0;
   Mutex mutex_;
   std::multimap<NodeTable::Link, Move> moves_ ABSL_GUARDED_BY(mutex_);
+  // For each node that is being relinked, whether that must be repeated.
+  std::map<uint64_t, bool> repetitions_by_node_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs

@@ -63,8 +63,8 @@ fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInf
 absl::Status FileSystem::LookUpName(fuse_req_t request, fuse_ino_t parent, const char* name) {
   const NodeTable::Link link(parent, name);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  dentries_.RelinkMovedDirectory(link);
   if (probe_.IsProbeThread(thread_id)) return LookUpForProbe(request, parent, name);
+  dentries_.RelinkMovedDirectory(link);
   lookups_.RecordLookup(thread_id, link, /*file_id=*/0);
   RETURN_IF_ERROR(CheckNode(request, parent));
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
@@ -215,7 +215,8 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   }
   ASSIGN_OR_RETURN(const std::string source_path, GetPath(source));
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> replaced_id, CheckRemovedDirectory(request, destination, destination_path));
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> replaced_id,
+                   CheckRemovedDirectory(request, destination, destination_path));
   RETURN_IF_ERROR(
       WaitForNameChange(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
   const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -47,8 +47,8 @@ struct SharedFile {
   std::atomic<bool> has_write_back = false;
 
   Mutex mutex;
-  // Threads that have asked for security.capability and not yet sent the request that follows it.
-  std::set<pid_t> capability_query_thread_ids ABSL_GUARDED_BY(mutex);
+  // When each thread has asked for security.capability, until it sends the request that follows.
+  std::map<pid_t, TimePoint> capability_query_times ABSL_GUARDED_BY(mutex);
 };
 
 // The open files. Answers the recalls of their delegations, and writes back their idle buffers.

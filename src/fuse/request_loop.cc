@@ -39,11 +39,11 @@ const fuse_in_header& GetHeader(const void* request) {
   return *static_cast<const fuse_in_header*>(request);
 }
 
-// The others have no reply, or release resources.
+// The others have no reply, or release locks and other resources.
 bool MayFail(const fuse_in_header& header) {
-  constexpr std::array<uint32_t, 7> kOpcodes = {FUSE_FORGET,  FUSE_BATCH_FORGET, FUSE_INTERRUPT,
-                                                FUSE_RELEASE, FUSE_RELEASEDIR,   FUSE_INIT,
-                                                FUSE_DESTROY};
+  constexpr std::array<uint32_t, 8> kOpcodes = {FUSE_FLUSH,     FUSE_FORGET,  FUSE_BATCH_FORGET,
+                                                FUSE_INTERRUPT, FUSE_RELEASE, FUSE_RELEASEDIR,
+                                                FUSE_INIT,      FUSE_DESTROY};
   return std::ranges::count(kOpcodes, header.opcode) == 0;
 }
 
@@ -169,6 +169,9 @@ class RequestLoop {
 
   void FailRequest(const fuse_in_header& header, const char* reason) {
     spdlog::error("operation failed with EIO: {}: opcode={}", reason, header.opcode);
+    if (header.opcode == FUSE_WRITE) {
+      admission_.on_failed_write(reinterpret_cast<const fuse_write_in*>(&header + 1)->fh);
+    }
     const fuse_out_header reply = {.len = sizeof(reply), .error = -EIO, .unique = header.unique};
     // An error means that the kernel has abandoned the request.
     std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));

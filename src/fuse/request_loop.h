@@ -28,6 +28,8 @@ struct RequestAdmission {
   // shows that the operations before it are succeeding.
   Duration timeout;
   std::function<TimePoint()> get_failure_time;
+  // Called with the handle of a write that fails without its operation. Must not block.
+  std::function<void(uint64_t)> on_failed_write;
 };
 
 // Serves `session` until it is unmounted or fuse_session_exit() is called from a signal handler.

@@ -165,8 +165,7 @@ absl::Status WriteQueue::SubmitBuffer(Run& run) {
 void WriteQueue::RecordResult(const absl::Status& status) {
   if (status.ok()) return;
   spdlog::error("write failed: file_id={} error={}", file_.file_id, status.ToString());
-  ++failure_count_;
-  last_failure_ = status;
+  RecordFailure(status);
   // A commit that stayed in flight could replace the bytes of a later write.
   std::vector<Future<absl::StatusOr<FileInfo>>> results;
   for (const Run& run : runs_) {
@@ -187,7 +186,14 @@ void WriteQueue::ReportCompletion() {
   sizes_.CompleteWrites(file_.file_id, state, pending_end);
 }
 
+void WriteQueue::RecordFailure(const absl::Status& status) {
+  const MutexLock lock(failure_mutex_);
+  ++failure_count_;
+  last_failure_ = status;
+}
+
 absl::Status WriteQueue::GetFailureSince(uint64_t failure_count) const {
+  const MutexLock lock(failure_mutex_);
   return failure_count == failure_count_ ? absl::OkStatus() : last_failure_;
 }
 

@@ -30,7 +30,9 @@ class WriteQueue {
              KernelSizes& sizes)
       : client_(client), file_(std::move(file)), delegation_(delegation), sizes_(sizes) {}
 
-  // These four do not block.
+  // These five do not block.
+  // Reports a write that has failed before it reached the queue.
+  void RecordRefusal() { RecordFailure(absl::UnavailableError("a write has waited too long")); }
   bool MayHaveRuns() const { return may_have_runs_; }
   uint64_t GetFailureCount() const { return failure_count_; }
   FileReference GetReference() const;
@@ -90,7 +92,8 @@ class WriteQueue {
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReportCompletion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status GetFailureSince(uint64_t failure_count) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordFailure(const absl::Status& status);
+  absl::Status GetFailureSince(uint64_t failure_count) const;
 
   Client& client_;
   const FileReference file_;
@@ -102,9 +105,10 @@ class WriteQueue {
   FifoMutex mutex_;
   // In the order of their latest writes. A run of O_APPEND writes is the only one.
   std::list<Run> runs_ ABSL_GUARDED_BY(mutex_);
-  // Changes only under `mutex_`.
+  mutable Mutex failure_mutex_;
+  // Changes only under `failure_mutex_`.
   std::atomic<uint64_t> failure_count_ = 0;
-  absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
+  absl::Status last_failure_ ABSL_GUARDED_BY(failure_mutex_);
 };
 
 }  // namespace rackfs

@@ -1,6 +1,7 @@
 """Workloads in which the kernel waits for the mount while the mount could wait for the kernel."""
 
 import contextlib
+import ctypes
 import os
 import select
 import shutil
@@ -12,8 +13,10 @@ from pathlib import Path
 
 import pytest
 
+import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
 from mounts import open_descriptor, pause_process, run_abortable_mount, start_blocking_call
+from test_mount_races import repeat_call
 
 pytestmark = pytest.mark.root
 
@@ -27,6 +30,14 @@ with open(sys.argv[1], "rb") as file:
 print(flush=True)
 sys.stdin.readline()
 mapping[0]
+"""
+
+SCAN_PROGRAM = """
+import mmap, sys, zlib
+with open(sys.argv[1], "rb") as file:
+    print(flush=True)
+    while True:
+        zlib.crc32(mmap.mmap(file.fileno(), 4 << 20, mmap.MAP_PRIVATE, mmap.PROT_READ))
 """
 
 
@@ -76,3 +87,28 @@ def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
             process.kill()
             assert process.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
         program.wait(PROGRAM_TIMEOUT_SECONDS)
+
+
+def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, directory, mount,
+                                                             tmp_path):
+    (mount / "file").write_bytes(generate_bytes(4 * MIB))
+    path = tmp_path / "busy/file"
+    buffer = ctypes.create_string_buffer(4096)
+
+    def overwrite_pages():
+        with open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
+            for _ in range(15):
+                offsets = range(0, 32 * len(buffer), len(buffer))
+                assert set(native_aio.submit_writes(descriptor, buffer, offsets)()) == {len(buffer)}
+
+    with (ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack,
+          run_abortable_mount(shared_cluster, tmp_path / "busy", "--path", directory)):
+        scanners = [stack.enter_context(subprocess.Popen([sys.executable, "-c", SCAN_PROGRAM, path],
+                                                         stdout=subprocess.PIPE))
+                    for _ in range(2)]
+        for scanner in scanners:
+            stack.callback(scanner.kill)
+            scanner.stdout.readline()
+        with (open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log,
+              repeat_call(lambda: os.write(log, b"line\n"))):
+            executor.submit(overwrite_pages).result(PROGRAM_TIMEOUT_SECONDS)

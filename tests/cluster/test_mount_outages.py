@@ -82,6 +82,22 @@ def test_waiting_calls_share_the_timeout(memory_cluster, tmp_path):
     assert "has waited for the timeout" in (tmp_path / "log").read_text()
 
 
+def test_write_that_expires_in_the_queue_fails_its_descriptor(memory_cluster, tmp_path):
+    call_count = 640
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    masters = memory_cluster.get_nodes(role="master")
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=3s") as mount,
+          open_descriptor(mount, os.O_PATH) as root, ThreadPoolExecutor(call_count) as executor):
+        descriptor = os.open(mount / "file", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+        with contextlib.ExitStack() as pauses:
+            for node in masters:
+                pauses.enter_context(pause_process(node))
+            results = executor.map(get_errno, [os.fstat] * call_count, [root] * call_count)
+            assert get_errno(os.write, descriptor, b"content") == errno.EIO
+            list(results)
+        assert get_errno(os.close, descriptor) == errno.EIO
+
+
 def test_released_range_lock_does_not_outlive_its_session(memory_cluster, tmp_path):
     memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
     with (run_mount_process(memory_cluster, tmp_path / "paused") as process,

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import subprocess
 import threading
@@ -95,3 +96,19 @@ def test_late_move_does_not_fail_unrelated_paths(shared_cluster, directory, moun
             os.rename(mount / "old/moved", mount / "moved")
             content = start_blocking_call(executor, (tmp_path / "paused/unrelated").read_bytes)
         assert content.result() == b"content"
+
+
+def test_rotation_of_entered_directories_starts_few_threads(shared_cluster, directory, tmp_path):
+    names = ["blue", "green", "red"]
+    mount = tmp_path / "mount"
+    with (run_mount_process(shared_cluster, mount, "--path", directory) as process,
+          contextlib.ExitStack() as stack):
+        for name in names:
+            (mount / name).mkdir()
+            stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=mount / name))
+        for destination, source in 2 * list(itertools.pairwise(["spare", *names, "spare"])):
+            os.rename(mount / source, mount / destination)
+        for _ in range(200):
+            os.stat(mount / names[0])
+            if len(os.listdir(f"/proc/{process.pid}/task")) > 200:
+                process.kill()

@@ -11,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import native_aio
-from local_cluster import wait_until
+from local_cluster import CommandLine, wait_until
 from mounts import (get_errno, open_descriptor, pause_process, run_abortable_mount, run_mount,
                     run_mount_process)
+from test_mount_races import repeat_call
 
 RWF_NOAPPEND = 0x20
 
@@ -137,3 +138,23 @@ def test_truncation_of_an_empty_file_sets_its_time(mount):
     os.utime(mount / "stamp", (1, 1))
     (mount / "stamp").write_bytes(b"")
     assert (mount / "stamp").stat().st_mtime > 1
+
+
+@pytest.mark.root
+def test_truncation_beside_appends_needs_no_ptrace_permission(shared_cluster, directory, mount,
+                                                              tmp_path):
+    client = CommandLine(shared_cluster.config_file)
+    client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
+    with (open_descriptor(mount / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log,
+          run_mount(client, tmp_path / "rotator", "--path", directory) as rotator,
+          open_descriptor(rotator / "log", os.O_WRONLY) as descriptor,
+          repeat_call(lambda: os.write(log, b"line\n"))):
+        refusal_count = 0
+        for _ in range(100):
+            try:
+                os.ftruncate(descriptor, 0)
+            except OSError as error:
+                # Only a stall of half a second inside the call permits this.
+                assert error.errno == errno.ESTALE
+                refusal_count += 1
+    assert refusal_count <= 3
