@@ -102,7 +102,7 @@ absl::Status RunTeamLoad(const SyntheticLayout& layout, const NodeSetup& master,
       client_count, load.queue_depth, [&](Runtime& runtime, size_t index) {
         return std::make_unique<TeamClient>(
             runtime, BuildClientConfig(master, GetSyntheticTeamId(index), GetSyntheticKeyId(index)),
-            layout, index);
+            master.keys, layout, index);
       });
   RETURN_IF_ERROR(generator.PrepareClients());
   Json report;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/write_receipt.h"
+
 namespace rackfs::scale {
 namespace {
 
@@ -123,6 +125,7 @@ Task<absl::Status> TeamClient::CommitRecord(std::string path) {
   chunk.set_length(chunk.length() + kRecordBytes);
   chunk.set_crc32c(context_.runtime.GetRandom());
   *commit.add_chunks() = chunk;
+  commit.add_receipts(SignReceipt(keys_, chunk.chunk_id(), chunk.length(), chunk.crc32c()));
   if (chunk.length() == kChunkBytes) commit.add_full_chunk_ids(chunk.chunk_id());
 
   CO_ASSIGN_OR_RETURN(const proto::MutationResponse response,

@@ -6,6 +6,7 @@
 
 #include "cli/bench/metadata_load.h"
 #include "client/client_context.h"
+#include "rpc/credentials.h"
 #include "scale/synthetic_layout.h"
 
 namespace rackfs::scale {
@@ -14,12 +15,16 @@ namespace rackfs::scale {
 // with replica locations and tokens. A mutation commits a 4 MiB record append, and includes the
 // chunk allocation that it needs. Files are Zipf-distributed.
 //
-// It commits bytes that it has not written, so it is only for modelled chunkservers.
+// It commits bytes that it has not written and signs their receipts, so it is only for modelled
+// chunkservers.
 class TeamClient : public MetadataLoadClient {
  public:
-  TeamClient(Runtime& runtime, ClientConfig config, const SyntheticLayout& layout,
-             uint64_t team_index)
-      : context_(runtime, std::move(config)), layout_(layout), team_index_(team_index) {}
+  TeamClient(Runtime& runtime, ClientConfig config, const ClusterKeys& keys,
+             const SyntheticLayout& layout, uint64_t team_index)
+      : context_(runtime, std::move(config)),
+        keys_(keys),
+        layout_(layout),
+        team_index_(team_index) {}
 
   Task<absl::Status> PrepareState() override;
   Task<absl::Status> SendQuery() override;
@@ -35,6 +40,7 @@ class TeamClient : public MetadataLoadClient {
   Task<absl::Status> CommitRecord(std::string path);
 
   ClientContext context_;
+  const ClusterKeys& keys_;
   const SyntheticLayout& layout_;
   const uint64_t team_index_;
   uint64_t expected_team_bytes_ = 0;

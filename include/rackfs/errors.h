@@ -36,6 +36,8 @@ enum class ErrorReason {
   kFileChanged = 15,
   // InvalidArgument.
   kNameTooLong = 16,
+  // FailedPrecondition: the operation needs the content of a file that is a symbolic link.
+  kIsSymlink = 17,
 };
 
 absl::Status WithReason(absl::Status status, ErrorReason reason);

@@ -35,6 +35,10 @@ class FileWriter {
   // PublishOptions. `attributes` must be empty for an existing file.
   Future<absl::StatusOr<FileInfo>> Close(Attributes attributes = {}) const;
 
+  // Like Close() for a new file, but `target` replaces its PublishOptions. After
+  // ErrorReason::kFileChanged the writer keeps its content, and the call can be repeated.
+  Future<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) const;
+
  private:
   friend class ClientLoop;
   FileWriter(std::shared_ptr<ClientLoop> loop, std::shared_ptr<StreamWriter> writer)

@@ -143,13 +143,23 @@ struct PublishOptions {
   // Moves an existing file to the trash. Otherwise an existing path is AlreadyExists.
   bool overwrite = false;
   bool create_parents = false;
-  // If set, `path` must name this file at the time of publication.
+  // If set, `path` must name this file, or for zero nothing, at the time of publication.
   std::optional<uint64_t> expected_file_id;
   // If set, the file at `path` must have this FileInfo::version at the time of publication.
   std::optional<uint64_t> expected_version;
   Attributes attributes;
   // Defaults to the time of publication.
   std::optional<int64_t> modification_time_unix_ns;
+};
+
+// Makes ListDirectory() descend, so that one page is one state of the whole tree. Names and sort
+// keys are then relative paths, and ListOptions::prefix must not contain "/".
+struct TreeListOptions {
+  // Of the keys that agree up to the first `delimiter` after the prefix, only the first is listed,
+  // and only if that common start is above ListOptions::start_after.
+  std::string delimiter;
+  // Otherwise a directory is listed only if it is empty or has this attribute.
+  std::string marker_attribute;
 };
 
 // Entries are in byte order of their sort key: the name, plus "/" for a directory.
@@ -159,12 +169,16 @@ struct ListOptions {
   std::string prefix;
   // Zero and values above 1000 mean 1000.
   uint32_t limit = 0;
+  // Ignored for "/", and by a master of release 0.2.0 or earlier.
+  std::optional<TreeListOptions> tree;
 };
 
 struct ListPage {
   std::vector<FileInfo> entries;
   // If the listing continues, the ListOptions::start_after of the next page.
   std::optional<std::string> next_start_after;
+  // The listed directory, if ListOptions::tree was applied.
+  std::optional<FileInfo> tree_root;
 };
 
 struct CreateDirectoryOptions {
@@ -186,6 +200,11 @@ struct RemoveOptions {
   EntryKind expected_kind = EntryKind::kAny;
   // Fails with ErrorReason::kFileChanged if the entry has an attribute. Needs feature level 2.
   bool expects_no_attributes = false;
+  // The next two need feature level 3. Fails with ErrorReason::kFileChanged if the entry has
+  // another id.
+  std::optional<uint64_t> expected_file_id;
+  // Also purges the parents that become empty and have no attributes, except the top-level one.
+  bool removes_empty_parents = false;
 };
 
 struct UndeleteOptions {

@@ -265,4 +265,8 @@ Future<absl::StatusOr<FileInfo>> FileWriter::Close(Attributes attributes) const 
   return loop_->StartOperation(writer_->Close(std::move(attributes)), writer_);
 }
 
+Future<absl::StatusOr<FileInfo>> FileWriter::PublishFile(PublishOptions target) const {
+  return loop_->StartOperation(writer_->PublishFile(std::move(target)), writer_);
+}
+
 }  // namespace rackfs

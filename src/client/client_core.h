@@ -57,6 +57,7 @@ class StreamWriter {
   virtual Task<absl::Status> Write(Buffer data) = 0;
   virtual Task<absl::StatusOr<FileInfo>> Flush() = 0;
   virtual Task<absl::StatusOr<FileInfo>> Close(Attributes attributes) = 0;
+  virtual Task<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) = 0;
   // Ends the pending and all later calls with `error`, without waiting for its turn. Only a
   // mutation that has already been submitted can still take effect.
   virtual void Fail(const absl::Status& error) = 0;
@@ -176,6 +177,10 @@ class ClientCore {
 
   // Returns true if `lock` has been blocked for the timeout.
   bool RecordRefusal(const FileReference& file, const FileLock& lock, uint64_t conflicting_owner);
+
+  // Precedes a copy. Reads the ranges that have no good replica, and returns the error if that
+  // fails.
+  Task<absl::Status> CheckSourcesAreReadable(std::vector<ConcatenationSource> sources);
 
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<RecordAppender> record_appender_;

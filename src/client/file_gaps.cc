@@ -10,6 +10,40 @@ namespace {
 
 constexpr size_t kMaxConcurrentFileCount = 16;
 
+bool HasDeadServer(const proto::LocatedExtent& extent) {
+  return std::ranges::any_of(extent.replicas(), [](const proto::ReplicaLocation& replica) {
+    return replica.state() == "dead";
+  });
+}
+
+Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileReference file,
+                                               FileRange searched_range) {
+  proto::QueryRequest request;
+  proto::LookupExtents& lookup = *request.mutable_lookup_extents();
+  *lookup.mutable_file() = EncodeFileReference(file);
+  lookup.set_offset(searched_range.offset);
+  lookup.set_length(std::min(searched_range.length, kMaxFileBytes));
+  lookup.set_include_replica_details(true);
+  FileGaps gaps;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::QueryResponse response,
+                        co_await context.masters.SendQuery(request, {.is_continuation = true}));
+    if (gaps.file.file_id == 0) gaps.file = DecodeFileInfo(response.file());
+    lookup.mutable_file()->set_file_id(gaps.file.file_id);
+    for (const proto::LocatedExtent& extent : response.extents()) {
+      const FileRange range = {extent.file_offset(), extent.extent().length()};
+      if (extent.extent().chunk_id() == 0) AppendRange(range, gaps.holes);
+      if (IsExtentLost(extent)) {
+        AppendRange(range, gaps.lost_ranges);
+        if (!gaps.destroyed_range && !HasDeadServer(extent)) gaps.destroyed_range = range;
+      }
+      lookup.set_offset(range.offset + range.length);
+      lookup.set_length(lookup.length() - range.length);
+    }
+    if (!response.has_more()) co_return gaps;
+  }
+}
+
 }  // namespace
 
 bool IsExtentLost(const proto::LocatedExtent& extent) {
@@ -28,43 +62,43 @@ void AppendRange(FileRange range, std::vector<FileRange>& ranges) {
 }
 
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id) {
-  proto::QueryRequest request;
-  proto::LookupExtents& lookup = *request.mutable_lookup_extents();
-  lookup.mutable_file()->set_file_id(file_id);
-  lookup.set_length(kMaxFileBytes);
-  lookup.set_include_replica_details(true);
-  FileGaps gaps;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const proto::QueryResponse response,
-                        co_await context.masters.SendQuery(request, {.is_continuation = true}));
-    if (lookup.offset() == 0) gaps.file = DecodeFileInfo(response.file());
-    for (const proto::LocatedExtent& extent : response.extents()) {
-      const FileRange range = {extent.file_offset(), extent.extent().length()};
-      if (extent.extent().chunk_id() == 0) AppendRange(range, gaps.holes);
-      if (IsExtentLost(extent)) AppendRange(range, gaps.lost_ranges);
-      lookup.set_offset(range.offset + range.length);
-    }
-    if (!response.has_more()) co_return gaps;
-  }
+  return FindGapsInRange(context, FileReference::FromId(file_id), {});
 }
 
-Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<FileId> file_ids) {
-  while (!file_ids.empty()) {
+Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
+    ClientContext& context, std::vector<ConcatenationSource> sources) {
+  std::vector<FileGaps> damaged_files;
+  while (!sources.empty()) {
     std::vector<Task<absl::StatusOr<FileGaps>>> searches;
-    for (; !file_ids.empty() && searches.size() < kMaxConcurrentFileCount; file_ids.pop_back()) {
-      searches.push_back(FindFileGaps(context, file_ids.back()));
+    for (; !sources.empty() && searches.size() < kMaxConcurrentFileCount; sources.pop_back()) {
+      searches.push_back(FindGapsInRange(context, sources.back().file, sources.back().range));
     }
     for (const auto& gaps : co_await WaitForAll(context.runtime, std::move(searches))) {
       if (absl::IsNotFound(gaps.status())) continue;
       CO_RETURN_IF_ERROR(gaps.status());
-      if (gaps->lost_ranges.empty()) continue;
-      const FileRange& range = gaps->lost_ranges.front();
-      co_return absl::DataLossError(absl::StrFormat(
-          "uploaded data has no intact replica any more: staging_file_id=%d byte_range=[%d, %d)",
-          gaps->file.file_id, range.offset, range.offset + range.length));
+      if (!gaps->lost_ranges.empty()) damaged_files.push_back(*gaps);
     }
   }
-  co_return absl::OkStatus();
+  co_return damaged_files;
+}
+
+Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<FileId> file_ids) {
+  std::vector<ConcatenationSource> sources;
+  sources.reserve(file_ids.size());
+  for (const FileId file_id : file_ids) sources.push_back({FileReference::FromId(file_id)});
+  CO_ASSIGN_OR_RETURN(const std::vector<FileGaps> files,
+                      co_await FindDamagedSources(context, std::move(sources)));
+  if (files.empty()) co_return absl::OkStatus();
+  for (const FileGaps& gaps : files) {
+    if (const std::optional<FileRange>& range = gaps.destroyed_range) {
+      co_return absl::DataLossError(absl::StrFormat(
+          "uploaded data has no intact replica any more: staging_file_id=%d byte_range=[%d, %d)",
+          gaps.file.file_id, range->offset, range->offset + range->length));
+    }
+  }
+  co_return absl::UnavailableError(
+      absl::StrFormat("the servers that hold uploaded data are down: staging_file_id=%d offset=%d",
+                      files.front().file.file_id, files.front().lost_ranges.front().offset));
 }
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -20,6 +21,8 @@ struct FileGaps {
   FileInfo file;
   std::vector<FileRange> holes;
   std::vector<FileRange> lost_ranges;
+  // The first of the lost extents that has no replica on a dead server, which could return.
+  std::optional<FileRange> destroyed_range;
 };
 
 // True if every replica is damaged, missing, or on a failed disk or dead server. `extent` must have
@@ -31,8 +34,13 @@ void AppendRange(FileRange range, std::vector<FileRange>& ranges);
 
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id);
 
-// Precedes a publication. Returns DataLoss if one of the files has a lost range. Ignores the ids
-// that do not exist, which the publication reports.
+// Returns the gaps of those `sources` that have a lost range. Ignores the ones that do not exist.
+Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
+    ClientContext& context, std::vector<ConcatenationSource> sources);
+
+// Precedes a publication. Returns DataLoss if one of the files has a lost range, or Unavailable if
+// dead servers may still hold those ranges. Ignores the ids that do not exist, which the
+// publication reports.
 Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<FileId> file_ids);
 
 }  // namespace rackfs

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/client_core.h"
+#include "client/posix_attributes.h"
 #include "client/proto_conversion.h"
 #include "client/read/extent_reader.h"
 #include "common/crc32c.h"
@@ -167,6 +168,7 @@ Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference fil
       const auto extents,
       co_await ExtentCache::Open(*context_, file, range, /*include_replica_details=*/true));
   FileChecksum checksum{.file = extents->GetFileInfo()};
+  CO_RETURN_IF_ERROR(CheckNotSymlink(checksum.file));
   const uint64_t end = GetRangeEnd(range, checksum.file.size);
   ExtentReader replicas(*context_, extents, end);
   for (uint64_t offset = range.offset; offset < end;) {
@@ -183,6 +185,24 @@ Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference fil
     }
   }
   co_return checksum;
+}
+
+Task<absl::Status> ClientCore::CheckSourcesAreReadable(std::vector<ConcatenationSource> sources) {
+  const auto get_key = [](const ConcatenationSource& source) {
+    return std::tie(source.file, source.range.offset, source.range.length);
+  };
+  std::ranges::sort(sources, {}, get_key);
+  sources.erase(std::ranges::unique(sources, {}, get_key).begin(), sources.end());
+  CO_ASSIGN_OR_RETURN(const std::vector<FileGaps> files,
+                      co_await FindDamagedSources(*context_, std::move(sources)));
+  for (const FileGaps& gaps : files) {
+    for (const FileRange& range : gaps.lost_ranges) {
+      const auto checksum =
+          co_await ComputeChecksum(FileReference::FromId(gaps.file.file_id), range);
+      CO_RETURN_IF_ERROR(AddContext(checksum.status(), "cannot read the source " + gaps.file.name));
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<FileGaps>> ClientCore::FindFileGaps(uint64_t file_id) {

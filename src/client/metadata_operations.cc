@@ -42,6 +42,7 @@ void EncodeListOptions(const ListOptions& options, Listing& listing) {
 Task<absl::StatusOr<ListPage>> QueryListPage(ClientContext& context, proto::QueryRequest request) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(request)));
   ListPage page;
+  if (response.has_file()) page.tree_root = DecodeFileInfo(response.file());
   page.entries.reserve(response.entries_size());
   for (const auto& entry : response.entries()) page.entries.push_back(DecodeFileInfo(entry));
   if (response.has_more() && !page.entries.empty()) {
@@ -87,6 +88,11 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(FileReference directory
   request.mutable_list_directory()->set_path(std::move(directory.path));
   request.mutable_list_directory()->set_directory_id(directory.file_id);
   EncodeListOptions(options, *request.mutable_list_directory());
+  if (options.tree) {
+    proto::ListDirectory::Tree& tree = *request.mutable_list_directory()->mutable_tree();
+    tree.set_delimiter(std::move(options.tree->delimiter));
+    tree.set_marker_attribute(std::move(options.tree->marker_attribute));
+  }
   return QueryListPage(*context_, std::move(request));
 }
 
@@ -142,6 +148,8 @@ Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
   operation.set_recursive(options.recursive);
   operation.set_purge(options.purge);
   operation.set_expects_no_attributes(options.expects_no_attributes);
+  if (options.expected_file_id) operation.set_expected_file_id(*options.expected_file_id);
+  operation.set_removes_empty_parents(options.removes_empty_parents);
   operation.set_expected_kind(static_cast<proto::Remove::Kind>(options.expected_kind));
   return MutateForStatus(*context_, std::move(request));
 }
@@ -238,12 +246,13 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
   *request.mutable_concatenate()->mutable_target() = EncodePublishOptions(target);
   std::ranges::sort(discarded_file_ids);
   std::vector<FileId> part_ids;
-  for (const ConcatenationSource& source : sources) {
-    if (std::ranges::binary_search(discarded_file_ids, source.file.file_id)) {
-      part_ids.push_back(source.file.file_id);
-    }
-  }
+  std::erase_if(sources, [&](const ConcatenationSource& source) {
+    const bool is_part = std::ranges::binary_search(discarded_file_ids, source.file.file_id);
+    if (is_part) part_ids.push_back(source.file.file_id);
+    return is_part;
+  });
   CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, std::move(part_ids)));
+  CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
   if (stop_token.stop_requested()) co_return absl::CancelledError("the concatenation was stopped");
   co_return co_await MutateForFile(*context_, std::move(request));
 }
@@ -338,7 +347,8 @@ Task<absl::StatusOr<FileInfo>> ClientCore::ConcatenateIntoStagingFile(
     std::vector<uint64_t> discarded_file_ids) {
   proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
   request.mutable_concatenate()->set_staging_file_id(file_id);
-  return MutateForFile(*context_, std::move(request));
+  CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
+  co_return co_await MutateForFile(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,

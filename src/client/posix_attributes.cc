@@ -19,6 +19,11 @@ std::optional<std::string> FindSymlinkTarget(const FileInfo& file) {
   return entry->second;
 }
 
+absl::Status CheckNotSymlink(const FileInfo& file) {
+  const std::optional<std::string> target = FindSymlinkTarget(file);
+  return target ? MakeSymlinkError(file.name, *target) : absl::OkStatus();
+}
+
 std::optional<mode_t> FindModeAttribute(const FileInfo& file) {
   const auto entry = file.attributes.find(kModeAttribute);
   if (entry == file.attributes.end()) return std::nullopt;

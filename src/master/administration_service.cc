@@ -20,15 +20,16 @@ absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
 
 }  // namespace
 
-AdministrationService::AdministrationService(RpcServer& rpc_server, CommandLog& log,
-                                             ClusterController& controller,
+AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_server,
+                                             CommandLog& log, ClusterController& controller,
                                              const LivenessMonitor& liveness,
                                              TeamLoadTracker& team_load)
     : log_(log),
       controller_(controller),
       liveness_(liveness),
       team_load_(team_load),
-      level_checker_(log, liveness) {
+      level_checker_(log, liveness),
+      refusal_auditor_(runtime) {
   rpc_server.RegisterHandler(kGetClusterStatusMethod,
                              std::bind_front(&AdministrationService::HandleStatusRequest, this));
   rpc_server.RegisterHandler(kDrainMethod,
@@ -96,7 +97,7 @@ Task<absl::Status> AdministrationService::AuthorizeChange(
     RequestContext context, const google::protobuf::Message& request) {
   const absl::Status status = co_await Authorize(context);
   if (absl::IsPermissionDenied(status))
-    WriteAuditRecord(log_.GetState(), context.principal, request, status);
+    refusal_auditor_.RecordRefusal(log_.GetState(), context.principal, request, status);
   co_return status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "master/audit_log.h"
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
 #include "master/feature_level_checker.h"
@@ -15,8 +16,9 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class AdministrationService {
  public:
-  AdministrationService(RpcServer& rpc_server, CommandLog& log, ClusterController& controller,
-                        const LivenessMonitor& liveness, TeamLoadTracker& team_load);
+  AdministrationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log,
+                        ClusterController& controller, const LivenessMonitor& liveness,
+                        TeamLoadTracker& team_load);
 
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
@@ -39,6 +41,7 @@ class AdministrationService {
   const LivenessMonitor& liveness_;
   TeamLoadTracker& team_load_;
   FeatureLevelChecker level_checker_;
+  RefusalAuditor refusal_auditor_;
 };
 
 }  // namespace rackfs

@@ -1,28 +1,48 @@
 #include "master/audit_log.h"
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "common/metrics.h"
+
 namespace rackfs {
 namespace {
+
+// Holds two paths of the greatest length, each byte escaped as four characters.
+constexpr size_t kMaxRequestTextBytes = 8 * kMaxPathBytes + kKiB;
+// The line of a failure repeats a request that is logged in full, or that had no effect.
+constexpr size_t kMaxFailureTextBytes = kKiB;
+
+constexpr Duration kRefusalRecordInterval = 1s;
+constexpr int kRefusalRecordBurstCount = 100;
+
+std::string TruncateText(std::string text, size_t max_bytes) {
+  if (text.size() <= max_bytes) return text;
+  text.resize(max_bytes);
+  return text + "...";
+}
 
 const google::protobuf::Message* FindOverwrite(const proto::PublishOptions& target) {
   return target.overwrite() ? &target : nullptr;
 }
 
-// Returns a copy of `operation` whose paths are absolute.
+// Returns a copy of `operation` whose paths are absolute, without attributes and unknown fields.
 std::unique_ptr<google::protobuf::Message> ExpandPaths(const MetadataState& state,
                                                        const google::protobuf::Message& operation) {
   using google::protobuf::FieldDescriptor;
   std::unique_ptr<google::protobuf::Message> copy(operation.New());
   copy->CopyFrom(operation);
+  copy->DiscardUnknownFields();
   const google::protobuf::Reflection& reflection = *operation.GetReflection();
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(operation, &fields);
   for (const FieldDescriptor* field : fields) {
+    if (field->message_type() == proto::Attribute::descriptor())
+      reflection.ClearField(copy.get(), field);
     if (field->type() != FieldDescriptor::TYPE_STRING || field->is_repeated()) continue;
     reflection.SetString(copy.get(), field,
                          state.GetAbsolutePath(reflection.GetString(operation, field)));
@@ -67,10 +87,29 @@ void WriteAuditRecord(const MetadataState& state, const Principal& principal,
   const std::shared_ptr<spdlog::logger> logger = spdlog::get("audit");
   if (logger == nullptr) return;
   // ShortDebugString() and CEscape() escape control characters, so user text cannot forge a line.
+  const std::string text = TruncateText(ExpandPaths(state, operation)->ShortDebugString(),
+                                        result.ok() ? kMaxRequestTextBytes : kMaxFailureTextBytes);
+  const std::string error = TruncateText(std::string(result.message()), kMaxFailureTextBytes);
   logger->info(R"(team="{}" key_id={} operation={} {{{}}} {})",
                absl::CEscape(state.GetTeamName(principal.team_id)), principal.key_id,
-               operation.GetDescriptor()->name(), ExpandPaths(state, operation)->ShortDebugString(),
-               result.ok() ? "requested" : "error=\"" + absl::CEscape(result.message()) + "\"");
+               operation.GetDescriptor()->name(), text,
+               result.ok() ? "requested" : "error=\"" + absl::CEscape(error) + "\"");
+}
+
+void RefusalAuditor::RecordRefusal(const MetadataState& state, const Principal& principal,
+                                   const google::protobuf::Message& operation,
+                                   const absl::Status& refusal) {
+  const TimePoint time = runtime_.GetTime();
+  TimePoint& refill_time = refill_times_.try_emplace(principal.team_id, time).first->second;
+  if (refill_time - time >= kRefusalRecordBurstCount * kRefusalRecordInterval) {
+    static prometheus::Counter& omitted_count =
+        GetCounter("rackfs_audit_omitted_refusals_total",
+                   "Refused requests that the audit log omitted because of their rate");
+    omitted_count.Increment();
+    return;
+  }
+  refill_time = std::max(refill_time, time) + kRefusalRecordInterval;
+  WriteAuditRecord(state, principal, operation, refusal);
 }
 
 }  // namespace rackfs

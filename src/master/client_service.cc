@@ -27,6 +27,9 @@ constexpr FairQueue::Limits kQueueLimits = {.base_cost = 256, .target_delay = 50
 // A mutation with many extents, sources or ids costs one more operation for this many bytes.
 constexpr size_t kMutationBytesPerCost = 256;
 
+// A mutation that may create parents costs one more operation for this many levels of its path.
+constexpr size_t kPathLevelsPerCost = 8;
+
 constexpr Duration kQueryTimePerTurn = 1ms;
 
 uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
@@ -56,6 +59,18 @@ absl::Status CheckMutationSize(size_t size) {
       absl::StrFormat("mutation is too large: size=%d limit=%d", size, kMaxMutationBytes));
 }
 
+size_t GetParentCreationCost(const proto::MutationRequest& mutation) {
+  size_t level_count = 0;
+  const auto add_path = [&](const auto& options) {
+    if (options.create_parents()) level_count += std::ranges::count(options.path(), '/');
+  };
+  add_path(mutation.create_directory());
+  add_path(mutation.commit().create());
+  add_path(mutation.publish_staging_file().target());
+  add_path(mutation.concatenate().target());
+  return std::min(level_count, kMaxPathDepth) / kPathLevelsPerCost;
+}
+
 proto::ClientCommand CreateClientCommand(const Principal& principal) {
   proto::ClientCommand command;
   command.set_team_id(principal.team_id);
@@ -66,8 +81,9 @@ proto::ClientCommand CreateClientCommand(const Principal& principal) {
 
 }  // namespace
 
-ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys,
-                             CommandLog& log, ClusterController& controller, ChunkLocator& locator,
+ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient& chunkserver_client,
+                             const ClusterKeys& keys, CommandLog& log,
+                             ClusterController& controller, ChunkLocator& locator,
                              ExpiryManager& expiry_manager, TeamLoadTracker& team_load,
                              const metadata::MemoryLimits& memory_limits)
     : keys_(keys),
@@ -76,6 +92,8 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, const Clus
       locator_(locator),
       expiry_manager_(expiry_manager),
       team_load_(team_load),
+      commit_verifier_(runtime, chunkserver_client, keys, log, locator),
+      refusal_auditor_(runtime),
       delegations_(runtime, rpc_server, log),
       mutation_credits_(runtime, {}),
       query_credits_(runtime, {}),
@@ -101,7 +119,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   const Principal& principal = context.principal;
   proto::ClientCommand command = CreateClientCommand(principal);
   proto::MutationRequest& mutation = *command.mutable_request() = std::move(request.header);
-  const size_t cost = 1 + mutation.ByteSizeLong() / kMutationBytesPerCost;
+  const size_t cost =
+      1 + mutation.ByteSizeLong() / kMutationBytesPerCost + GetParentCreationCost(mutation);
   CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
                                           cost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
@@ -110,19 +129,25 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
   }
-  log_.GetState().FenceStagingWriters(metadata::GetCaller(command), mutation);
+  const TeamId caller = metadata::GetCaller(command);
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
+  CO_RETURN_IF_ERROR(
+      co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
+  log_.GetState().FenceStagingWriters(caller, mutation);
+  CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(principal, mutation, permit));
 
+  // No audited operation of such a key can take effect.
+  const bool is_read_only = IsReadOnlyKey(principal.key_id);
   std::unique_ptr<google::protobuf::Message> audited_operation;
   if (const google::protobuf::Message* operation = FindAuditedOperation(mutation)) {
     audited_operation.reset(operation->New());
     audited_operation->CopyFrom(*operation);
-    WriteAuditRecord(log_.GetState(), principal, *operation);
+    if (!is_read_only) WriteAuditRecord(log_.GetState(), principal, *operation);
   }
   const SessionId session_id = mutation.session_id();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
@@ -134,7 +159,9 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
   team_load_.RecordRequests(principal.team_id, 1, result.ok() ? commit_bytes : 0, 0);
-  if (audited_operation && !result.ok()) {
+  if (audited_operation && is_read_only) {
+    refusal_auditor_.RecordRefusal(log_.GetState(), principal, *audited_operation, result);
+  } else if (audited_operation && !result.ok()) {
     WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
   }
   CO_RETURN_IF_ERROR(response.status());
@@ -172,27 +199,30 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
   proto::ClientCommand command = CreateClientCommand(context.principal);
-  command.set_batch(std::move(*request.header.mutable_requests()));
-  CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
+  CO_ASSIGN_OR_RETURN(const auto messages, SplitBatch(request.header.requests()));
   if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel2)) {
-    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, mutations));
+    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, messages));
   }
-  const size_t mutation_count = mutations.size();
-  const size_t cost = std::max(mutation_count, command.batch().size() / kMutationBytesPerCost);
+  MutationBatch batch(messages);
+  const size_t mutation_count = messages.size();
+  size_t cost = std::max(mutation_count, request.header.requests().size() / kMutationBytesPerCost);
+  for (const auto& mutation : batch.GetMutations()) cost += GetParentCreationCost(mutation);
   CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
                                           cost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
-  CO_RETURN_IF_ERROR(CheckFeatureLevel(mutations, log_.GetClusterState().GetFeatureLevel()));
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await mutation_gate_.AdmitCommand(
-                                            command, mutation_count, context.deadline));
+  CO_RETURN_IF_ERROR(co_await commit_verifier_.VerifyCommits(
+      metadata::GetCaller(command), batch.GetMutations(), permit, context.deadline));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await AdmitBatch(batch, command, context.deadline));
+  CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(context.principal, mutations, permit));
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
                       co_await log_.ProposeClientBatch(std::move(command), kNoDeadline));
   reservation.reset();
   change.reset();
+  batch.InsertRefusals(response);
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
   co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
@@ -223,7 +253,7 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
   CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
   const SessionId session_id = request.header.session_id();
   const auto is_valid = [&] {
-    return log_.GetState().FindSessionTeam(session_id) == context.principal.team_id &&
+    return log_.GetState().IsSessionOwner(context.principal, session_id) &&
            log_.GetState().Authenticate(context.principal).ok();
   };
   if (!is_valid()) {
@@ -272,8 +302,30 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
     CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
     CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
   }
-  expiry_manager_.RenewSession(session_id);
+  if (log_.GetState().IsSessionOwner(context.principal, session_id)) {
+    expiry_manager_.RenewSession(session_id);
+  }
   co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<MutationGate::Reservation>> ClientService::AdmitBatch(
+    MutationBatch& batch, proto::ClientCommand& command, TimePoint deadline) {
+  const TeamId caller = metadata::GetCaller(command);
+  batch.RefuseMutations([&](const proto::MutationRequest& mutation) {
+    RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
+    return CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel());
+  });
+  while (true) {
+    command.set_batch(batch.EncodeRequests());
+    auto reservation =
+        co_await mutation_gate_.AdmitCommand(command, batch.GetMutations().size(), deadline);
+    // The budget of another team concerns only the mutations in its directory.
+    if (GetReason(reservation.status()) != ErrorReason::kQuotaExceeded ||
+        !batch.RefuseMutations(
+            std::bind_front(&MutationGate::CheckOwner, &mutation_gate_, caller))) {
+      co_return reservation;
+    }
+  }
 }
 
 proto::BatchResponse ClientService::AnswerQueries(const Principal& principal,

@@ -3,12 +3,15 @@
 #include <span>
 #include <string_view>
 
+#include "master/audit_log.h"
 #include "master/chunk_locator.h"
 #include "master/command_log.h"
+#include "master/commit_verifier.h"
 #include "master/control/cluster_controller.h"
 #include "master/credit_allocator.h"
 #include "master/delegation/delegation_service.h"
 #include "master/expiry_manager.h"
+#include "master/mutation_batch.h"
 #include "master/mutation_gate.h"
 #include "master/team_load_tracker.h"
 #include "proto/master.pb.h"
@@ -24,9 +27,10 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class ClientService {
  public:
-  ClientService(Runtime& runtime, RpcServer& rpc_server, const ClusterKeys& keys, CommandLog& log,
-                ClusterController& controller, ChunkLocator& locator, ExpiryManager& expiry_manager,
-                TeamLoadTracker& team_load, const metadata::MemoryLimits& memory_limits);
+  ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient& chunkserver_client,
+                const ClusterKeys& keys, CommandLog& log, ClusterController& controller,
+                ChunkLocator& locator, ExpiryManager& expiry_manager, TeamLoadTracker& team_load,
+                const metadata::MemoryLimits& memory_limits);
 
  private:
   // Logs each publication of a batch that MetadataState::FenceStagingWriters() replaces, because a
@@ -49,6 +53,12 @@ class ClientService {
   // Checks that this master may propose mutations of the caller, and renews the session.
   Task<absl::Status> AdmitMutation(RequestContext context, SessionId session_id);
 
+  // Refuses single mutations of `batch`, stores it in `command`, and passes that through the gate.
+  // The arguments must outlive the call.
+  Task<absl::StatusOr<MutationGate::Reservation>> AdmitBatch(MutationBatch& batch,
+                                                             proto::ClientCommand& command,
+                                                             TimePoint deadline);
+
   // Requires a read index.
   proto::BatchResponse AnswerQueries(const Principal& principal,
                                      std::span<const std::string_view> queries);
@@ -66,6 +76,8 @@ class ClientService {
   ChunkLocator& locator_;
   ExpiryManager& expiry_manager_;
   TeamLoadTracker& team_load_;
+  CommitVerifier commit_verifier_;
+  RefusalAuditor refusal_auditor_;
   DelegationService delegations_;
   // Separate, so that a slow log does not delay queries.
   CreditAllocator mutation_credits_;

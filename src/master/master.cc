@@ -82,9 +82,9 @@ struct Master::Components {
         expiry_manager(runtime, log, options.settings, options.GetMemoryLimits()),
         compactor(runtime, log, controller, expiry_manager, options.settings),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
-        client_service(runtime, rpc_server, keys, log, controller, locator, expiry_manager,
-                       team_load, options.GetMemoryLimits()),
-        administration_service(rpc_server, log, controller, liveness, team_load) {}
+        client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
+                       expiry_manager, team_load, options.GetMemoryLimits()),
+        administration_service(runtime, rpc_server, log, controller, liveness, team_load) {}
 
   MetadataState state;
   RpcClient master_client;

@@ -45,6 +45,11 @@ class MutationGate {
   Task<absl::StatusOr<Reservation>> AdmitCommand(const proto::ClientCommand& command,
                                                  size_t request_count, TimePoint deadline);
 
+  // See MemoryBudget::CheckOwner().
+  absl::Status CheckOwner(TeamId caller, const proto::MutationRequest& request) const {
+    return state_.GetMemoryBudget(limits_).CheckOwner(caller, request);
+  }
+
   // Exports the use of the cluster budget as metrics, until the runtime shuts down.
   Task<> PublishMetrics();
 

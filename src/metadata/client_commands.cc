@@ -13,10 +13,22 @@
 namespace rackfs::metadata {
 namespace {
 
+// Exceeds every successful result, and every refusal of a request with strings of valid lengths.
+constexpr size_t kMaxRepeatedResultBytes = 64 * kKiB;
+
 std::string EncodeRefusal(const absl::Status& status) {
   proto::MutationResponse response;
   *response.mutable_error() = EncodeError(status);
   return response.SerializeAsString();
+}
+
+// A batch can repeat one result in each of its requests, so copying a large one would take
+// unbounded time and memory. Such a result is a refusal that quotes an oversized string, which only
+// a leader of release 0.2.0 or earlier logs. The state keeps it unchanged.
+std::string RepeatResult(const std::string& result) {
+  if (result.size() <= kMaxRepeatedResultBytes) return result;
+  return EncodeRefusal(absl::InvalidArgumentError(absl::StrFormat(
+      "the request was refused with an oversized error: result_bytes=%d", result.size())));
 }
 
 absl::Status Authenticate(const Tables& tables, const proto::ClientCommand& command) {
@@ -112,7 +124,7 @@ std::string ApplyRequest(Tables& tables, const proto::ClientCommand& command,
   tables.sessions.AdvanceFirstPending(session, request.first_pending_sequence());
   if (const auto result = session.results.find(request.sequence());
       result != session.results.end()) {
-    return result->second;
+    return RepeatResult(result->second);
   }
 
   auto& response = *google::protobuf::Arena::CreateMessage<proto::MutationResponse>(&arena);
@@ -165,6 +177,12 @@ std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& comma
   if (command.has_batch()) return ApplyBatch(tables, command, time_unix_ms, arena);
   uint64_t committed_bytes = 0;
   return ApplyRequest(tables, command, command.request(), time_unix_ms, arena, committed_bytes);
+}
+
+bool HasRecordedResult(const Tables& tables, const proto::MutationRequest& request) {
+  const Session* session = tables.sessions.FindSession(request.session_id());
+  return !request.has_open_session() && session != nullptr &&
+         session->results.contains(request.sequence());
 }
 
 uint64_t CountCommittedBytes(const proto::MutationRequest& request) {

@@ -18,6 +18,9 @@ TeamId GetCaller(const proto::ClientCommand& command);
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,
                                int64_t time_unix_ms, google::protobuf::Arena& arena);
 
+// Returns true if `request` repeats one whose result its session holds.
+bool HasRecordedResult(const Tables& tables, const proto::MutationRequest& request);
+
 // Returns the length of the extents that `request` commits.
 uint64_t CountCommittedBytes(const proto::MutationRequest& request);
 

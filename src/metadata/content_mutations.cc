@@ -5,6 +5,7 @@
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
+#include "metadata/request_checks.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -247,6 +248,9 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(
       return MakeFileChangedError(
           absl::StrFormat("%s has changed: expected_version=%d actual_version=%d",
                           DescribeFile(source.file()), source.expected_version(), content.version));
+    }
+    if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+      RETURN_IF_ERROR(CheckSourceNotSymlink(tables_, file.slot, source.file()));
     }
     const uint64_t size = content.extents.GetSize();
     if (source.offset() > size || source.length() > size - source.offset()) {

@@ -35,7 +35,10 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     // One name for each line, in alphabetical order.
     "rackfs.proto.ChunkSummary.keeps_later_bytes",
     "rackfs.proto.ClusterCommand.record_restore",
+    "rackfs.proto.Commit.receipts",
     "rackfs.proto.MaintainNamespace.replicated_log_index",
+    "rackfs.proto.Remove.expected_file_id",
+    "rackfs.proto.Remove.removes_empty_parents",
 };
 
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;

@@ -62,6 +62,17 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
   return std::make_shared<const std::string>(info.SerializeAsString());
 }
 
+std::optional<std::string> FindAttribute(const Inode& inode, std::string_view key) {
+  // Most searches need no parsing.
+  if (!inode.attributes || inode.attributes->find(key) == std::string::npos) return std::nullopt;
+  proto::FileInfo info;
+  RACKFS_CHECK(info.ParseFromString(*inode.attributes));
+  for (const proto::Attribute& attribute : info.attributes()) {
+    if (attribute.key() == key) return attribute.value();
+  }
+  return std::nullopt;
+}
+
 void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info) {
   const Inode& inode = tables.inodes[slot];
   if (inode.attributes) RACKFS_CHECK(info.ParseFromString(*inode.attributes));

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
+#include <string_view>
 
 #include <absl/status/statusor.h>
 
@@ -22,5 +24,7 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
 
 // Describes an inode in the empty `info`. The totals of the root cover what `caller` may read.
 void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info);
+
+std::optional<std::string> FindAttribute(const Inode& inode, std::string_view key);
 
 }  // namespace rackfs::metadata

@@ -20,6 +20,23 @@ InodeSlot FileTree::CreateDirectory(TeamId team_id) {
 }
 
 void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name) {
+  AddEntry(slot, parent, name);
+  tables_.inodes.UpdatePathBounds(parent);
+  PropagateRetention(slot);
+}
+
+void FileTree::LinkInodeWithParents(InodeSlot slot, InodeSlot parent,
+                                    std::span<const std::string_view> names) {
+  // The bounds of every new directory change with the last link, which updates all of them once.
+  for (const std::string_view name : names.first(names.size() - 1)) {
+    const InodeSlot directory = CreateDirectory();
+    AddEntry(directory, parent, name);
+    parent = directory;
+  }
+  LinkInode(slot, parent, names.back());
+}
+
+void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name) {
   DetachInode(slot);
   ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
   Inode& inode = RecordChange(slot);
@@ -28,8 +45,6 @@ void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name
   std::string(name).swap(inode.name);
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kLinked);
-  tables_.inodes.UpdatePathBounds(parent);
-  PropagateRetention(slot);
 }
 
 void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {

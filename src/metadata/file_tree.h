@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -27,6 +28,9 @@ class FileTree {
 
   // These move an inode, with everything below it, from any state to another.
   void LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name);
+  // Creates a directory for each of `names` but the last.
+  void LinkInodeWithParents(InodeSlot slot, InodeSlot parent,
+                            std::span<const std::string_view> names);
   void StageFile(InodeSlot slot, std::string key, Detachment detachment);
   void TrashInode(InodeSlot slot, std::string path);
   void ReleaseInode(InodeSlot slot);
@@ -53,6 +57,8 @@ class FileTree {
   void ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms);
 
  private:
+  // LinkInode() without the update of the ancestors.
+  void AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name);
   // Advances the change time.
   Inode& RecordChange(InodeSlot slot);
   void DetachInode(InodeSlot slot);

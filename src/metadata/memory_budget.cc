@@ -106,12 +106,6 @@ int64_t GetReceivedBytes(const Tables& tables, TeamId caller, TeamId owner,
   return tables.inodes[source->slot].GetUsage().memory_bytes;
 }
 
-bool HasRecordedResult(const Tables& tables, const Request& request) {
-  const Session* session = tables.sessions.FindSession(request.session_id());
-  return !request.has_open_session() && session != nullptr &&
-         session->results.contains(request.sequence());
-}
-
 }  // namespace
 
 int64_t MemoryBudget::GetClusterBytes() const {
@@ -151,6 +145,12 @@ absl::StatusOr<int64_t> MemoryBudget::CheckCommand(const proto::ClientCommand& c
     headroom = std::min(headroom, request_headroom);
   }
   return headroom;
+}
+
+absl::Status MemoryBudget::CheckOwner(TeamId caller, const Request& request) const {
+  if (tables_.teams.GetGrantors(caller).empty() || GetHeadroom(caller) <= 0)
+    return absl::OkStatus();
+  return CheckRequest(caller, request).status();
 }
 
 bool MemoryBudget::CanCompleteCopies() const {

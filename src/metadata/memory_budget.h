@@ -40,6 +40,9 @@ class MemoryBudget {
   // Returns ErrorReason::kOverloaded for a snapshot of a team that has too many incomplete ones.
   absl::StatusOr<int64_t> CheckCommand(const proto::ClientCommand& command) const;
 
+  // Returns the error of CheckCommand() for `request` if only another team's budget can cause it.
+  absl::Status CheckOwner(TeamId caller, const proto::MutationRequest& request) const;
+
   // False if completing the pending tree snapshots would exceed the budget by far. That takes a
   // leader with a larger budget, or without one.
   bool CanCompleteCopies() const;

@@ -17,6 +17,7 @@
 #include "metadata/maintenance.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/queries.h"
+#include "metadata/request_checks.h"
 #include "metadata/resolution.h"
 #include "metadata/state_snapshot.h"
 #include "metadata/tables.h"
@@ -173,6 +174,11 @@ bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& r
   return true;
 }
 
+absl::Status MetadataState::CheckLoggable(TeamId caller,
+                                          const proto::MutationRequest& request) const {
+  return metadata::CheckLoggable(*tables_, caller, request);
+}
+
 void MetadataState::PrefetchFiles(std::span<const proto::FileReference* const> files) const {
   metadata::PrefetchFiles(*tables_, files);
 }
@@ -188,6 +194,12 @@ std::optional<TeamId> MetadataState::FindSessionTeam(SessionId session_id) const
   const metadata::Session* session = tables_->sessions.FindSession(session_id);
   if (session == nullptr) return std::nullopt;
   return session->team_id;
+}
+
+bool MetadataState::IsSessionOwner(const Principal& principal, SessionId session_id) const {
+  const metadata::Session* session = tables_->sessions.FindSession(session_id);
+  return session != nullptr && session->team_id == principal.team_id &&
+         session->is_read_only == IsReadOnlyKey(principal.key_id);
 }
 
 std::vector<SessionId> MetadataState::ListSessionIds() const {

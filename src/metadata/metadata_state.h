@@ -65,6 +65,9 @@ class MetadataState : public StateMachine {
   // Returns whether it has done so.
   bool FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const;
 
+  // See metadata::CheckLoggable().
+  absl::Status CheckLoggable(TeamId caller, const proto::MutationRequest& request) const;
+
   // Makes the following queries for `files` faster.
   void PrefetchFiles(std::span<const proto::FileReference* const> files) const;
 
@@ -80,6 +83,8 @@ class MetadataState : public StateMachine {
 
   bool HasSession(SessionId session_id) const { return FindSessionTeam(session_id).has_value(); }
   std::optional<TeamId> FindSessionTeam(SessionId session_id) const;
+  // True if the session exists and the key of `principal` can use it.
+  bool IsSessionOwner(const Principal& principal, SessionId session_id) const;
 
   // In ascending order.
   std::vector<SessionId> ListSessionIds() const;

@@ -4,6 +4,7 @@
 
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/request_checks.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -99,6 +100,9 @@ absl::StatusOr<ResolvedFile> Mutation::ResolveUnlockedFile(
   ASSIGN_OR_RETURN(const ResolvedFile file,
                    ResolveFile(tables_, caller_, reference, proto::ACCESS_LEVEL_WRITE));
   if (IsLocked(file.slot)) return MakeLockedError(file.slot, DescribeFile(reference));
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    RETURN_IF_ERROR(CheckNotSymlink(tables_, file.slot, reference));
+  }
   return file;
 }
 
@@ -216,12 +220,8 @@ void Mutation::LinkInode(InodeSlot slot, const Destination& destination) {
     parent = tables_.inodes[path.slot].parent;
     tree_.TrashInode(path.slot, path.GetCanonicalPath());
   }
-  for (size_t index = path.present_count; index + 1 < path.components.size(); ++index) {
-    const InodeSlot directory = tree_.CreateDirectory();
-    tree_.LinkInode(directory, parent, path.components[index]);
-    parent = directory;
-  }
-  tree_.LinkInode(slot, parent, path.components.back());
+  const size_t first_index = std::min(path.present_count, path.components.size() - 1);
+  tree_.LinkInodeWithParents(slot, parent, std::span(path.components).subspan(first_index));
   SetResultFile(slot);
 }
 
@@ -235,6 +235,11 @@ void Mutation::PublishFile(InodeSlot slot, const Publication& publication) {
 
 void Mutation::SetResultFile(InodeSlot slot) {
   FillFileInfo(tables_, caller_, slot, *response_.mutable_file());
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    // Includes the entries of a deleted directory.
+    response_.mutable_file()->set_is_deleted(tables_.inodes.LocateInode(slot).state ==
+                                             InodeState::kTrashed);
+  }
 }
 
 absl::Status Mutation::CheckItemCount(std::string_view name, int count) {

@@ -98,6 +98,9 @@ class Mutation {
   absl::Status CreateDirectory(const proto::CreateDirectory& request);
   absl::Status Rename(const proto::Rename& request);
   absl::Status Remove(const proto::Remove& request);
+  // Returns the highest directory below the top level that holds nothing but the way to `path`,
+  // where no directory on that way has attributes.
+  std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
   absl::Status Undelete(const proto::Undelete& request);
   absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
   absl::Status PurgeTrash(const proto::PurgeTrash& request);

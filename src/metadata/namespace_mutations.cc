@@ -84,15 +84,41 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   if (request.expects_no_attributes() && tables_.inodes[path.slot].attributes != nullptr) {
     return MakeFileChangedError(request.path() + " has attributes");
   }
+  if (const FileId file_id = tables_.inodes.GetFileId(path.slot);
+      request.has_expected_file_id() && request.expected_file_id() != file_id) {
+    return MakeFileChangedError(
+        absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", request.path(),
+                        request.expected_file_id(), file_id));
+  }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
   RETURN_IF_ERROR(CheckRemovable(path));
+  const std::optional<ResolvedPath> parent =
+      request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
   RecordDirectoryChange(path);
+  if (parent) RecordDirectoryChange(*parent);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
   } else {
     tree_.TrashInode(path.slot, path.GetCanonicalPath());
   }
+  if (parent) tree_.ReleaseInode(parent->slot);
   return absl::OkStatus();
+}
+
+std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) const {
+  const InodeSlot removed_slot = path.slot;
+  for (; path.components.size() > 2; path.components.pop_back(), --path.present_count) {
+    const InodeSlot parent_slot = tables_.inodes[path.slot].parent;
+    const Inode& parent = tables_.inodes[parent_slot];
+    if (parent.attributes != nullptr || IsLocked(parent_slot) ||
+        parent.GetDirectory().usage.GetEntryCount() !=
+            tables_.inodes[path.slot].GetUsage().GetEntryCount()) {
+      break;
+    }
+    path.slot = parent_slot;
+  }
+  if (path.slot == removed_slot) return std::nullopt;
+  return path;
 }
 
 absl::Status Mutation::Undelete(const proto::Undelete& request) {

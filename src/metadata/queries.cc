@@ -7,10 +7,13 @@
 #include "metadata/file_info.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/resolution.h"
+#include "metadata/tree_listing.h"
 #include "proto/metadata_snapshot.pb.h"
 
 namespace rackfs::metadata {
 namespace {
+
+constexpr size_t kBytesPerTreeLevel = 128;
 
 // Returns the smallest key that is above `start_after` and not below `prefix`.
 std::string GetFirstKey(const std::string& prefix, const std::string& start_after) {
@@ -30,9 +33,7 @@ class Query {
   absl::Status GetFileInfo(const proto::GetFileInfo& request) {
     ASSIGN_OR_RETURN(const ResolvedFile file,
                      ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
-    FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
-    // Includes the entries of a deleted directory.
-    response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
+    SetFile(file);
     return absl::OkStatus();
   }
 
@@ -46,6 +47,13 @@ class Query {
     if (!directory.IsDirectory()) return MakeNotDirectoryError(DescribeFile(reference));
     if (directory.IsIncomplete()) return MakeIncompleteError(DescribeFile(reference));
     SetPageLimit(request.limit());
+    are_entries_deleted_ = file.state == InodeState::kTrashed;
+    if (request.has_tree() && file.slot != kRootSlot) {
+      SetFile(file);
+      return VisitTree(tables_, file.slot, request, [&](const std::string& key, InodeSlot slot) {
+        return AddTreeEntry(key, slot);
+      });
+    }
     const std::string first_key = GetFirstKey(request.prefix(), request.start_after());
     const auto add_entry = [&](InodeSlot slot) {
       return (request.prefix().empty() ||
@@ -92,7 +100,7 @@ class Query {
   absl::Status LookupExtents(const proto::LookupExtents& request) {
     ASSIGN_OR_RETURN(const ResolvedFile file,
                      ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
-    FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    SetFile(file);
     const auto add_extent = [&](uint64_t file_offset, const Extent& extent) {
       response_.set_has_more(response_.extents_size() == kMaxLookupExtents);
       if (response_.has_more()) return false;
@@ -191,6 +199,12 @@ class Query {
     return ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_READ);
   }
 
+  void SetFile(const ResolvedFile& file) {
+    FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    // Includes the entries of a deleted directory.
+    response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
+  }
+
   std::string GetTargetPath(const Detachment& staging) const {
     if (!staging.path.empty()) return staging.path;
     return staging.team_id == kAdministratorTeamId ? "/"
@@ -212,8 +226,27 @@ class Query {
 
   bool AddEntry(InodeSlot slot) {
     if (!ReserveEntry(EstimateEntryBytes(tables_.inodes[slot]))) return false;
-    FillFileInfo(tables_, caller_, slot, *response_.add_entries());
+    proto::FileInfo& entry = *response_.add_entries();
+    FillFileInfo(tables_, caller_, slot, entry);
+    entry.set_is_deleted(are_entries_deleted_);
     return true;
+  }
+
+  bool AddTreeEntry(std::string_view key, InodeSlot slot) {
+    // The bytes of the page also bound the directories that the traversal enters.
+    const size_t depth = std::ranges::count(key, '/');
+    page_bytes_ += key.size() + kBytesPerTreeLevel * (depth - CountSharedLevels(key));
+    if (!AddEntry(slot)) return false;
+    if (key.ends_with('/')) key.remove_suffix(1);
+    response_.mutable_entries()->rbegin()->set_name(std::string(key));
+    return true;
+  }
+
+  // Returns the number of directories that `key` shares with the previous entry.
+  size_t CountSharedLevels(std::string_view key) const {
+    if (response_.entries().empty()) return 0;
+    const auto end = std::ranges::mismatch(key, response_.entries().rbegin()->name()).in1;
+    return std::count(key.begin(), end, '/');
   }
 
   bool AddTeam(TeamId team_id) {
@@ -257,6 +290,7 @@ class Query {
   proto::QueryResponse& response_;
   uint32_t remaining_entries_ = kMaxPageEntries;
   size_t page_bytes_ = 0;
+  bool are_entries_deleted_ = false;
 };
 
 }  // namespace

@@ -1,6 +1,11 @@
 #include "metadata/segment_list.h"
 
 namespace rackfs::metadata {
+namespace {
+
+constexpr size_t kGrowthDivisor = 16;
+
+}  // namespace
 
 SegmentReference& SegmentList::GetMutableLast() {
   return references_ ? UnshareReferences().back() : only_reference_;
@@ -14,11 +19,13 @@ void SegmentList::ReplaceRange(size_t first_index, size_t end_index,
     return;
   }
   std::vector<SegmentReference>& list = UnshareReferences();
+  // A team is charged for the size, so the capacity must stay close to it.
+  const size_t count = list.size() - (end_index - first_index) + references.size();
+  if (count > list.capacity()) list.reserve(count + count / kGrowthDivisor);
   const auto position = list.erase(list.begin() + static_cast<ptrdiff_t>(first_index),
                                    list.begin() + static_cast<ptrdiff_t>(end_index));
   list.insert(position, references.begin(), references.end());
-  // A team is charged for the size, so a truncated list must not keep its capacity.
-  if (list.size() < list.capacity() / 4) list.shrink_to_fit();
+  if (list.capacity() > count + 2 * count / kGrowthDivisor) list.shrink_to_fit();
 }
 
 std::vector<SegmentReference>& SegmentList::UnshareReferences() {

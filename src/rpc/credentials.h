@@ -27,7 +27,7 @@ struct Principal {
 inline constexpr uint64_t kInitialAdministratorKeyId = 1;
 
 // Keeps the signatures of different message types from being interchangeable.
-enum class SignaturePurpose { kChunkToken, kHeartbeat, kHeartbeatReply };
+enum class SignaturePurpose { kChunkToken, kHeartbeat, kHeartbeatReply, kWriteReceipt };
 
 // The secrets that all servers share. The first signs and all verify, which allows rotation.
 //

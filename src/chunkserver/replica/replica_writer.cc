@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/replica/replica_format.h"
+#include "common/crc32c.h"
+#include "protocol/block_checksums.h"
 
 namespace rackfs {
 namespace {
@@ -73,11 +75,21 @@ absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
   }
   const Record record = index.GetNextRecord(data.size());
   index.AddRecord(record, checksums);
+  for (uint64_t block_offset = offset; const uint32_t block_crc32c : checksums) {
+    const uint64_t block_length = GetBlockLength(block_offset, record.GetChunkEnd() - block_offset);
+    appended_crc32c_ = CombineCrc32c(appended_crc32c_, block_crc32c, block_length);
+    block_offset += block_length;
+  }
   queue_.push_back({record, EncodeRecord(replica_->chunk_id, record, checksums, data),
                     std::move(buffer_ticket)});
   UpdateBatchBytes();
   if (!std::exchange(is_writing_, true)) device_.GetRuntime().Spawn(RunWrites(shared_from_this()));
   return absl::OkStatus();
+}
+
+std::optional<uint32_t> ReplicaWriter::FindPrefixCrc32c(uint64_t length) const {
+  if (length != replica_->index.GetChunkEnd()) return std::nullopt;
+  return appended_crc32c_;
 }
 
 void ReplicaWriter::AppendIndex() {

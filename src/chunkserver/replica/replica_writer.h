@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -35,6 +36,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Returns OutOfRange if `offset` lies beyond the end, and AlreadyExists for any other overlap.
   absl::Status Append(uint64_t offset, const Buffer& data, std::span<const uint32_t> checksums,
                       BufferTicket buffer_ticket);
+
+  // Returns the CRC32C of all appended bytes, or nullopt unless there are `length` of them.
+  std::optional<uint32_t> FindPrefixCrc32c(uint64_t length) const;
 
   // Stores the index together with the record that the preceding Append() has queued, because the
   // chunk is full. A seal at that length then needs no write and no sync of the file.
@@ -96,6 +100,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // The next batch. Its length grows while it waits in the scheduler.
   IoRequest next_write_;
   TimePoint batch_deadline_ = TimePoint::min();
+  uint32_t appended_crc32c_ = 0;
   uint64_t written_length_ = 0;
   uint64_t synced_length_ = 0;
   // The arguments of WaitUntilDurable() that exceed `synced_length_`.

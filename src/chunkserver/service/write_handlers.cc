@@ -11,6 +11,7 @@
 #include "common/queue_wait_metric.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
+#include "protocol/write_receipt.h"
 
 namespace rackfs {
 namespace {
@@ -167,6 +168,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   if (!ticket.ok()) co_return WithFailedDisk(ticket.status(), disk_id);
   const auto writer = QueueFrame(position, request, *std::move(ticket));
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
+  const std::optional<uint32_t> prefix_crc32c = (*writer)->FindPrefixCrc32c(offset + length);
 
   const auto wait_until =
       std::bind_front(request.header.defers_sync() ? &ReplicaWriter::WaitUntilWritten
@@ -197,6 +199,9 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
     CO_ASSIGN_OR_RETURN(reply, *co_await downstream->TakeValue());
   }
   if (disk.device.GetQueue().GetScheduler().IsSlow()) reply.header.add_slow_disk_ids(disk_id);
+  if (position.index == 0 && prefix_crc32c) {
+    reply.header.set_receipt(SignReceipt(server.keys, chunk_id, offset + length, *prefix_crc32c));
+  }
   co_return reply;
 }
 

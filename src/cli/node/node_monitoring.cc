@@ -7,6 +7,7 @@
 
 #include "cli/status_report.h"
 #include "common/constants.h"
+#include "common/metrics.h"
 #include "common/status.h"
 #include "monitoring/dashboard.h"
 #include "monitoring/monitoring_server.h"
@@ -16,6 +17,36 @@ namespace {
 
 constexpr size_t kAuditFileBytes = 100 * kMiB;
 constexpr size_t kRotatedAuditFileCount = 9;
+
+// Writes each record to the rotating file or, if that fails, to the log of the process.
+class AuditFileSink : public spdlog::sinks::sink {
+ public:
+  explicit AuditFileSink(const std::string& path)
+      : file_(path, kAuditFileBytes, kRotatedAuditFileCount) {}
+
+  void log(const spdlog::details::log_msg& record) override {
+    try {
+      file_.log(record);
+      file_.flush();
+    } catch (const spdlog::spdlog_ex& error) {
+      failure_count_.Increment();
+      spdlog::error("cannot write to audit_log_file: {}; the record is: {}", error.what(),
+                    record.payload);
+    }
+  }
+
+  void flush() override {}
+  void set_pattern(const std::string& pattern) override { file_.set_pattern(pattern); }
+  void set_formatter(std::unique_ptr<spdlog::formatter> formatter) override {
+    file_.set_formatter(std::move(formatter));
+  }
+
+ private:
+  spdlog::sinks::rotating_file_sink_mt file_;
+  prometheus::Counter& failure_count_ =
+      GetCounter("rackfs_audit_write_failures_total",
+                 "Audit records that went to the log of the process instead of their file");
+};
 
 Json FormatDashboardStatus(const proto::ClusterStatus& status) {
   Json report = ConvertStatusToJson(status);
@@ -52,8 +83,7 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartNodeMonitoring(const NodeConf
 
 absl::Status OpenAuditLog(const std::string& path) try {
   const auto logger = path.empty() ? spdlog::stderr_logger_mt("audit")
-                                   : spdlog::rotating_logger_mt("audit", path, kAuditFileBytes,
-                                                                kRotatedAuditFileCount);
+                                   : spdlog::create<AuditFileSink>("audit", path);
   logger->flush_on(spdlog::level::info);
   return absl::OkStatus();
 } catch (const spdlog::spdlog_ex& error) {

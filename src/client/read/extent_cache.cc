@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/posix_attributes.h"
 #include "client/proto_conversion.h"
 
 namespace rackfs {
@@ -38,6 +39,8 @@ Task<absl::StatusOr<std::shared_ptr<ExtentCache>>> ExtentCache::Open(ClientConte
       co_await context.masters.SendQuery(MakeLookupRequest(file, range, include_replica_details)));
   auto cache = std::make_shared<ExtentCache>(context, DecodeFileInfo(response.file()),
                                              include_replica_details);
+  // Details are for a report, which may describe a link.
+  if (!include_replica_details) CO_RETURN_IF_ERROR(CheckNotSymlink(cache->GetFileInfo()));
   cache->InsertExtents(response);
   co_return cache;
 }

@@ -180,13 +180,40 @@ class Download {
   TransferState state_{context_, file_.size};
 };
 
+// `output` must outlive the task.
+Task<absl::StatusOr<FileInfo>> DownloadSymlink(TransferContext context, FileReference source,
+                                               PartialFile& output) {
+  TransferExecutor& executor = context.executor;
+  CO_ASSIGN_OR_RETURN(const FileInfo link, co_await executor.StartOperation(
+                                               executor.GetCore().GetFileInfo(std::move(source))));
+  if (!FindSymlinkTarget(link)) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("the symbolic link %s was replaced during the download", link.name));
+  }
+  // Releases up to 0.2.0 accepted writes to a link.
+  if (link.size > 0) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is a symbolic link that was written to: size=%d; `rackfs concat` copies those bytes "
+        "into a file",
+        link.name, link.size));
+  }
+  CO_RETURN_IF_ERROR(output.OpenExclusively(link).status());
+  const absl::Status status = output.PublishFile(link);
+  if (status.ok()) co_return link;
+  output.RemoveFile();
+  co_return status;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileReference source,
                                               PartialFile& output) {
-  CO_ASSIGN_OR_RETURN(const ReaderPointer head,
-                      co_await OpenReader(context.executor, std::move(source),
-                                          {.length = context.tuning.head_bytes}));
+  absl::StatusOr<ReaderPointer> reader =
+      co_await OpenReader(context.executor, source, {.length = context.tuning.head_bytes});
+  if (GetReason(reader.status()) == ErrorReason::kIsSymlink) {
+    co_return co_await DownloadSymlink(context, std::move(source), output);
+  }
+  CO_ASSIGN_OR_RETURN(const ReaderPointer head, std::move(reader));
   const FileInfo& file = head->GetFileInfo();
   CO_ASSIGN_OR_RETURN(const uint64_t partial_size, output.OpenExclusively(file));
   const bool is_resumable = file.size >= context.options.min_resumable_bytes;
@@ -206,10 +233,6 @@ Task<absl::StatusOr<FileInfo>> DownloadToStream(
     std::function<absl::Status(std::string_view)> write_bytes) {
   CO_ASSIGN_OR_RETURN(const ReaderPointer reader,
                       co_await OpenReader(context.executor, std::move(source), range));
-  if (const auto target = FindSymlinkTarget(reader->GetFileInfo())) {
-    co_return absl::FailedPreconditionError(absl::StrFormat(
-        "%s is a symbolic link to %s, and has no content", reader->GetFileInfo().name, *target));
-  }
   const uint64_t length = GetRangeEnd(range, reader->GetFileInfo().size) - range.offset;
   TransferState state(context, length);
   uint64_t written_bytes = 0;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "client/retry.h"
@@ -31,6 +32,8 @@ struct ChunkFrame {
   uint32_t crc32c = 0;
   // Of the chunk up to the end of this frame.
   uint32_t chunk_crc32c = 0;
+  // The proof of that prefix for the masters. Empty if no reply has had one.
+  std::string receipt;
 };
 
 // Sends frames down the replica chain of one open chunk, in order. An offset is assigned only once,

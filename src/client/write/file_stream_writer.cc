@@ -74,6 +74,21 @@ class FileStreamWriter : public StreamWriter,
     co_return result;
   }
 
+  Task<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) override {
+    const Semaphore::Permit turn = co_await call_order_.Acquire();
+    if (!IsNewFile()) co_return absl::InvalidArgumentError("only a new file can be published");
+    absl::StatusOr<FileInfo> result = co_await Publish(std::move(target));
+    // After a restore of the masters, no other condition would succeed either.
+    if (GetReason(result.status()) == ErrorReason::kFileChanged &&
+        !pipeline_->CheckCommittedBytes().ok()) {
+      result = MakeInterruptedUploadError(result.status());
+    }
+    if (GetReason(result.status()) != ErrorReason::kFileChanged) {
+      Fail(result.ok() ? absl::FailedPreconditionError("the writer is closed") : result.status());
+    }
+    co_return result;
+  }
+
   void Fail(const absl::Status& error) override {
     status_.Update(error);
     state_change_.NotifyAll();

@@ -237,6 +237,8 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
       co_return CommitResult{.response = *std::move(response), .byte_count = byte_count};
     }
     const absl::Status& error = response.status();
+    // The frames stay valid for a commit with another condition.
+    if (GetReason(error) == ErrorReason::kFileChanged) co_return error;
     if (GetReason(error) == ErrorReason::kOutcomeUnknown) {
       for (const Frame& frame : pinned_frames) frame.lease->writer->Abandon(error);
     }
@@ -317,7 +319,13 @@ void WritePipeline::DescribeFrames(size_t frame_count, proto::Commit& commit) co
     auto& summaries = *commit.mutable_chunks();
     const auto position =
         std::ranges::find(summaries, chunk.chunk_id(), &proto::ChunkSummary::chunk_id);
-    proto::ChunkSummary& summary = position == summaries.end() ? *summaries.Add() : *position;
+    const auto chunk_index = static_cast<int>(position - summaries.begin());
+    if (chunk_index == summaries.size()) {
+      summaries.Add();
+      commit.add_receipts();
+    }
+    commit.set_receipts(chunk_index, frame.receipt);
+    proto::ChunkSummary& summary = summaries[chunk_index];
     summary.set_chunk_id(chunk.chunk_id());
     summary.set_length(frame.GetEnd());
     summary.set_crc32c(frame.chunk_crc32c);

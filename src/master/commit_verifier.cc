@@ -1,0 +1,116 @@
+#include "master/commit_verifier.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "common/status.h"
+#include "protocol/chunkserver_methods.h"
+#include "protocol/write_receipt.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxConcurrentCheckCount = 16;
+// A replica answers from memory.
+constexpr Duration kCheckTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Task<absl::Status> CommitVerifier::VerifyCommits(TeamId caller,
+                                                 std::span<proto::MutationRequest> mutations,
+                                                 FairQueue::Permit& permit, TimePoint deadline) {
+  // The commits of small files share their chunk summaries.
+  std::map<std::tuple<ChunkId, uint64_t, uint32_t>, proto::ChunkSummary> unproven_chunks;
+  for (proto::MutationRequest& mutation : mutations) {
+    if (!mutation.has_commit()) continue;
+    proto::Commit& commit = *mutation.mutable_commit();
+    for (int index = 0; index < commit.chunks_size(); ++index) {
+      const proto::ChunkSummary& chunk = commit.chunks(index);
+      if (!ExtendsOpenChunk(caller, mutation.session_id(), chunk) ||
+          (index < commit.receipts_size() &&
+           HasValidReceipt(keys_, commit.receipts(index), chunk))) {
+        continue;
+      }
+      unproven_chunks[{chunk.chunk_id(), chunk.length(), chunk.crc32c()}] = chunk;
+    }
+    commit.clear_receipts();
+  }
+  while (!unproven_chunks.empty()) {
+    permit.reset();
+    std::vector<Task<absl::Status>> checks;
+    while (!unproven_chunks.empty() && checks.size() < kMaxConcurrentCheckCount) {
+      checks.push_back(
+          ConfirmOrSeal(unproven_chunks.extract(unproven_chunks.begin()).mapped(), deadline));
+    }
+    for (const absl::Status& status : co_await WaitForAll(runtime_, std::move(checks))) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+bool CommitVerifier::ExtendsOpenChunk(TeamId caller, SessionId session_id,
+                                      const proto::ChunkSummary& chunk) const {
+  const ClusterState& state = log_.GetClusterState();
+  const auto entry = state.GetOpenChunks().find(chunk.chunk_id());
+  return entry != state.GetOpenChunks().end() && entry->second == session_id &&
+         log_.GetState().FindSessionTeam(session_id) == caller &&
+         chunk.length() > state.GetChunks().FindChunk(chunk.chunk_id())->length &&
+         chunk.length() <= kMaxChunkBytes;
+}
+
+Task<absl::Status> CommitVerifier::ConfirmOrSeal(proto::ChunkSummary chunk, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(locator_.CheckCanSignTokens());
+  if (!log_.GetClusterState().GetOpenChunks().contains(chunk.chunk_id()))
+    co_return absl::OkStatus();
+  proto::LocatedExtent extent;
+  extent.mutable_extent()->set_chunk_id(chunk.chunk_id());
+  extent.mutable_extent()->set_length(chunk.length());
+  locator_.LocateExtent(extent, /*include_details=*/false);
+  std::vector<proto::ReplicaLocation> replicas(extent.replicas().begin(), extent.replicas().end());
+  std::ranges::partition(replicas, std::not_fn(&proto::ReplicaLocation::is_suspect));
+
+  absl::Status transient_error;
+  for (const proto::ReplicaLocation& replica : replicas) {
+    proto::CheckRangeRequest request;
+    request.set_read_token(extent.read_token());
+    request.set_disk_id(replica.disk_id());
+    request.set_length(chunk.length());
+    const auto reply =
+        co_await rpc_.Call(kCheckRangeMethod, replica.address(), std::move(request),
+                           {.deadline = std::min(deadline, runtime_.GetTime() + kCheckTimeout)});
+    if (reply.ok() && reply->header.damaged_ranges().empty() &&
+        reply->header.crc32c() == chunk.crc32c()) {
+      co_return absl::OkStatus();
+    }
+    if (!IsRetryable(reply.status())) {
+      transient_error = absl::OkStatus();
+      break;
+    }
+    transient_error = reply.status();
+  }
+  if (!transient_error.ok()) {
+    co_return MakeOverloadedError(
+        absl::StrFormat("no replica has confirmed the commit yet: chunk_id=%016x: %s",
+                        chunk.chunk_id(), transient_error.message()),
+        kRetryDelay);
+  }
+  spdlog::warn(
+      "sealing a chunk whose replica contradicts a commit: chunk_id={:016x} length={} "
+      "crc32c={:08x}",
+      chunk.chunk_id(), chunk.length(), chunk.crc32c());
+  proto::ClusterCommand command;
+  command.mutable_seal_chunks()->add_chunk_ids(chunk.chunk_id());
+  const absl::Status status = (co_await log_.ProposeCommand(std::move(command))).status();
+  // The outcome of the seal may be unknown, but the commit has not been proposed.
+  co_return status.ok() ? status : MakeOverloadedError(std::string(status.message()), kRetryDelay);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,82 @@
+#include "metadata/request_checks.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "common/status.h"
+#include "common/symlink.h"
+#include "metadata/client_commands.h"
+#include "metadata/file_info.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/resolution.h"
+
+namespace rackfs::metadata {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+// No valid path, name or key is longer.
+constexpr size_t kMaxStringBytes = std::max<size_t>(kMaxStagingKeyBytes, kMaxAttributeBytes);
+
+// Ignores repeated strings, which no error quotes.
+absl::Status CheckStringLengths(const google::protobuf::Message& message) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (field->message_type() != nullptr && field->is_repeated()) {
+      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+        RETURN_IF_ERROR(CheckStringLengths(reflection.GetRepeatedMessage(message, field, index)));
+      }
+    } else if (field->message_type() != nullptr) {
+      RETURN_IF_ERROR(CheckStringLengths(reflection.GetMessage(message, field)));
+    } else if (field->type() == FieldDescriptor::TYPE_STRING && !field->is_repeated()) {
+      const size_t length = reflection.GetString(message, field).size();
+      if (length <= kMaxStringBytes) continue;
+      return WithReason(absl::InvalidArgumentError(absl::StrFormat(
+                            "the %s of the request is too long: length=%d", field->name(), length)),
+                        ErrorReason::kNameTooLong);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The state machine reports the references that do not resolve.
+absl::Status CheckSymlinkUse(const Tables& tables, TeamId caller,
+                             const proto::MutationRequest& request) {
+  for (const proto::Concatenate::Source& source : request.concatenate().sources()) {
+    const auto file = ResolveFile(tables, caller, source.file(), proto::ACCESS_LEVEL_READ);
+    if (file.ok()) RETURN_IF_ERROR(CheckSourceNotSymlink(tables, file->slot, source.file()));
+  }
+  const proto::Commit& commit = request.commit();
+  const bool is_write = commit.has_append() || commit.has_record_append() || commit.has_write_at();
+  if (!is_write && !request.has_truncate()) return absl::OkStatus();
+  const proto::FileReference& reference = is_write ? commit.file() : request.truncate().file();
+  const auto file = ResolveFile(tables, caller, reference, proto::ACCESS_LEVEL_WRITE);
+  return file.ok() ? CheckNotSymlink(tables, file->slot, reference) : absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
+                             const proto::FileReference& reference) {
+  const std::optional<std::string> target = FindAttribute(tables.inodes[slot], kSymlinkAttribute);
+  return target ? MakeSymlinkError(DescribeFile(reference), *target) : absl::OkStatus();
+}
+
+absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
+                                   const proto::FileReference& reference) {
+  if (tables.inodes[slot].GetFile().extents.GetSize() > 0) return absl::OkStatus();
+  return CheckNotSymlink(tables, slot, reference);
+}
+
+absl::Status CheckLoggable(const Tables& tables, TeamId caller,
+                           const proto::MutationRequest& request) {
+  if (request.ByteSizeLong() > kMaxStringBytes) RETURN_IF_ERROR(CheckStringLengths(request));
+  if (tables.cluster.HasFeatureLevel(kFeatureLevel3) || HasRecordedResult(tables, request)) {
+    return absl::OkStatus();
+  }
+  return CheckSymlinkUse(tables, caller, request);
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "metadata/tables.h"
+#include "proto/master.pb.h"
+
+namespace rackfs::metadata {
+
+// Returns ErrorReason::kIsSymlink if the file in `slot`, which `reference` names, is a symbolic
+// link.
+absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
+                             const proto::FileReference& reference);
+
+// The same for the source of a concatenation. A link that has content passes, which recovers the
+// bytes that an earlier release has written to it.
+absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
+                                   const proto::FileReference& reference);
+
+// For the leader, before it logs `request`. Refuses what the rules of the current feature level
+// would apply harmfully: an oversized string, which a stored result would quote, and the content of
+// a symbolic link.
+absl::Status CheckLoggable(const Tables& tables, TeamId caller,
+                           const proto::MutationRequest& request);
+
+}  // namespace rackfs::metadata
