@@ -1,6 +1,8 @@
 #include "http/connection.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -23,6 +25,13 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr Duration kLingerTimeout = 5s;
+constexpr Duration kProgressInterval = 1s;
+
+// Returns the bytes that the peer has not acknowledged.
+int64_t GetQueuedOutputBytes(int socket) {
+  int byte_count = 0;
+  return ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
+}
 
 bool HasLocalPeer(int socket) {
   boost::asio::ip::tcp::endpoint local;
@@ -51,13 +60,26 @@ Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration tim
   SSL_set_accept_state(tls_.get());
 }
 
+void Connection::RecordProgress(int64_t byte_count) {
+  wait_budget_ =
+      std::min(timeout_, wait_budget_ + byte_count * (Duration(1s) / kMinBytesPerSecond));
+}
+
 absl::Status Connection::WaitForEvents(int events) {
   pollfd request{.fd = socket_.GetValue(), .events = static_cast<int16_t>(events)};
-  const TimePoint start_time = steady_clock::now();
-  const int result =
-      poll(&request, 1, std::clamp<int64_t>(ToMilliseconds(wait_budget_), 0, INT32_MAX));
-  wait_budget_ -= steady_clock::now() - start_time;
-  if (result != 0 && wait_budget_ > 0s) return absl::OkStatus();
+  // A socket becomes writable only after a large part of its buffer, of several MiB, has drained.
+  // The bytes that the peer acknowledges meanwhile are progress too.
+  const bool is_writing = events == POLLOUT;
+  int result = 0;
+  while (result == 0 && wait_budget_ > 0s) {
+    const int64_t queued_bytes = is_writing ? GetQueuedOutputBytes(request.fd) : 0;
+    const Duration interval = is_writing ? std::min(wait_budget_, kProgressInterval) : wait_budget_;
+    const TimePoint start_time = steady_clock::now();
+    result = poll(&request, 1, std::clamp<int64_t>(ToMilliseconds(interval), 1, INT32_MAX));
+    wait_budget_ -= steady_clock::now() - start_time;
+    if (is_writing && result == 0) RecordProgress(queued_bytes - GetQueuedOutputBytes(request.fd));
+  }
+  if (wait_budget_ > 0s) return absl::OkStatus();
   return absl::DeadlineExceededError("the HTTP peer is idle or too slow");
 }
 
@@ -66,8 +88,7 @@ absl::StatusOr<size_t> Connection::TransferBytes(int events, absl::FunctionRef<s
     if (tls_) ERR_clear_error();
     const ssize_t result = call();
     if (result > 0) {
-      wait_budget_ =
-          std::min(timeout_, wait_budget_ + result * (Duration(1s) / kMinBytesPerSecond));
+      RecordProgress(result);
       return result;
     }
     bool would_block = result < 0 && (errno == EAGAIN || errno == EINTR);
@@ -122,6 +143,11 @@ absl::Status Connection::WriteAll(std::string_view first, std::string_view secon
 Task<absl::Status> Connection::FlushOutput() {
   if (!unsent_output_.empty()) co_await executor_->AllowBlocking();
   co_return WriteAll({});
+}
+
+bool Connection::HasPeerClosed() const {
+  pollfd request{.fd = socket_.GetValue(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 void Connection::CloseGracefully() {

@@ -45,6 +45,9 @@ class Connection {
   // True if the connection uses TLS, or if its peer is on this host.
   bool IsConfidential() const { return is_confidential_; }
 
+  // True once the peer has closed or reset the connection, even if input is still unread.
+  bool HasPeerClosed() const;
+
   void ResetTimeout() { wait_budget_ = timeout_; }
 
   // Ends the output and discards input for a few seconds. Closing with unread input would reset the
@@ -58,6 +61,7 @@ class Connection {
   // Repeats a call that has the result convention of read(), or of SSL_read() with TLS, until it
   // transfers bytes. `events` is what a plain socket is polled for.
   absl::StatusOr<size_t> TransferBytes(int events, absl::FunctionRef<ssize_t()> call);
+  void RecordProgress(int64_t byte_count);
   absl::Status WaitForEvents(int events);
   absl::StatusOr<size_t> WriteSome(std::string_view first, std::string_view second);
 

@@ -56,6 +56,9 @@ class Exchange {
   // or malformed body.
   virtual absl::StatusOr<size_t> ReadBody(std::span<char> output) = 0;
 
+  // True if the client has ended its side of the connection. Does not block.
+  virtual bool HasClientClosed() const = 0;
+
   // The headers that StartResponse() sends in addition to its own.
   virtual Fields& GetCommonHeaders() = 0;
 

@@ -101,6 +101,8 @@ class ConnectionExchange : public Exchange {
     return output.size() - body.size;
   }
 
+  bool HasClientClosed() const override { return connection_.HasPeerClosed(); }
+
   Fields& GetCommonHeaders() override { return common_headers_; }
 
   absl::Status StartResponse(int status_code, const Fields& headers, uint64_t body_size,

@@ -41,7 +41,7 @@ absl::Status GetObjectAttributes(Context& context) {
   const Request& request = context.request;
   ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, request.object));
   const http::Fields headers = {
-      {"Last-Modified", http::FormatDate(absl::FromUnixNanos(file.modification_time_unix_ns))}};
+      {"Last-Modified", http::FormatDate(absl::FromUnixNanos(GetLastModifiedUnixNs(file)))}};
   const ConditionResult condition = EvaluateConditions(request, "", file);
   if (condition == ConditionResult::kFailed) return MakePreconditionError();
   if (condition == ConditionResult::kNotModified)

@@ -7,6 +7,7 @@
 #include "s3/object_store.h"
 #include "s3/operations.h"
 #include "s3/payload.h"
+#include "s3/publication.h"
 #include "s3/xml.h"
 
 namespace rackfs::s3 {
@@ -29,6 +30,19 @@ bool IsValidNewBucketName(const std::string& name) {
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string::npos &&
          absl::ascii_isalnum(name.front()) && absl::ascii_isalnum(name.back()) &&
          !absl::StrContains(name, "..") && !is_ip_address;
+}
+
+// The body names a region, and the gateway serves every region. Anything else is an object whose
+// key is missing, and which must not be acknowledged.
+absl::Status ReadBucketConfiguration(Context& context) {
+  for (const auto& [name, value] : context.request.headers) {
+    if (name.starts_with("x-amz-copy-source") || name.starts_with("x-amz-meta-")) {
+      return absl::InvalidArgumentError(name + " applies only to an object, but the key is empty");
+    }
+  }
+  ASSIGN_OR_RETURN(const std::string body, ReadSmallPayload(context, kMaxBucketConfigurationBytes));
+  if (body.empty()) return absl::OkStatus();
+  return ParseXmlDocument(body, "CreateBucketConfiguration").status();
 }
 
 }  // namespace
@@ -62,8 +76,7 @@ absl::Status ListBuckets(Context& context) {
 }
 
 absl::Status CreateBucket(Context& context) {
-  // The body names a region, and the gateway serves every region.
-  RETURN_IF_ERROR(ReadSmallPayload(context, kMaxBucketConfigurationBytes).status());
+  RETURN_IF_ERROR(ReadBucketConfiguration(context));
   // A directory that another interface has created is a bucket under any name.
   if (const std::string& name = context.request.object.bucket; !IsValidNewBucketName(name)) {
     const absl::Status lookup = CheckBucket(context.client, name);
@@ -88,6 +101,7 @@ absl::Status HeadBucket(Context& context) {
 
 absl::Status DeleteBucket(Context& context) {
   const ObjectName& name = context.request.object;
+  RETURN_IF_ERROR(CheckClientConnected(context));
   const absl::Status status =
       context.client.Remove(name.GetPath(), {.expected_kind = EntryKind::kDirectory}).Get();
   if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {

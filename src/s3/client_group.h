@@ -5,6 +5,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "common/clock.h"
 #include "common/mutex.h"
 #include "rackfs/client.h"
 
@@ -23,6 +24,8 @@ class ClientGroup {
       : config_(std::move(config)), primary_client_(*primary_client), clients_({primary_client}) {}
 
   Client& GetPrimaryClient() const { return primary_client_; }
+
+  Duration GetTimeout() const { return config_.timeout; }
 
   // Returns a client for one small operation, which counts as load until the result is destroyed.
   std::shared_ptr<Client> BorrowClient();

@@ -1,6 +1,7 @@
 #include "s3/client_pool.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/path.h"
 #include "common/status.h"
@@ -13,7 +14,10 @@ using std::chrono::steady_clock;
 
 constexpr Duration kSecretLifetime = 5s;
 constexpr size_t kMaxSecretCount = 10'000;
-constexpr size_t kMaxGroupCount = 128;
+// Only running requests, which the connection limit bounds, hold more groups.
+constexpr size_t kMaxCachedGroupCount = 128;
+// More than one, so that the pool shrinks after a peak.
+constexpr size_t kMaxEvictionCount = 2;
 
 absl::Status MakeUnknownKeyError() {
   return MakeError("InvalidAccessKeyId",
@@ -59,17 +63,17 @@ absl::StatusOr<std::string> ClientPool::FetchSecretKey(const std::string& access
 absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::CreateClients(
     const std::string& access_key, const std::string& secret_key) {
   // Destroying a client can take a second, so that happens after the mutex has been released.
-  std::shared_ptr<ClientGroup> evicted_group;
+  std::array<std::shared_ptr<ClientGroup>, kMaxEvictionCount> evicted_groups;
   const MutexLock lock(mutex_);
   if (!groups_.contains(access_key)) {
-    if (groups_.size() >= kMaxGroupCount) {
-      evicted_group = EvictIdleGroup();
-      if (!evicted_group) return MakeError("SlowDown", "too many access keys have requests");
+    for (std::shared_ptr<ClientGroup>& group : evicted_groups) {
+      if (groups_.size() >= kMaxCachedGroupCount) group = EvictIdleGroup();
     }
     ClientConfig config = config_;
     config.access_key = access_key;
     config.secret_key = secret_key;
-    ASSIGN_OR_RETURN(groups_[access_key].group, ClientGroup::Create(config));
+    ASSIGN_OR_RETURN(std::shared_ptr<ClientGroup> group, ClientGroup::Create(config));
+    groups_[access_key].group = std::move(group);
   }
   CachedGroup& entry = groups_[access_key];
   entry.last_use_time = steady_clock::now();

@@ -30,8 +30,7 @@ class ClientPool {
 
   absl::StatusOr<std::string> FetchSecretKey(const std::string& access_key);
 
-  // Call only after the caller has proved that it knows `secret_key`. Returns SlowDown if the pool
-  // is full and all of its groups are in use.
+  // Call only after the caller has proved that it knows `secret_key`.
   absl::StatusOr<std::shared_ptr<ClientGroup>> CreateClients(const std::string& access_key,
                                                              const std::string& secret_key);
 

@@ -27,7 +27,7 @@ ConditionResult EvaluateConditions(const Request& request, const std::string& he
     const std::optional<std::string> text = request.FindHeader(header_prefix + name);
     const std::optional<absl::Time> time = text ? http::ParseDate(*text) : std::nullopt;
     if (!time) return std::nullopt;
-    return absl::FromUnixNanos(file.modification_time_unix_ns) >= *time + absl::Seconds(1);
+    return absl::FromUnixNanos(GetLastModifiedUnixNs(file)) >= *time + absl::Seconds(1);
   };
   const auto matching_etags = request.FindHeader(header_prefix + "if-match");
   if (matching_etags ? !MatchesEtag(*matching_etags, file)

@@ -1,9 +1,11 @@
 #include <map>
+#include <optional>
 #include <set>
 
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
+#include "s3/publication.h"
 #include "s3/xml.h"
 
 namespace rackfs::s3 {
@@ -17,10 +19,19 @@ std::string GetParentKey(const std::string& key) {
 }
 
 // A file goes to the trash. A directory has no data that the trash could preserve.
-Future<absl::Status> StartRemoval(Client& client, const ObjectName& name) {
-  return client.Remove(name.GetPath(), {.purge = name.IsDirectory(),
-                                        .expected_kind = name.IsDirectory() ? EntryKind::kDirectory
-                                                                            : EntryKind::kFile});
+RemoveOptions GetRemoveOptions(const ObjectName& name) {
+  return {.purge = name.IsDirectory(),
+          .expected_kind = name.IsDirectory() ? EntryKind::kDirectory : EntryKind::kFile};
+}
+
+// Returns true for the refusal of an option that needs a higher feature level.
+bool IsUnsupported(const absl::Status& status) {
+  return absl::IsFailedPrecondition(status) && GetReason(status) == ErrorReason::kNone;
+}
+
+// Returns true if another request to the masters would probably wait for the timeout as well.
+bool IsOutage(const absl::Status& status) {
+  return IsRetryable(status) || GetReason(status) == ErrorReason::kOutcomeUnknown;
 }
 
 absl::Status UnmarkDirectory(Client& client, const ObjectName& name) {
@@ -33,64 +44,114 @@ absl::Status UnmarkDirectory(Client& client, const ObjectName& name) {
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
-// Deleting a missing key succeeds. A directory that has entries only loses its marker.
-absl::Status FinishRemoval(Client& client, const ObjectName& name, absl::Status status) {
-  if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
-    status = UnmarkDirectory(client, name);
-  }
-  return IsMissingEntry(status) ? CheckBucket(client, name.bucket) : status;
-}
-
 // Removes the directory `name` unless it has entries, a marker or attributes of another interface.
 absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
   if (directory.file_count > 0 || !directory.attributes.empty()) {
     return absl::FailedPreconditionError("the directory is in use");
   }
-  const RemoveOptions options{
-      .purge = true, .expected_kind = EntryKind::kDirectory, .expects_no_attributes = true};
-  const absl::Status status = client.Remove(name.GetPath(), options).Get();
-  // Feature level 1 refuses the condition, so there a concurrent put of the key can be undone.
-  const bool is_unsupported =
-      absl::IsFailedPrecondition(status) && GetReason(status) == ErrorReason::kNone;
-  return is_unsupported ? StartRemoval(client, name).Get() : status;
+  RemoveOptions options = GetRemoveOptions(name);
+  options.expects_no_attributes = true;
+  absl::Status status = client.Remove(name.GetPath(), options).Get();
+  // Feature level 1 refuses the condition, and also the put of the key that it protects.
+  if (!IsUnsupported(status)) return status;
+  return client.Remove(name.GetPath(), GetRemoveOptions(name)).Get();
 }
 
 // Removes the directories `keys` and their ancestors if they are empty and implicit, because
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
-// After a failure the directory remains as an object, which can be deleted.
+// After a failure the directory remains as an object, which can be deleted. From feature level 3
+// on, the removal of an object has already done this.
 void PruneDirectories(Client& client, const std::string& bucket, std::set<std::string> keys) {
   while (!keys.empty()) {
     // The greatest key has no descendant in `keys`.
     const ObjectName name{bucket, keys.extract(std::prev(keys.end())).value()};
     if (name.key.empty()) return;
     const absl::Status status = RemoveImplicitDirectory(client, name);
-    if (IsRetryable(status)) return;
+    if (IsOutage(status)) return;
     if (status.ok()) keys.insert(GetParentKey(name.key));
   }
 }
 
+// Removes `names` concurrently, as s3/publication.h describes, and stores the outcomes in
+// `results`, which has the same indexes. Leaves in `names` those that changed after their lookup.
+absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names,
+                           std::vector<absl::Status>& results) {
+  Client& client = context.client;
+  std::map<size_t, Future<absl::StatusOr<FileInfo>>> lookups;
+  for (const auto& [index, name] : names)
+    lookups.emplace(index, client.GetFileInfo(name.GetPath()));
+  std::map<size_t, uint64_t> file_ids;
+  for (auto& [index, lookup] : lookups) {
+    const absl::StatusOr<uint64_t> file_id = GetExpectedFileId(lookup.Get());
+    results[index] = file_id.status();
+    if (file_id.ok()) file_ids[index] = *file_id;
+  }
+  // The second pass is for a cluster below feature level 3.
+  for (const bool has_level_3 : {true, false}) {
+    if (file_ids.empty()) break;
+    RETURN_IF_ERROR(CheckClientConnected(context));
+    std::map<size_t, Future<absl::Status>> removals;
+    for (const auto& [index, file_id] : file_ids) {
+      RemoveOptions options = GetRemoveOptions(names[index]);
+      if (has_level_3) options.expected_file_id = file_id;
+      options.removes_empty_parents = has_level_3;
+      removals.emplace(index, client.Remove(names[index].GetPath(), options));
+    }
+    for (auto& [index, removal] : removals) {
+      results[index] = removal.Get();
+      if (!IsUnsupported(results[index])) file_ids.erase(index);
+    }
+  }
+  std::erase_if(names, [&](const auto& entry) {
+    return GetReason(results[entry.first]) != ErrorReason::kFileChanged;
+  });
+  return names.empty() ? absl::OkStatus() : results[names.begin()->first];
+}
+
+// Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
+// entries only loses its marker. No request follows one that has timed out.
+void FinishRemovals(Client& client, const std::string& bucket, const std::vector<std::string>& keys,
+                    std::vector<absl::Status>& results) {
+  absl::Status outage;
+  if (std::ranges::any_of(results, IsOutage)) {
+    outage = absl::UnavailableError("the masters did not answer a request for another key");
+  }
+  std::optional<absl::Status> bucket_status;
+  std::set<std::string> directory_keys;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const ObjectName name{bucket, keys[index]};
+    absl::Status& status = results[index];
+    if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
+      status = outage.ok() ? UnmarkDirectory(client, name) : outage;
+    }
+    if (status.ok()) {
+      directory_keys.insert(GetParentKey(name.key));
+      if (name.IsDirectory()) directory_keys.insert(name.key);
+    } else if (IsMissingEntry(status)) {
+      if (!bucket_status) bucket_status = outage.ok() ? CheckBucket(client, bucket) : outage;
+      status = *bucket_status;
+    }
+    if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
+  }
+  if (outage.ok()) PruneDirectories(client, bucket, std::move(directory_keys));
+}
+
 // Deletes concurrently, and returns the result for each of `keys`.
-std::vector<absl::Status> DeleteKeys(Client& client, const std::string& bucket,
-                                     const std::vector<std::string>& keys) {
+std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::string>& keys) {
+  const std::string& bucket = context.request.object.bucket;
   std::vector<absl::Status> results;
-  std::map<size_t, Future<absl::Status>> removals;
+  std::map<size_t, ObjectName> names;
   for (const std::string& key : keys) {
     const ObjectName name{bucket, key};
     results.push_back(key.empty() ? absl::InvalidArgumentError("the key is empty")
                                   : name.ValidateName());
-    if (results.back().ok()) removals.emplace(results.size() - 1, StartRemoval(client, name));
+    if (results.back().ok()) names.emplace(results.size() - 1, name);
   }
-  std::set<std::string> directory_keys;
-  for (auto& [index, removal] : removals) {
-    const ObjectName name{bucket, keys[index]};
-    const absl::Status status = removal.Get();
-    results[index] = FinishRemoval(client, name, status);
-    if (!results[index].ok() || IsMissingEntry(status)) continue;
-    directory_keys.insert(GetParentKey(name.key));
-    if (name.IsDirectory()) directory_keys.insert(name.key);
-  }
-  PruneDirectories(client, bucket, std::move(directory_keys));
+  const absl::Status status =
+      RepeatWhileChanged(context, [&] { return RemoveObjects(context, names, results); });
+  for (const auto& [index, name] : names) results[index] = status;
+  FinishRemovals(context.client, bucket, keys, results);
   return results;
 }
 
@@ -117,18 +178,17 @@ absl::Status DeleteObject(Context& context) {
   if (request.headers.contains("if-match") || request.headers.contains("if-unmodified-since")) {
     return MakeNotImplementedError("a conditional delete");
   }
-  RETURN_IF_ERROR(DeleteKeys(context.client, request.object.bucket, {request.object.key}).front());
+  RETURN_IF_ERROR(DeleteKeys(context, {request.object.key}).front());
   return context.exchange.SendResponse(204);
 }
 
 absl::Status DeleteObjects(Context& context) {
-  const std::string& bucket = context.request.object.bucket;
-  RETURN_IF_ERROR(CheckBucket(context.client, bucket));
+  RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   ASSIGN_OR_RETURN(const pugi::xml_document document, ReadXmlPayload(context, "Delete"));
   ASSIGN_OR_RETURN(const auto keys, ParseDeletedKeys(document.document_element()));
   const bool is_quiet = document.document_element().child("Quiet").text().as_bool();
 
-  const std::vector<absl::Status> results = DeleteKeys(context.client, bucket, keys);
+  const std::vector<absl::Status> results = DeleteKeys(context, keys);
   XmlResponse response("DeleteResult");
   pugi::xml_node object = document.document_element().child("Object");
   for (size_t index = 0; index < keys.size(); ++index, object = object.next_sibling("Object")) {

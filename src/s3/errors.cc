@@ -55,6 +55,7 @@ std::string_view GetLibraryErrorName(const absl::Status& status) {
   switch (GetReason(status)) {
     case ErrorReason::kIsDirectory:
     case ErrorReason::kNotDirectory:
+    case ErrorReason::kIsSymlink:
       return "KeyConflict";
     case ErrorReason::kQuotaExceeded:
       return "QuotaExceeded";

@@ -13,13 +13,56 @@ namespace {
 
 constexpr uint64_t kMaxListedKeys = 1000;
 
-// Traverses a tree depth first. Directories sort as "NAME/", so that yields keys in byte order.
+// Collects the keys of one page. Directories sort as "NAME/", so a depth-first traversal yields
+// them in byte order.
 class TreeWalker {
  public:
   TreeWalker(Client& client, const std::string& bucket, const ListingQuery& query)
       : client_(client), bucket_(bucket), query_(query), last_key_(query.start_after) {}
 
-  // `key` is empty or ends in "/". Visits the entries whose names begin with `name_prefix`.
+  // `key` is empty or ends in "/". Visits the entries whose names begin with `name_prefix`, with
+  // one query.
+  absl::Status VisitTree(const std::string& key, const std::string& name_prefix) {
+    const ListOptions options{
+        .start_after = last_key_.starts_with(key) ? last_key_.substr(key.size()) : "",
+        .prefix = name_prefix,
+        .limit = static_cast<uint32_t>(query_.max_count),
+        .tree = TreeListOptions{query_.delimiter, kDirectoryMarkerAttribute}};
+    const std::string path = ObjectName{bucket_, key}.GetPath();
+    ASSIGN_OR_RETURN(const ListPage page, client_.ListDirectory(path, options).Get());
+    if (!page.tree_root) {
+      ASSIGN_OR_RETURN(const FileInfo directory, client_.GetFileInfo(path).Get());
+      return VisitDirectory(key, directory, name_prefix);
+    }
+    if (!key.empty() && name_prefix.empty() &&
+        (page.entries.empty() || page.tree_root->attributes.contains(kDirectoryMarkerAttribute))) {
+      AddObject(key, *page.tree_root);
+    }
+    for (const FileInfo& entry : page.entries) {
+      const std::string entry_key = GetEntryKey(key, entry);
+      if (!AddCommonPrefix(entry_key)) AddObject(entry_key, entry);
+    }
+    has_more_ = page.next_start_after.has_value();
+    return absl::OkStatus();
+  }
+
+  KeyPage TakePage() {
+    has_more_ |= IsFull();
+    if (IsFull()) keys_.pop_back();
+    KeyPage page{std::move(keys_)};
+    if (has_more_ && !page.keys.empty()) page.next_start_key = page.keys.back().key;
+    return page;
+  }
+
+ private:
+  // Entries that a common prefix absorbs do not fill the listing, so a page may need more of them.
+  static constexpr uint32_t kMinPageEntries = 32;
+
+  static std::string GetEntryKey(const std::string& directory_key, const FileInfo& entry) {
+    return directory_key + entry.name + (entry.is_directory ? "/" : "");
+  }
+
+  // VisitTree() for masters of release 0.2.0 or earlier, with a query for each directory.
   absl::Status VisitDirectory(const std::string& key, const FileInfo& directory,
                               const std::string& name_prefix) {
     const bool is_listable = !key.empty() && name_prefix.empty();
@@ -43,12 +86,6 @@ class TreeWalker {
     return absl::OkStatus();
   }
 
-  std::vector<ListedKey> TakeKeys() { return std::move(keys_); }
-
- private:
-  // Entries that a common prefix absorbs do not fill the listing, so a page may need more of them.
-  static constexpr uint32_t kMinPageEntries = 32;
-
   bool IsFull() const { return keys_.size() > query_.max_count; }
 
   // Returns a sort key below every entry of `directory_key` that can hold a key above `last_key_`.
@@ -62,10 +99,9 @@ class TreeWalker {
   }
 
   absl::Status VisitEntry(const std::string& directory_key, const FileInfo& entry) {
-    const std::string key = directory_key + entry.name + (entry.is_directory ? "/" : "");
-    if (const std::optional<std::string> common_prefix = query_.FindCommonPrefix(key)) {
-      AddKey({.key = *common_prefix, .is_common_prefix = true});
-    } else if (!entry.is_directory) {
+    const std::string key = GetEntryKey(directory_key, entry);
+    if (AddCommonPrefix(key)) return absl::OkStatus();
+    if (!entry.is_directory) {
       AddObject(key, entry);
     } else if (key > last_key_ || last_key_.starts_with(key)) {
       return VisitDirectory(key, entry, "");
@@ -73,10 +109,17 @@ class TreeWalker {
     return absl::OkStatus();
   }
 
+  // Returns false if `key` has none.
+  bool AddCommonPrefix(const std::string& key) {
+    const std::optional<std::string> common_prefix = query_.FindCommonPrefix(key);
+    if (common_prefix) AddKey({.key = *common_prefix, .is_common_prefix = true});
+    return common_prefix.has_value();
+  }
+
   void AddObject(const std::string& key, const FileInfo& file) {
     AddKey({.key = key,
             .size = file.is_directory ? 0 : file.size,
-            .modification_time_unix_ns = file.modification_time_unix_ns,
+            .modification_time_unix_ns = GetLastModifiedUnixNs(file),
             .digest = GetDigest(file)});
   }
 
@@ -91,6 +134,7 @@ class TreeWalker {
   const ListingQuery& query_;
   std::string last_key_;
   std::vector<ListedKey> keys_;
+  bool has_more_ = false;
 };
 
 }  // namespace
@@ -130,21 +174,18 @@ absl::StatusOr<ListingQuery> ParseListingQuery(const Request& request, std::stri
   return absl::InvalidArgumentError("the prefix, delimiter and marker must be valid UTF-8");
 }
 
-absl::StatusOr<std::vector<ListedKey>> ListKeys(Client& client, const std::string& bucket,
-                                                const ListingQuery& query) {
+absl::StatusOr<KeyPage> ListKeys(Client& client, const std::string& bucket,
+                                 const ListingQuery& query) {
   const ObjectName root{bucket, query.prefix.substr(0, query.prefix.rfind('/') + 1)};
-  TreeWalker walker(client, bucket, query);
-  absl::StatusOr<FileInfo> directory = absl::NotFoundError("no key has this prefix");
-  if (root.ValidateName().ok()) directory = client.GetFileInfo(root.GetPath()).Get();
-  if (!directory.ok() && !IsMissingEntry(directory.status())) return directory.status();
-  if (!directory.ok() || !directory->is_directory) {
-    RETURN_IF_ERROR(CheckBucket(client, bucket));
-  } else if (query.max_count > 0 &&
-             (root.key > query.start_after || query.start_after.starts_with(root.key))) {
-    RETURN_IF_ERROR(
-        walker.VisitDirectory(root.key, *directory, query.prefix.substr(root.key.size())));
+  if (root.ValidateName().ok() && query.max_count > 0 &&
+      (root.key > query.start_after || query.start_after.starts_with(root.key))) {
+    TreeWalker walker(client, bucket, query);
+    absl::Status status = walker.VisitTree(root.key, query.prefix.substr(root.key.size()));
+    if (status.ok()) return walker.TakePage();
+    if (!IsMissingEntry(status)) return status;
   }
-  return walker.TakeKeys();
+  RETURN_IF_ERROR(CheckBucket(client, bucket));
+  return KeyPage();
 }
 
 }  // namespace rackfs::s3

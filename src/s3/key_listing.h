@@ -44,8 +44,14 @@ struct ListedKey {
   ContentDigest digest;
 };
 
-// Returns keys in byte order, one more than `query.max_count` if the listing continues.
-absl::StatusOr<std::vector<ListedKey>> ListKeys(Client& client, const std::string& bucket,
-                                                const ListingQuery& query);
+struct KeyPage {
+  std::vector<ListedKey> keys;
+  // Set if the listing continues.
+  std::optional<std::string> next_start_key;
+};
+
+// Returns at most `query.max_count` keys in byte order, from one state of the namespace.
+absl::StatusOr<KeyPage> ListKeys(Client& client, const std::string& bucket,
+                                 const ListingQuery& query);
 
 }  // namespace rackfs::s3

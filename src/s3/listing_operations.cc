@@ -40,22 +40,12 @@ void AddPagingElements(const Request& request, const ListingQuery& query,
   }
 }
 
-struct KeyPage {
-  std::vector<ListedKey> keys;
-  std::optional<std::string> next_start_key;
-};
-
 // Also appends the elements that all listings of objects share to `response`.
 absl::StatusOr<KeyPage> ListKeyPage(Context& context, const ListingQuery& query,
                                     XmlElement& response) {
   const std::string& bucket = context.request.object.bucket;
   RETURN_IF_ERROR(context.ReserveMemory(kListingDemand));
-  KeyPage page;
-  ASSIGN_OR_RETURN(page.keys, ListKeys(context.client, bucket, query));
-  if (page.keys.size() > query.max_count) {
-    page.keys.pop_back();
-    page.next_start_key = page.keys.back().key;
-  }
+  ASSIGN_OR_RETURN(KeyPage page, ListKeys(context.client, bucket, query));
   response.AddText("Name", bucket)
       .AddNumber("MaxKeys", query.max_count)
       .AddBoolean("IsTruncated", page.next_start_key.has_value());

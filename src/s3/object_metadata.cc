@@ -5,6 +5,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -27,6 +28,14 @@ constexpr std::array kContentHeaders = {"cache-control",    "content-disposition
 
 std::string FormatDigestPrefix(uint64_t size, int64_t modification_time_unix_ns) {
   return absl::StrFormat("1 %d %d ", size, modification_time_unix_ns);
+}
+
+// A write either extends the file or sets `rewrite_version`. A new modification time does neither.
+bool HasContentChanged(const FileInfo& file) {
+  const auto digest = file.attributes.find(kDigestAttribute);
+  return digest != file.attributes.end() &&
+         (file.rewrite_version != 0 ||
+          !digest->second.starts_with(absl::StrFormat("1 %d ", file.size)));
 }
 
 // aws-chunked describes the request, not the object.
@@ -78,6 +87,15 @@ std::optional<ContentDigest> FindStoredDigest(const FileInfo& file) {
   return digest;
 }
 
+std::optional<int64_t> FindDigestTime(const FileInfo& file) {
+  const auto attribute = file.attributes.find(kDigestAttribute);
+  if (attribute == file.attributes.end()) return std::nullopt;
+  const std::vector<std::string> words = absl::StrSplit(attribute->second, ' ');
+  int64_t time_unix_ns = 0;
+  if (words.size() < 3 || !absl::SimpleAtoi(words[2], &time_unix_ns)) return std::nullopt;
+  return time_unix_ns;
+}
+
 std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file) {
   // A writer can restore the size and the modification time, but not `rewrite_version`.
   return file.rewrite_version == 0 ? FindStoredDigest(file) : std::nullopt;
@@ -87,6 +105,11 @@ ContentDigest GetDigest(const FileInfo& file) {
   if (file.is_directory) return {.etag = ComputeHexDigest(Algorithm::kMd5, "")};
   if (std::optional<ContentDigest> digest = FindPublishedDigest(file)) return *std::move(digest);
   return {.etag = MakeOpaqueEtag(absl::StrFormat("%d %d", file.file_id, file.version))};
+}
+
+int64_t GetLastModifiedUnixNs(const FileInfo& file) {
+  // Feature level 1 records no change time.
+  return file.change_time_unix_ns != 0 ? file.change_time_unix_ns : file.modification_time_unix_ns;
 }
 
 absl::StatusOr<Attributes> EncodeHeaders(const Request& request) {
@@ -113,6 +136,16 @@ Attributes SelectHeaderAttributes(const Attributes& attributes) {
     return !attribute.first.starts_with(kHeaderAttributePrefix);
   });
   return selected_attributes;
+}
+
+Attributes SelectCurrentHeaders(const FileInfo& file) {
+  Attributes attributes = SelectHeaderAttributes(file.attributes);
+  if (HasContentChanged(file)) {
+    std::erase_if(attributes, [](const auto& attribute) {
+      return attribute.first.substr(kHeaderAttributePrefix.size()).starts_with("x-amz-meta-");
+    });
+  }
+  return attributes;
 }
 
 http::Fields DecodeHeaders(const Attributes& attributes) {

@@ -40,16 +40,26 @@ Attributes EncodeDigest(const ContentDigest& digest, uint64_t size,
 // Returns the stored digest, unless the size or modification time of `file` has changed.
 std::optional<ContentDigest> FindStoredDigest(const FileInfo& file);
 
+// Returns the modification time to which the stored digest of `file` is bound.
+std::optional<int64_t> FindDigestTime(const FileInfo& file);
+
 // Returns the stored digest of a published file that has not been written since.
 std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file);
 
 // Returns that digest, or else an opaque ETag, which is stable until `file` changes.
 ContentDigest GetDigest(const FileInfo& file);
 
+// Returns the time that the masters gave the last change of `file`. Unlike the modification time,
+// which a writer chooses, it does not decrease when the file at a path is replaced.
+int64_t GetLastModifiedUnixNs(const FileInfo& file);
+
 // Returns the attributes for the user metadata and the content headers of `request`.
 absl::StatusOr<Attributes> EncodeHeaders(const Request& request);
 // Returns those of `attributes` that came from EncodeHeaders().
 Attributes SelectHeaderAttributes(const Attributes& attributes);
+// Returns those of `file`, without the user metadata if another interface has changed the content
+// that it describes.
+Attributes SelectCurrentHeaders(const FileInfo& file);
 http::Fields DecodeHeaders(const Attributes& attributes);
 
 // Returns the ETag header and the checksum headers.

@@ -1,13 +1,12 @@
 #include "s3/object_store.h"
 
-#include <absl/strings/match.h>
-#include <absl/time/clock.h>
-
+#include "client/posix_attributes.h"
 #include "http/encoding.h"
 #include "s3/conditions.h"
 #include "s3/content_hasher.h"
 #include "s3/errors.h"
 #include "s3/payload.h"
+#include "s3/publication.h"
 
 namespace rackfs::s3 {
 namespace {
@@ -56,10 +55,11 @@ absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
     file->size = 0;
   }
   if (!is_object) return TranslateLookupError(client, object, absl::NotFoundError(""));
+  RETURN_IF_ERROR(CheckNotSymlink(*file));
   return file;
 }
 
-absl::StatusOr<FileInfo> FindCopySource(Context& context) {
+absl::StatusOr<CopySource> FindCopySource(Context& context) {
   const std::string text = context.request.GetHeader("x-amz-copy-source");
   ASSIGN_OR_RETURN(const http::Target target,
                    http::ParseTarget(text.starts_with('/') ? text : "/" + text));
@@ -76,38 +76,7 @@ absl::StatusOr<FileInfo> FindCopySource(Context& context) {
       ConditionResult::kPassed) {
     return MakePreconditionError();
   }
-  return source;
-}
-
-absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
-  const Request& request = context.request;
-  PublishOptions target{.path = request.object.GetPath(),
-                        .overwrite = !request.headers.contains("if-none-match"),
-                        .create_parents = absl::StrContains(request.object.key, '/'),
-                        .attributes = std::move(attributes),
-                        .modification_time_unix_ns = absl::GetCurrentTimeNanos()};
-  if (!target.overwrite && request.GetHeader("if-none-match") != "*") {
-    return MakeNotImplementedError("a write with an If-None-Match other than *");
-  }
-  if (DependsOnExistingObject(request)) {
-    ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, request.object));
-    if (EvaluateConditions(request, "", file) != ConditionResult::kPassed) {
-      return MakePreconditionError();
-    }
-    target.expected_file_id = file.file_id;
-    target.expected_version = file.version;
-  }
-  return target;
-}
-
-bool DependsOnExistingObject(const Request& request) {
-  return request.headers.contains("if-match") || request.headers.contains("if-unmodified-since");
-}
-
-absl::Status TranslatePublicationError(const PublishOptions& target, absl::Status status) {
-  const bool is_replaced =
-      target.expected_file_id && GetReason(status) == ErrorReason::kFileChanged;
-  return is_replaced || absl::IsAlreadyExists(status) ? MakePreconditionError() : std::move(status);
+  return CopySource{name.GetPath(), std::move(source)};
 }
 
 absl::StatusOr<WrittenContent> WritePayload(Context& context, const FileWriter& writer,
@@ -133,7 +102,9 @@ absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& so
       (digest.HasMd5() && digest.checksum && digest.checksum->algorithm == algorithm)) {
     return digest;
   }
-  return ComputeRangeDigest(context, source, range, *algorithm);
+  absl::StatusOr<ContentDigest> result = ComputeRangeDigest(context, source, range, *algorithm);
+  RETURN_IF_ERROR(TreatMissingAsChanged(result.status()));
+  return result;
 }
 
 absl::StatusOr<std::optional<Algorithm>> FindRequestedAlgorithm(const Request& request) {

@@ -28,18 +28,13 @@ absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object);
 absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
                                        absl::StatusOr<FileInfo> file);
 
+struct CopySource {
+  std::string path;
+  FileInfo file;
+};
+
 // Returns the object that x-amz-copy-source names, if it meets the x-amz-copy-source-if-* headers.
-absl::StatusOr<FileInfo> FindCopySource(Context& context);
-
-// Returns the options that publish the request's object now, under its If-Match or If-None-Match.
-// They would also create a missing bucket, so the caller must rule that out.
-absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes);
-
-// Returns true if PlanPublication() has to look up the object, which blocks.
-bool DependsOnExistingObject(const Request& request);
-
-// Turns the library's error for a failed condition of `target` into PreconditionFailed.
-absl::Status TranslatePublicationError(const PublishOptions& target, absl::Status status);
+absl::StatusOr<CopySource> FindCopySource(Context& context);
 
 struct WrittenContent {
   ContentDigest digest;
@@ -51,7 +46,7 @@ absl::StatusOr<WrittenContent> WritePayload(Context& context, const FileWriter& 
                                             std::optional<Algorithm> default_algorithm = {});
 
 // Returns the digest for a copy of `range` of `source`. Reads the data only if `algorithm` requests
-// a checksum that is not stored.
+// a checksum that is not stored, and returns ErrorReason::kFileChanged if it has been purged.
 absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& source,
                                             FileRange range, std::optional<Algorithm> algorithm);
 

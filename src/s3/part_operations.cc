@@ -5,6 +5,7 @@
 #include "s3/object_store.h"
 #include "s3/operations.h"
 #include "s3/payload.h"
+#include "s3/publication.h"
 #include "s3/upload_store.h"
 #include "s3/xml.h"
 
@@ -33,6 +34,24 @@ absl::StatusOr<FileRange> GetCopyRange(const Request& request, const FileInfo& s
                       source.size, *text));
 }
 
+// Returns ErrorReason::kFileChanged if the source has changed since its lookup.
+absl::StatusOr<Part> CopyPart(Context& context, const Upload& upload, uint64_t number) {
+  ASSIGN_OR_RETURN(const CopySource source, FindCopySource(context));
+  const FileInfo& file = source.file;
+  ASSIGN_OR_RETURN(const FileRange range, GetCopyRange(context.request, file));
+  return StorePart(context, upload, number, [&](Part& part) -> absl::Status {
+    ASSIGN_OR_RETURN(part.digest, GetCopyDigest(context, file, range, upload.checksum_algorithm));
+    part.size = range.length;
+    const ConcatenationSource content{FileReference::FromId(file.file_id), range, file.version};
+    absl::Status status =
+        context.client.ConcatenateIntoStagingFile({content}, part.file_id).Get().status();
+    // The staging file is missing instead if another attempt has superseded this one.
+    if (!absl::IsNotFound(status)) return status;
+    RETURN_IF_ERROR(TreatMissingAsChanged(context.client.GetFileInfo(content.file).Get().status()));
+    return status;
+  });
+}
+
 }  // namespace
 
 absl::Status UploadPart(Context& context) {
@@ -59,15 +78,11 @@ absl::Status UploadPartCopy(Context& context) {
   RETURN_IF_ERROR(ReadSmallPayload(context, 0).status());
   ASSIGN_OR_RETURN(const uint64_t number, context.request.GetPartNumber());
   ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
-  ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
-  ASSIGN_OR_RETURN(const FileRange range, GetCopyRange(context.request, source));
-  const auto write_content = [&](Part& part) -> absl::Status {
-    ASSIGN_OR_RETURN(part.digest, GetCopyDigest(context, source, range, upload.checksum_algorithm));
-    part.size = range.length;
-    const ConcatenationSource content{FileReference::FromId(source.file_id), range, source.version};
-    return context.client.ConcatenateIntoStagingFile({content}, part.file_id).Get().status();
-  };
-  ASSIGN_OR_RETURN(const Part part, StorePart(context, upload, number, write_content));
+  Part part;
+  RETURN_IF_ERROR(RepeatWhileChanged(context, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(part, CopyPart(context, upload, number));
+    return absl::OkStatus();
+  }));
 
   XmlResponse response("CopyPartResult");
   response.AddText("ETag", part.digest.GetQuotedEtag())

@@ -8,6 +8,7 @@
 #include "s3/object_store.h"
 #include "s3/operations.h"
 #include "s3/part_layout.h"
+#include "s3/publication.h"
 
 namespace rackfs::s3 {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::string_view kOverridePrefix = "response-";
 constexpr uint64_t kMaxSmallRangeBytes = 4 * kMiB;
 // A longer range is sent from the thread of the connection.
 constexpr uint64_t kMaxBufferedRangeBytes = 64 * kKiB;
+constexpr int kMaxOpenAttempts = 16;
 
 struct ResponsePlan {
   void SelectRange(FileRange selected_range, uint64_t file_size) {
@@ -64,8 +66,8 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   const ConditionResult condition = EvaluateConditions(request, "", file);
   if (condition == ConditionResult::kFailed) return MakePreconditionError();
   ContentDigest digest = GetDigest(file);
-  const std::string date = http::FormatDate(absl::FromUnixNanos(file.modification_time_unix_ns));
-  ResponsePlan plan{.headers = DecodeHeaders(file.attributes), .range = {0, file.size}};
+  const std::string date = http::FormatDate(absl::FromUnixNanos(GetLastModifiedUnixNs(file)));
+  ResponsePlan plan{.headers = DecodeHeaders(SelectCurrentHeaders(file)), .range = {0, file.size}};
 
   ASSIGN_OR_RETURN(const std::optional<ByteRange> range, FindRequestedRange(request));
   const std::string validator = request.FindHeader("if-range").value_or(date);
@@ -93,13 +95,13 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   return plan;
 }
 
-Task<absl::StatusOr<ReadStream>> OpenStream(Context& context, Client& client, FileReference file,
-                                            FileRange range) {
+Task<absl::StatusOr<ReadStream>> OpenStream(Context& context, Client& client, FileRange range) {
+  const ObjectName& object = context.request.object;
   absl::StatusOr<ReadStream> stream =
-      co_await context.executor.WaitForResult(client.OpenReadStream(std::move(file), range));
+      co_await context.executor.WaitForResult(client.OpenReadStream(object.GetPath(), range));
   if (stream.ok()) co_return stream;
   co_await context.executor.AllowBlocking();
-  co_return TranslateLookupError(client, context.request.object, stream.status());
+  co_return TranslateLookupError(client, object, stream.status());
 }
 
 // An error before the first block gets an error response, and a later one closes the connection.
@@ -128,11 +130,9 @@ Task<absl::Status> SendStream(Context& context, const ResponsePlan& plan, ReadSt
   co_return absl::OkStatus();
 }
 
-}  // namespace
-
-Task<absl::Status> GetObject(Context& context) {
+// Returns NotFound or ErrorReason::kFileChanged if the file is purged or written after its lookup.
+Task<absl::Status> SendFile(Context& context) {
   const Request& request = context.request;
-  if (request.object.IsDirectory()) co_return co_await HeadObject(context);
   // Opening the stream also looks up the file, and most ranges do not depend on the result.
   CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, FindRequestedRange(request));
   FileRange opened_range;
@@ -143,9 +143,7 @@ Task<absl::Status> GetObject(Context& context) {
   }
   std::shared_ptr<Client> borrowed_client = context.clients.BorrowClient();
   Client* client = borrowed_client.get();
-  CO_ASSIGN_OR_RETURN(
-      ReadStream stream,
-      co_await OpenStream(context, *client, request.object.GetPath(), opened_range));
+  CO_ASSIGN_OR_RETURN(ReadStream stream, co_await OpenStream(context, *client, opened_range));
   const FileInfo file = stream.GetFileInfo();
   CO_ASSIGN_OR_RETURN(const ResponsePlan plan, PlanResponse(request, file));
   const uint64_t length = plan.range.length;
@@ -155,17 +153,31 @@ Task<absl::Status> GetObject(Context& context) {
   if (plan.range.offset != opened_range.offset || length > opened_range.length ||
       (client != &context.client && length > kMaxSmallRangeBytes)) {
     client = &context.client;
-    CO_ASSIGN_OR_RETURN(
-        stream,
-        co_await OpenStream(context, *client, FileReference::FromId(file.file_id), plan.range));
+    CO_ASSIGN_OR_RETURN(stream, co_await context.executor.WaitForResult(client->OpenReadStream(
+                                    FileReference::FromId(file.file_id), plan.range)));
     if (stream.GetFileInfo().rewrite_version != file.rewrite_version) {
-      co_return MakeError("SlowDown", "the object changed while it was being opened");
+      co_return WithReason(absl::AbortedError("the file was written"), ErrorReason::kFileChanged);
     }
   }
   CO_RETURN_IF_ERROR(context.ReserveMemory(client == &context.client
                                                ? GetDownloadDemand(length)
                                                : MemoryDemand{.gateway_bytes = length}));
   co_return co_await SendStream(context, plan, std::move(stream));
+}
+
+}  // namespace
+
+Task<absl::Status> GetObject(Context& context) {
+  if (context.request.object.IsDirectory()) co_return co_await HeadObject(context);
+  for (int attempt = 0; attempt < kMaxOpenAttempts; ++attempt) {
+    const absl::Status status = co_await SendFile(context);
+    if (context.exchange.HasStartedResponse() ||
+        GetReason(TreatMissingAsChanged(status)) != ErrorReason::kFileChanged) {
+      co_return status;
+    }
+    context.reservations.clear();
+  }
+  co_return MakeError("SlowDown", "the object keeps changing while it is being opened");
 }
 
 Task<absl::Status> HeadObject(Context& context) {

@@ -8,6 +8,7 @@
 #include "s3/operations.h"
 #include "s3/part_layout.h"
 #include "s3/payload.h"
+#include "s3/publication.h"
 #include "s3/upload_store.h"
 #include "s3/xml.h"
 
@@ -15,8 +16,18 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr uint64_t kMinPartBytes = 5 * kMiB;
-// Lets a client repeat a completion whose response it did not receive.
-constexpr const char* kUploadIdAttribute = "s3.upload_id";
+
+std::string GetPartEtag(pugi::xml_node element) {
+  return absl::StrReplaceAll(element.child_value("ETag"), {{"\"", ""}});
+}
+
+std::string CombineEtags(const std::vector<std::string>& etags) {
+  Hasher hasher(Algorithm::kMd5);
+  for (const std::string& etag : etags) {
+    hasher.AddBytes(absl::HexStringToBytes(etag.substr(0, etag.find('-'))));
+  }
+  return absl::StrCat(absl::BytesToHexString(hasher.FinishDigest()), "-", etags.size());
+}
 
 bool MatchesPart(pugi::xml_node element, const Part& part) {
   for (const Algorithm algorithm : kChecksumAlgorithms) {
@@ -24,7 +35,7 @@ bool MatchesPart(pugi::xml_node element, const Part& part) {
         element.child_value(("Checksum" + GetAlgorithmName(algorithm)).c_str());
     if (!value.empty() && part.digest.checksum != Checksum{algorithm, value}) return false;
   }
-  return absl::StrReplaceAll(element.child_value("ETag"), {{"\"", ""}}) == part.digest.etag;
+  return GetPartEtag(element) == part.digest.etag;
 }
 
 // Returns the stored parts that the Part elements of `root` name.
@@ -76,12 +87,10 @@ absl::StatusOr<Checksum> CombineChecksums(const std::vector<Part>& parts, Algori
 // `expected_checksum` is what the request declares for the whole object.
 absl::StatusOr<ContentDigest> CombineDigests(const Upload& upload, const std::vector<Part>& parts,
                                              const std::optional<Checksum>& expected_checksum) {
-  Hasher hasher(Algorithm::kMd5);
-  for (const Part& part : parts) {
-    hasher.AddBytes(absl::HexStringToBytes(part.digest.etag.substr(0, part.digest.etag.find('-'))));
-  }
-  ContentDigest digest{
-      absl::StrCat(absl::BytesToHexString(hasher.FinishDigest()), "-", parts.size())};
+  std::vector<std::string> etags;
+  etags.reserve(parts.size());
+  for (const Part& part : parts) etags.push_back(part.digest.etag);
+  ContentDigest digest{CombineEtags(etags)};
   if (upload.checksum_algorithm) {
     ASSIGN_OR_RETURN(digest.checksum, CombineChecksums(parts, *upload.checksum_algorithm,
                                                        upload.has_full_object_checksum));
@@ -122,6 +131,7 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
   RETURN_IF_ERROR(CheckBucket(context.client, upload.object.bucket));
   ASSIGN_OR_RETURN(PublishOptions target,
                    PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
+  ASSIGN_OR_RETURN(target, FencePublication(context, std::move(target)));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
   target.attributes.merge(EncodePartSizes(part_sizes));
   target.attributes[kUploadIdAttribute] = upload.upload_id;
@@ -133,18 +143,33 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
       context.client.Concatenate(std::move(sources), target, file_ids).Get();
   if (absl::IsDataLoss(file.status()))
     return MakeError("InvalidPart", std::string(file.status().message()));
-  RETURN_IF_ERROR(TranslatePublicationError(target, file.status()));
+  RETURN_IF_ERROR(file.status());
   // Files that remain after an error expire.
   DiscardParts(context.client, upload).IgnoreError();
   return file;
 }
 
-// Returns the object if the request's upload has already produced it, and otherwise `error`.
-absl::StatusOr<FileInfo> FindCompletedObject(Context& context, const absl::Status& error) {
+// Returns true if `file` has the ETag, size and checksum that the completion request describes.
+bool MatchesCompletion(const Request& request, pugi::xml_node root,
+                       const std::optional<Checksum>& expected_checksum, const FileInfo& file) {
+  const std::optional<ContentDigest> digest = FindPublishedDigest(file);
+  std::vector<std::string> etags;
+  for (const pugi::xml_node element : root.children("Part")) etags.push_back(GetPartEtag(element));
+  const std::string size = std::to_string(file.size);
+  return digest && digest->etag == CombineEtags(etags) &&
+         request.FindHeader("x-amz-mp-object-size").value_or(size) == size &&
+         (!expected_checksum || (digest->checksum && digest->checksum->RemovePartCount() ==
+                                                         expected_checksum->RemovePartCount()));
+}
+
+// Returns the object if the same completion has already produced it, and otherwise `error`.
+absl::StatusOr<FileInfo> FindCompletedObject(Context& context, const absl::Status& error,
+                                             pugi::xml_node root,
+                                             const std::optional<Checksum>& expected_checksum) {
   if (GetErrorCode(error).name != "NoSuchUpload") return error;
   absl::StatusOr<FileInfo> file = FindObject(context.client, context.request.object);
-  if (file.ok() && file->attributes.contains(kUploadIdAttribute) &&
-      file->attributes[kUploadIdAttribute] == context.request.GetParameter("uploadId")) {
+  if (file.ok() && IsProductOfUpload(*file, context.request.GetParameter("uploadId")) &&
+      MatchesCompletion(context.request, root, expected_checksum, *file)) {
     return file;
   }
   if (IsRetryable(file.status())) return file;
@@ -155,16 +180,22 @@ absl::StatusOr<FileInfo> CompleteUpload(Context& context, pugi::xml_node root,
                                         const std::optional<Checksum>& expected_checksum) {
   absl::StatusOr<Upload> upload = FindUpload(context);
   if (upload.ok()) {
-    absl::StatusOr<FileInfo> file = PublishUpload(context, *upload, root, expected_checksum);
-    const bool is_source_missing = absl::IsNotFound(file.status());
-    if (!is_source_missing && GetErrorCode(file.status()).name != "InvalidPart") return file;
+    absl::StatusOr<FileInfo> file;
+    absl::Status status = RepeatWhileChanged(context, [&] {
+      file = PublishUpload(context, *upload, root, expected_checksum);
+      return file.status();
+    });
+    if (status.ok()) return file;
+    const bool is_source_missing = absl::IsNotFound(status);
+    const std::string code = GetErrorCode(status).name;
+    if (!is_source_missing && code != "InvalidPart" && code != "PreconditionFailed") return status;
     // A concurrent request may have ended the upload.
     upload = FindUpload(context);
     if (upload.ok() && is_source_missing)
       return MakeError("SlowDown", "a part was replaced meanwhile");
-    if (upload.ok()) return file;
+    if (upload.ok()) return status;
   }
-  return FindCompletedObject(context, upload.status());
+  return FindCompletedObject(context, upload.status(), root, expected_checksum);
 }
 
 std::string GetObjectUri(const http::Request& request) {
@@ -233,7 +264,7 @@ absl::Status CompleteMultipartUpload(Context& context) {
 
 absl::Status AbortMultipartUpload(Context& context) {
   ASSIGN_OR_RETURN(const Upload upload, FindUpload(context));
-  RETURN_IF_ERROR(DiscardUpload(context.client, upload));
+  RETURN_IF_ERROR(DiscardUpload(context, upload));
   return context.exchange.SendResponse(204);
 }
 

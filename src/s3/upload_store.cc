@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
+#include "s3/publication.h"
 
 namespace rackfs::s3 {
 namespace {
@@ -25,6 +26,11 @@ std::string GenerateIdentifier() {
   uint64_t random_bits = 0;
   RACKFS_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&random_bits), sizeof(random_bits)) == 1);
   return absl::StrFormat("%016x%016x", absl::GetCurrentTimeNanos(), random_bits);
+}
+
+absl::Status MakeNoSuchUploadError() {
+  return MakeError("NoSuchUpload",
+                   "the upload does not exist, or was completed, aborted or expired");
 }
 
 std::string GetUploadPrefix(const ObjectName& name) {
@@ -98,6 +104,35 @@ absl::Status FinishPart(Client& client, Part& part) {
   return client.UpdateFile(FileReference::FromId(part.file_id), update).Get().status();
 }
 
+// Discards the attempts `file_ids` under `key_prefix` that have no digest, such as those of a
+// killed gateway. Returns their number.
+absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& upload,
+                                                 const std::string& key_prefix,
+                                                 const std::vector<uint64_t>& file_ids) {
+  std::vector<std::string> keys;
+  RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& file) {
+    if (std::ranges::count(file_ids, file.file_id) > 0 && file.attributes.empty()) {
+      keys.push_back(file.name);
+    }
+    return true;
+  }));
+  std::vector<uint64_t> unfinished_ids;
+  for (std::string& key : keys) {
+    // The file gets a new id, so an attempt that is still running can no longer finish.
+    ASSIGN_OR_RETURN(const FileInfo file, CreateKeyedFile(client, upload, std::move(key), {}));
+    if (const std::optional<int64_t> time = FindDigestTime(file)) {
+      // It finished after the listing, and its digest is bound to the earlier modification time.
+      const FileUpdate update{.modification_time_unix_ns = time};
+      RETURN_IF_ERROR(
+          client.UpdateFile(FileReference::FromId(file.file_id), update).Get().status());
+    } else {
+      unfinished_ids.push_back(file.file_id);
+    }
+  }
+  RETURN_IF_ERROR(DiscardFiles(client, unfinished_ids));
+  return unfinished_ids.size();
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
@@ -123,8 +158,7 @@ absl::StatusOr<Upload> FindUpload(Context& context) {
     if (record != page.entries.end()) return DecodeUpload(name.bucket, *record);
   }
   RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
-  return MakeError("NoSuchUpload",
-                   "the upload does not exist, or was completed, aborted or expired");
+  return MakeNoSuchUploadError();
 }
 
 absl::Status VisitUploads(Client& client, const ObjectName& start,
@@ -146,11 +180,12 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   const std::string key_prefix = GetAttemptPrefix(upload, part_number);
   // The listing precedes the creation, so that two attempts cannot supersede each other.
   ASSIGN_OR_RETURN(const std::vector<uint64_t> superseded_ids, ListFileIds(client, key_prefix));
-  ASSIGN_OR_RETURN(const FileInfo file,
-                   CreateKeyedFile(client, upload, key_prefix + GenerateIdentifier(), {}));
-  Part part{.file_id = file.file_id};
-  absl::Status status = write_content(part);
+  const absl::StatusOr<FileInfo> file =
+      CreateKeyedFile(client, upload, key_prefix + GenerateIdentifier(), {});
+  Part part{.file_id = file.ok() ? file->file_id : 0};
+  absl::Status status = file.ok() ? write_content(part) : file.status();
   if (status.ok()) status = FindUpload(context).status();
+  if (status.ok()) status = CheckClientConnected(context);
   if (status.ok()) status = FinishPart(client, part);
   if (status.ok()) {
     RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, superseded_ids)));
@@ -158,11 +193,15 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   }
   // Not awaited, so that a refusal stays fast. If it fails, the next attempt or the end of the
   // upload discards the file.
-  static_cast<void>(client.DiscardStagingFiles({file.file_id}));
+  if (file.ok()) static_cast<void>(client.DiscardStagingFiles({part.file_id}));
+  if (GetReason(status) == ErrorReason::kQuotaExceeded &&
+      DiscardUnfinishedAttempts(client, upload, key_prefix, superseded_ids).value_or(0) > 0) {
+    return MakeError("SlowDown",
+                     "an unfinished attempt at this part held the quota, and was discarded");
+  }
   if (!absl::IsNotFound(status)) return status;
   RETURN_IF_ERROR(FindUpload(context).status());
-  return MakeError("OperationAborted",
-                   "a concurrent request has replaced the part or removed its source");
+  return MakeError("OperationAborted", "a concurrent request has replaced the part");
 }
 
 absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& upload,
@@ -193,11 +232,21 @@ absl::Status DiscardParts(Client& client, const Upload& upload) {
   return DiscardFiles(client, file_ids);
 }
 
-absl::Status DiscardUpload(Client& client, const Upload& upload) {
+absl::Status DiscardUpload(Context& context, const Upload& upload) {
+  Client& client = context.client;
   ASSIGN_OR_RETURN(std::vector<uint64_t> file_ids, ListFileIds(client, GetPartPrefix(upload)));
   file_ids.push_back(upload.record.file_id);
   RETURN_IF_ERROR(DiscardFiles(client, file_ids));
-  return MarkPartiallyApplied(DiscardParts(client, upload));
+  RETURN_IF_ERROR(MarkPartiallyApplied(DiscardParts(client, upload)));
+  // A discard ignores missing files. No completion can follow it, but one may have preceded it.
+  const absl::StatusOr<FileInfo> file = client.GetFileInfo(upload.object.GetPath()).Get();
+  if (file.ok() && IsProductOfUpload(*file, upload.upload_id)) return MakeNoSuchUploadError();
+  return IsRetryable(file.status()) ? MarkPartiallyApplied(file.status()) : absl::OkStatus();
+}
+
+bool IsProductOfUpload(const FileInfo& file, const std::string& upload_id) {
+  const auto attribute = file.attributes.find(kUploadIdAttribute);
+  return attribute != file.attributes.end() && attribute->second == upload_id;
 }
 
 }  // namespace rackfs::s3

@@ -73,7 +73,13 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
 // an attempt that begins later discards itself.
 absl::Status DiscardParts(Client& client, const Upload& upload);
 
-// Discards the record and the parts. After an error, it can be repeated.
-absl::Status DiscardUpload(Client& client, const Upload& upload);
+// Discards the record and the parts. After an error, it can be repeated. Returns NoSuchUpload if
+// another request has ended the upload.
+absl::Status DiscardUpload(Context& context, const Upload& upload);
+
+// The attribute of a completed object that names its upload. It lets a client repeat a completion
+// whose response it did not receive.
+inline constexpr const char* kUploadIdAttribute = "s3.upload_id";
+bool IsProductOfUpload(const FileInfo& file, const std::string& upload_id);
 
 }  // namespace rackfs::s3

@@ -1,8 +1,10 @@
+#include "s3/conditions.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
 #include "s3/part_layout.h"
 #include "s3/payload.h"
+#include "s3/publication.h"
 #include "s3/xml.h"
 
 namespace rackfs::s3 {
@@ -15,80 +17,124 @@ absl::Status MakeDirectoryContentError() {
   return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and must be empty)");
 }
 
-absl::Status MarkDirectory(Client& client, const FileInfo& directory,
-                           const Attributes& attributes) {
+absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory,
+                                       const Attributes& attributes) {
   FileUpdate update{.set_attributes = attributes};
   update.set_attributes[kDirectoryMarkerAttribute] = "1";
   for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
     if (!attributes.contains(key)) update.removed_attribute_keys.push_back(key);
   }
-  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
+  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get();
 }
 
-absl::Status PublishDirectory(Client& client, const PublishOptions& target) {
-  if (!target.overwrite || target.expected_file_id) {
+// At feature level 1 a removal cannot require a directory without a marker, so the deletion of the
+// last object in a directory could undo the put of its key.
+absl::Status CheckDirectoryMarkersAreSafe(Client& client) {
+  // Only that level refuses the syntax of a relative path.
+  const absl::Status status = client.GetFileInfo(MakeRelativePath(0, "")).Get().status();
+  if (!absl::IsInvalidArgument(status)) return IsRetryable(status) ? status : absl::OkStatus();
+  return MakeError("NotImplemented",
+                   R"(a key that ends in "/" needs feature level 2: upgrade all servers, and run )"
+                   "`rackfs raise-feature-level 2`");
+}
+
+absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target) {
+  if (!IsUnconditional(target)) {
     return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
   }
-  absl::Status status;
+  Client& client = context.client;
+  RETURN_IF_ERROR(CheckDirectoryMarkersAreSafe(client));
+  RETURN_IF_ERROR(CheckClientConnected(context));
+  absl::StatusOr<FileInfo> directory;
   for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
-    const absl::StatusOr<FileInfo> directory =
-        client.CreateDirectory(target.path, {.create_parents = true}).Get();
+    directory = client.CreateDirectory(target.path, {.create_parents = true}).Get();
     if (attempt > 0) RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
     if (absl::IsAlreadyExists(directory.status())) {
       return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
     }
     RETURN_IF_ERROR(directory.status());
-    status = MarkDirectory(client, *directory, target.attributes);
+    directory = MarkDirectory(client, *directory, target.attributes);
     // A concurrent deletion of its key, or of the last object below it, can remove the directory.
-    if (!absl::IsNotFound(status)) break;
+    if (!absl::IsNotFound(directory.status())) break;
   }
-  return MarkPartiallyApplied(status);
+  RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
+  return directory;
 }
 
 absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
   ASSIGN_OR_RETURN(ContentDigest digest,
                    ReadPayload(context, [](const Buffer&) { return MakeDirectoryContentError(); }));
-  RETURN_IF_ERROR(PublishDirectory(context.client, target));
+  RETURN_IF_ERROR(PublishDirectory(context, target).status());
   return digest;
+}
+
+void AddDigest(const WrittenContent& content, PublishOptions& attempt) {
+  attempt.attributes.merge(
+      EncodeDigest(content.digest, content.size, *attempt.modification_time_unix_ns));
+}
+
+absl::Status PublishWrittenFile(Context& context, const PublishOptions& target,
+                                const FileWriter& writer, const WrittenContent& content) {
+  return RepeatWhileChanged(context, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(PublishOptions attempt, FencePublication(context, target));
+    AddDigest(content, attempt);
+    const absl::Status status = writer.PublishFile(std::move(attempt)).Get().status();
+    const bool is_changed = GetReason(status) == ErrorReason::kFileChanged;
+    return is_changed && target.expected_file_id ? MakePreconditionError() : status;
+  });
 }
 
 absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& target) {
   const FileWriter writer = context.client.CreateFile(target);
-  ASSIGN_OR_RETURN(const WrittenContent content, WritePayload(context, writer));
-  const Attributes digest_attribute =
-      EncodeDigest(content.digest, content.size, *target.modification_time_unix_ns);
-  RETURN_IF_ERROR(writer.Close(digest_attribute).Get().status());
-  return content.digest;
+  const absl::StatusOr<WrittenContent> content = WritePayload(context, writer);
+  // The writer checks the conditions of `target` early.
+  if (absl::IsAlreadyExists(content.status()) ||
+      GetReason(content.status()) == ErrorReason::kFileChanged) {
+    return MakePreconditionError();
+  }
+  RETURN_IF_ERROR(content.status());
+  RETURN_IF_ERROR(PublishWrittenFile(context, target, writer, *content));
+  return content->digest;
 }
 
-// Takes one master request if the parent directory exists, which implies that the bucket does.
+// Takes a lookup and one mutation if the parent directory exists, which implies that the bucket
+// does, and no other request changes the key in between.
 Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOptions target,
                                                  uint64_t size) {
   CO_RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(size)));
   co_await context.exchange.PrepareBody();
   static_assert(kMaxSmallFileBytes <= kPayloadBlockBytes);
-  Buffer content;
-  CO_ASSIGN_OR_RETURN(ContentDigest digest, ReadPayload(context, [&](Buffer block) {
-                        content = std::move(block);
+  Buffer data;
+  WrittenContent content{.size = size};
+  CO_ASSIGN_OR_RETURN(content.digest, ReadPayload(context, [&](Buffer block) {
+                        data = std::move(block);
                         return absl::OkStatus();
                       }));
-  target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
-  const bool has_parents = std::exchange(target.create_parents, false);
   const std::shared_ptr<Client> client = context.clients.BorrowClient();
-  absl::Status status =
-      (co_await context.executor.WaitForResult(client->WriteFile(target, content))).status();
-  if (status.ok()) co_return digest;
+  absl::StatusOr<FileInfo> entry;
+  if (IsUnconditional(target)) {
+    entry = co_await context.executor.WaitForResult(client->GetFileInfo(target.path));
+  }
+  CO_ASSIGN_OR_RETURN(PublishOptions attempt, FencePublication(context, target, entry));
+  AddDigest(content, attempt);
+  attempt.create_parents = false;
+  const absl::Status status =
+      (co_await context.executor.WaitForResult(client->WriteFile(attempt, data))).status();
+  if (status.ok()) co_return content.digest;
 
   co_await context.executor.AllowBlocking();
   if (IsMissingEntry(status)) {
     CO_RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   }
-  if (absl::IsNotFound(status)) {
-    target.create_parents = has_parents;
-    status = client->WriteFile(target, content).Get().status();
+  const bool is_changed = GetReason(status) == ErrorReason::kFileChanged;
+  if (absl::IsAlreadyExists(status) || (is_changed && !IsUnconditional(target))) {
+    co_return MakePreconditionError();
   }
-  CO_RETURN_IF_ERROR(status);
-  co_return digest;
+  if (!is_changed && !absl::IsNotFound(status)) co_return status;
+  const FileWriter writer = client->CreateFile(target);
+  CO_RETURN_IF_ERROR(writer.Write(data).Get());
+  CO_RETURN_IF_ERROR(PublishWrittenFile(context, target, writer, content));
+  co_return content.digest;
 }
 
 Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions target) {
@@ -102,24 +148,30 @@ Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions 
   co_return name.IsDirectory() ? PutDirectory(context, target) : PutFile(context, target);
 }
 
-absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& source,
-                                          PublishOptions target) {
+// Returns the copy, or ErrorReason::kFileChanged if either key has changed since its lookup.
+absl::StatusOr<FileInfo> CopyContent(Context& context, bool copies_metadata) {
+  RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  ASSIGN_OR_RETURN(const CopySource source, FindCopySource(context));
+  const FileInfo& file = source.file;
+  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
+  if (copies_metadata) attributes = SelectCurrentHeaders(file);
+  ASSIGN_OR_RETURN(PublishOptions target, PlanPublication(context, std::move(attributes)));
   if (context.request.object.IsDirectory()) {
-    if (source.size > 0) return MakeDirectoryContentError();
-    RETURN_IF_ERROR(PublishDirectory(context.client, target));
-    return GetDigest({.is_directory = true});
+    if (file.size > 0) return MakeDirectoryContentError();
+    return PublishDirectory(context, target);
   }
   ASSIGN_OR_RETURN(const auto algorithm, FindRequestedAlgorithm(context.request));
-  ASSIGN_OR_RETURN(ContentDigest digest,
-                   GetCopyDigest(context, source, {0, source.size}, algorithm));
-  target.attributes.merge(EncodeDigest(digest, source.size, *target.modification_time_unix_ns));
-  if (!digest.HasMd5()) target.attributes.merge(EncodePartSizes(GetPartSizes(source)));
+  ASSIGN_OR_RETURN(const ContentDigest digest,
+                   GetCopyDigest(context, file, {0, file.size}, algorithm));
+  ASSIGN_OR_RETURN(target, FencePublication(context, std::move(target)));
+  AddDigest({digest, file.size}, target);
+  if (!digest.HasMd5()) target.attributes.merge(EncodePartSizes(GetPartSizes(file)));
+  // By id, the source would still be valid after it has been replaced or deleted.
   std::vector<ConcatenationSource> sources;
-  if (!source.is_directory) {
-    sources.push_back({FileReference::FromId(source.file_id), {}, source.version});
-  }
-  RETURN_IF_ERROR(context.client.Concatenate(sources, target).Get().status());
-  return digest;
+  if (!file.is_directory) sources.push_back({source.path, {}, file.version});
+  absl::StatusOr<FileInfo> copy = context.client.Concatenate(sources, target).Get();
+  RETURN_IF_ERROR(TreatMissingAsChanged(copy.status()));
+  return copy;
 }
 
 }  // namespace
@@ -127,10 +179,9 @@ absl::StatusOr<ContentDigest> CopyContent(Context& context, const FileInfo& sour
 Task<absl::Status> PutObject(Context& context) {
   CO_ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
   if (DependsOnExistingObject(context.request)) co_await context.executor.AllowBlocking();
-  CO_ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
-  const absl::StatusOr<ContentDigest> digest = co_await PutContent(context, target);
-  CO_RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
-  co_return context.exchange.SendResponse(200, FormatDigestHeaders(*digest));
+  CO_ASSIGN_OR_RETURN(PublishOptions target, PlanPublication(context, std::move(attributes)));
+  CO_ASSIGN_OR_RETURN(const ContentDigest digest, co_await PutContent(context, std::move(target)));
+  co_return context.exchange.SendResponse(200, FormatDigestHeaders(digest));
 }
 
 absl::Status CopyObject(Context& context) {
@@ -140,18 +191,17 @@ absl::Status CopyObject(Context& context) {
   if (directive != "COPY" && directive != "REPLACE") {
     return absl::InvalidArgumentError("x-amz-metadata-directive must be COPY or REPLACE");
   }
-  RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
-  ASSIGN_OR_RETURN(const FileInfo source, FindCopySource(context));
-  ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
-  if (directive == "COPY") attributes = SelectHeaderAttributes(source.attributes);
-  ASSIGN_OR_RETURN(const PublishOptions target, PlanPublication(context, std::move(attributes)));
-  const absl::StatusOr<ContentDigest> digest = CopyContent(context, source, target);
-  RETURN_IF_ERROR(TranslatePublicationError(target, digest.status()));
+  absl::StatusOr<FileInfo> copy;
+  RETURN_IF_ERROR(RepeatWhileChanged(context, [&] {
+    copy = CopyContent(context, /*copies_metadata=*/directive == "COPY");
+    return copy.status();
+  }));
 
+  const ContentDigest digest = GetDigest(*copy);
   XmlResponse response("CopyObjectResult");
-  response.AddText("ETag", digest->GetQuotedEtag())
-      .AddTime("LastModified", *target.modification_time_unix_ns)
-      .AddObjectChecksum(digest->checksum);
+  response.AddText("ETag", digest.GetQuotedEtag())
+      .AddTime("LastModified", GetLastModifiedUnixNs(*copy))
+      .AddObjectChecksum(digest.checksum);
   return response.SendTo(context.exchange);
 }
 

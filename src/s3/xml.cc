@@ -103,6 +103,11 @@ absl::StatusOr<pugi::xml_document> ReadXmlPayload(Context& context, const char* 
   RETURN_IF_ERROR(context.ReserveMemory(
       {std::min(size.value_or(UINT64_MAX), kMaxDocumentBytes) * kMemoryPerDocumentByte}));
   ASSIGN_OR_RETURN(const std::string text, ReadSmallPayload(context, kMaxDocumentBytes));
+  return ParseXmlDocument(text, root_name);
+}
+
+absl::StatusOr<pugi::xml_document> ParseXmlDocument(const std::string& text,
+                                                    const char* root_name) {
   if (HasInvalidCharacterReference(text)) {
     return MakeError("MalformedXML", "a character reference is zero or out of range");
   }

@@ -54,6 +54,8 @@ class XmlResponse : public XmlElement {
 
 // Reads and parses the request body, whose root element must be `root_name`.
 absl::StatusOr<pugi::xml_document> ReadXmlPayload(Context& context, const char* root_name);
+// Returns MalformedXML unless `text` is a document with the root element `root_name`.
+absl::StatusOr<pugi::xml_document> ParseXmlDocument(const std::string& text, const char* root_name);
 
 // Returns all text of `element`. pugixml's accessors stop at a comment or a CDATA boundary.
 absl::StatusOr<std::string> GetElementText(pugi::xml_node element);

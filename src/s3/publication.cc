@@ -1,0 +1,87 @@
+#include "s3/publication.h"
+
+#include <absl/strings/match.h>
+#include <absl/time/clock.h>
+
+#include "s3/conditions.h"
+#include "s3/errors.h"
+#include "s3/object_store.h"
+
+namespace rackfs::s3 {
+
+absl::Status CheckClientConnected(const Context& context) {
+  if (!context.exchange.HasClientClosed()) return absl::OkStatus();
+  return MakeError("RequestTimeout", "the client closed the connection before the response");
+}
+
+absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry) {
+  if (entry.ok()) return entry->file_id;
+  if (IsMissingEntry(entry.status())) return 0;
+  return entry.status();
+}
+
+absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
+  const Request& request = context.request;
+  PublishOptions target{.path = request.object.GetPath(),
+                        .overwrite = !request.headers.contains("if-none-match"),
+                        .create_parents = absl::StrContains(request.object.key, '/'),
+                        .attributes = std::move(attributes)};
+  if (!target.overwrite && request.GetHeader("if-none-match") != "*") {
+    return MakeNotImplementedError("a write with an If-None-Match other than *");
+  }
+  if (DependsOnExistingObject(request)) {
+    ASSIGN_OR_RETURN(const FileInfo file, FindObject(context.client, request.object));
+    if (EvaluateConditions(request, "", file) != ConditionResult::kPassed) {
+      return MakePreconditionError();
+    }
+    target.expected_file_id = file.file_id;
+    target.expected_version = file.version;
+  }
+  return target;
+}
+
+bool DependsOnExistingObject(const Request& request) {
+  return request.headers.contains("if-match") || request.headers.contains("if-unmodified-since");
+}
+
+bool IsUnconditional(const PublishOptions& target) {
+  return target.overwrite && !target.expected_file_id;
+}
+
+absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target,
+                                                const absl::StatusOr<FileInfo>& entry) {
+  if (IsUnconditional(target)) {
+    ASSIGN_OR_RETURN(target.expected_file_id, GetExpectedFileId(entry));
+  }
+  RETURN_IF_ERROR(CheckClientConnected(context));
+  target.modification_time_unix_ns = absl::GetCurrentTimeNanos();
+  return target;
+}
+
+absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target) {
+  absl::StatusOr<FileInfo> entry;
+  if (IsUnconditional(target)) entry = context.client.GetFileInfo(target.path).Get();
+  return FencePublication(context, std::move(target), entry);
+}
+
+absl::Status RepeatWhileChanged(Context& context, absl::FunctionRef<absl::Status()> run_attempt) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
+  const size_t reservation_count = context.reservations.size();
+  for (;;) {
+    absl::Status status = run_attempt();
+    if (absl::IsAlreadyExists(status)) return MakePreconditionError();
+    if (GetReason(status) != ErrorReason::kFileChanged) return status;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return MakeError("SlowDown", absl::StrFormat("concurrent requests keep changing the key: %s",
+                                                   status.message()));
+    }
+    context.reservations.resize(reservation_count);
+  }
+}
+
+absl::Status TreatMissingAsChanged(absl::Status status) {
+  if (!absl::IsNotFound(status)) return status;
+  return WithReason(absl::AbortedError(status.message()), ErrorReason::kFileChanged);
+}
+
+}  // namespace rackfs::s3

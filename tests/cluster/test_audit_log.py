@@ -1,0 +1,35 @@
+"""The audit log under a flood of refusals and on a full disk."""
+
+from local_cluster import KIB, CommandLine
+from s3_gateway import Gateway
+
+SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1")
+
+
+def test_refusals_of_a_read_only_key_take_bounded_space(cluster, tmp_path):
+    cluster.start_nodes(*SMALL_CLUSTER)
+    cluster.run_command("team", "add", "team", "--client-config", tmp_path / "team.toml")
+    cluster.run_command("team", "key", "create", "team", "--read-only",
+                        "--client-config", tmp_path / "reader.toml")
+    keys = [{"Key": f"{index}/" + "/".join(["x" * 200] * 4)} for index in range(1000)]
+
+    with Gateway(CommandLine(tmp_path / "reader.toml")) as gateway:
+        result = gateway.create_client().delete_objects(Bucket="team", Delete={"Objects": keys})
+
+    assert {error["Code"] for error in result["Errors"]} == {"AccessDenied"}
+    text = "".join(path.read_text() for path in (cluster.directory / "audit").iterdir())
+    assert "read-only" in text and len(text) < 400 * KIB
+
+
+def test_record_goes_to_the_process_log_if_its_file_is_full(cluster):
+    audit_directory = cluster.directory / "audit"
+    audit_directory.mkdir(parents=True)
+    for index in (1, 2, 3):
+        (audit_directory / f"master{index}.log").symlink_to("/dev/full")
+    cluster.start_nodes(*SMALL_CLUSTER)
+    cluster.write_file("/purged-file", b"content")
+
+    cluster.run_command("rm", "--purge", "/purged-file")
+
+    assert any("/purged-file" in path.read_text()
+               for path in (cluster.directory / "logs").glob("master*"))

@@ -1,0 +1,92 @@
+"""S3 requests that other writes overtake, or that their client has abandoned."""
+
+import contextlib
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import MIB, generate_bytes
+from s3_gateway import Gateway, read_response
+
+# Lets a request reach the step that a pause blocks. A shorter wait only makes a test less strict.
+SETTLE_SECONDS = 0.5
+
+
+@pytest.fixture
+def own_gateway(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    with Gateway(cluster) as gateway:
+        yield gateway
+
+
+def test_self_copy_does_not_undo_a_concurrent_put_or_delete(cluster, own_gateway):
+    targets = ["/bucket/replaced", "/bucket/deleted"]
+    for target in targets:
+        assert own_gateway.send_request("PUT", target, b"old")[0] == 200
+    # The checksum makes each copy read its source. An empty put needs no chunkserver.
+    with cluster.pause_nodes(role="chunkserver"):
+        copies = [own_gateway.start_request("PUT", target, b"", {
+            "x-amz-copy-source": target, "x-amz-checksum-algorithm": "SHA256",
+            "x-amz-metadata-directive": "REPLACE"}) for target in targets]
+        time.sleep(SETTLE_SECONDS)
+        assert own_gateway.send_request("PUT", targets[0], b"")[0] == 200
+        assert own_gateway.send_request("DELETE", targets[1])[0] == 204
+    statuses = [read_response(copy)[0] for copy in copies]
+
+    assert own_gateway.send_request("GET", targets[0]) == (200, b"")
+    assert own_gateway.send_request("GET", targets[1]) == (404, b"NoSuchKey")
+    assert statuses == [200, 404]
+
+
+@contextlib.contextmanager
+def run_draining_gateway(cluster):
+    """On exit, waits until the gateway has finished all requests that it has read."""
+    with Gateway(cluster) as gateway:
+        yield gateway
+        time.sleep(SETTLE_SECONDS)
+
+
+def test_resumed_gateway_drops_abandoned_requests(shared_cluster, gateway, bucket):
+    targets = [f"/{bucket}/{name}" for name in ("put", "deleted", "copied")]
+    shared_cluster.write_file(f"/{bucket}/source", b"old")
+    with run_draining_gateway(shared_cluster) as paused_gateway:
+        paused_gateway.process.send_signal(signal.SIGSTOP)
+        try:
+            paused_gateway.start_request("PUT", targets[0], b"old").close()
+            paused_gateway.start_request("DELETE", targets[1]).close()
+            paused_gateway.start_request(
+                "PUT", targets[2], b"", {"x-amz-copy-source": f"/{bucket}/source"}).close()
+            for target in targets:
+                assert gateway.send_request("PUT", target, b"new")[0] == 200
+        finally:
+            paused_gateway.process.send_signal(signal.SIGCONT)
+    assert [shared_cluster.read_file(target) for target in targets] == [b"new"] * 3
+
+
+def test_put_that_is_abandoned_while_it_writes_replaces_nothing(cluster, own_gateway):
+    sizes = [1, MIB]
+    with run_draining_gateway(cluster) as gateway, cluster.pause_nodes(role="chunkserver"):
+        connections = [gateway.start_request("PUT", f"/bucket/{size}", bytes(size))
+                       for size in sizes]
+        time.sleep(SETTLE_SECONDS)
+        for size, connection in zip(sizes, connections):
+            connection.close()
+            assert own_gateway.send_request("PUT", f"/bucket/{size}", b"")[0] == 200
+    assert [cluster.read_file(f"/bucket/{size}") for size in sizes] == [b"", b""]
+
+
+@pytest.mark.parametrize("size", [0, 100, MIB])
+def test_concurrent_writes_of_one_key_all_succeed(gateway, bucket, size):
+    contents = [generate_bytes(size, seed) for seed in range(8)]
+    target = f"/{bucket}/parent/key"
+
+    def put_and_delete(content):
+        return [gateway.send_request("DELETE", target)[0],
+                gateway.send_request("PUT", target, content)[0]]
+
+    with ThreadPoolExecutor(len(contents)) as executor:
+        assert list(executor.map(put_and_delete, contents * 2)) == [[204, 200]] * 16
+    assert gateway.send_request("GET", target)[1] in contents
