@@ -1,0 +1,19 @@
+# A resumed gateway applied abandoned requests
+
+**Found.** A model that tested the S3 gateway paused a gateway behind a load balancer. boto3 retried elsewhere and wrote the keys again, and
+the resumed gateway then replaced one and deleted the other (`paused_gateway_applies_abandoned_request.py`).
+
+**Cause.** Nothing checked whether a request still had a client, and puts and deletes had no condition.
+
+**Fix.** A write looks its key up, then polls its socket for a close, then mutates on condition of the file id that it saw. A write that
+follows the close is later than the lookup, so it fails the condition wherever the gateway pauses. Two simpler designs were rejected without
+being built: a check of the socket alone leaves the time of the data write open, and a deadline checked by the masters makes safety depend
+on the gateway's clock. `Remove` got `expected_file_id` at level 3, and `FileWriter::PublishFile()` repeats a publication without another
+upload.
+
+**Test.** `test_resumed_gateway_drops_abandoned_requests`, `test_put_that_is_abandoned_while_it_writes_replaces_nothing` and
+`RemovalTest.ExpectedFileIdProtectsAReplacement`.
+
+**Cost and limits.** One more master query for each put and deleted key, and concurrent writes of one key now retry against each other. A
+client that half-closes its socket is refused. Below level 3 a delete only checks the socket. An abandoned put that found its key absent can
+still create it after the retry's object has been deleted. A close that has not reached the gateway's host is not seen.

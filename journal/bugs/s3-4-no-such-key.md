@@ -1,0 +1,13 @@
+# NoSuchKey for a key that always existed
+
+**Found.** A model that tested the S3 gateway replaced a key while purging the trash. Suffix ranges, `partNumber` reads and copies got 404
+(`existing_key_returns_no_such_key.py`).
+
+**Cause.** Their second step went by file id, and its NotFound was reported for the key.
+
+**Fix.** NotFound of an id counts as a change, and the request starts again from the path.
+
+**Test.** `test_copy_continues_after_its_source_is_replaced_and_purged`. The read path has no regression test of its own, because its window
+cannot be held open; the script covers it.
+
+**Cost and limits.** A read gives `SlowDown` after 16 such attempts.
