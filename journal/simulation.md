@@ -107,7 +107,7 @@ three damaged replicas has only a directed test. [reviews.md](reviews.md) judges
 | Those again, and 300001 to 305000 | 6775df9 | None |
 | 400001 to 405000 | 2b227a2 | 403778, a fault of the workload that is corrected |
 | 500001 to 505000 | a6e1749 | None |
-| 500001 to 500500 of `three-masters`, `rollback` and `streams` | a6e1749 | 500394 of `streams`, a fault of the simulator that is **not corrected** |
+| 500001 to 500500 of `three-masters`, `rollback` and `streams` | a6e1749 | 500394 of `streams`, a fault of the simulator that was corrected later |
 
 `TransferWorkload::DownloadFile` scaled its thresholds to the current source, which can be far smaller than the stored file. In seed
 403778 that divided a download into 117,229 segments of one byte. It advanced steadily, and 8,053 were left at the time limit. The
@@ -117,4 +117,4 @@ thresholds now follow the stored size, and the seed passes.
 that starts during it, and `StopFaults` does not wait for those operations. A debugger showed that a fault of 81 ms with a factor of 1,000 turned
 this variant's sync latency of 95 ms into 95 s, before a jitter of up to 1.5 times. That sync began at 22 s and was still running when the probe's
 write timed out at 146 s. The cluster has three disks, so refusing the write was correct. The run ended before its final verification of the files.
-The untried correction is to start the probe only when the slowed operations have completed.
+The probe [now allows for that sync](bugs/K35-probe-during-slowed-sync.md).

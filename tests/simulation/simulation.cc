@@ -232,7 +232,7 @@ class Simulation {
   Task<absl::Status> WriteProbeFile(ClientNode client) {
     Runtime& runtime = client.process->GetRuntime();
     const std::string& name = client.process->GetHost().GetName();
-    const TimePoint deadline = runtime.GetTime() + 1min;
+    const TimePoint deadline = std::max(runtime.GetTime() + 1min, GetRequiredSyncEndTime());
     const PublishOptions target{
         .path = "/probes/" + name, .overwrite = true, .create_parents = true};
     while (true) {
@@ -243,6 +243,14 @@ class Simulation {
       if (!is_transient || runtime.GetTime() >= deadline) co_return status;
       co_await runtime.Sleep(100ms);
     }
+  }
+
+  // A cluster without a spare disk must refuse writes while one disk is in a slowed sync.
+  TimePoint GetRequiredSyncEndTime() const {
+    const SimulatedClusterOptions& options = scenario_.cluster;
+    const size_t disk_count =
+        options.rack_count * options.chunkservers_per_rack * options.disks_per_chunkserver;
+    return disk_count == kReplicaCount ? fault_record_.slowed_sync_end_time : TimePoint::min();
   }
 
   // The directory of a team cannot be removed.
