@@ -1,0 +1,143 @@
+// Each test asserts only its preconditions, and records a measurement as a property.
+
+#include <algorithm>
+#include <numeric>
+
+#include "runtime/synchronization.h"
+#include "simulation/control_fixture.h"
+#include "simulation/simulated_transfer.h"
+
+namespace rackfs {
+namespace {
+
+class ClusterScenario : public ControlTest {
+ protected:
+  ClusterScenario() { options_.master = MasterSettings(); }
+
+  PresharedKey CreateTeam(const std::string& name) {
+    const AccessKey key = client_.RunTask(client_.core->CreateTeam(name)).value();
+    return {key.access_key, key.secret_key};
+  }
+
+  template <typename T>
+  double MeasureSeconds(const ClientNode& client, Task<T> task) {
+    const TimePoint start_time = GetWorld().GetTime();
+    EXPECT_OK(client.RunTask(std::move(task)));
+    return ToSeconds(GetWorld().GetTime() - start_time);
+  }
+
+  // A team with only a read grant holds a delegation of `path`, and confirms no recall.
+  std::shared_ptr<ReadDelegation> AcquireAsReader(const std::string& path) {
+    const ClientNode reader = cluster_->StartClient("reader", 60s, CreateTeam("reader"));
+    EXPECT_OK(client_.RunTask(client_.core->SetGrant("owner", "reader", AccessLevel::kRead)));
+    const FileInfo file = reader.RunTask(reader.core->GetFileInfo(path)).value();
+    auto delegation = reader.RunTask(reader.core->AcquireDelegation(file.file_id, [] {})).value();
+    delegation->ConfirmVersion(delegation->GetLatestState().version);
+    GetWorld().RunFor(1s);
+    return delegation;
+  }
+};
+
+TEST_F(ClusterScenario, WriteBesideAnUnresponsiveReader) {
+  StartCluster(1);
+  const ClientNode owner = cluster_->StartClient("owner", 60s, CreateTeam("owner"));
+  const Buffer record = Buffer::CopyFrom("record");
+  ASSERT_OK(owner.RunTask(owner.core->WriteFile({.path = "/owner/file"}, record)));
+  ASSERT_LT(MeasureSeconds(owner, owner.core->AppendRecord("/owner/file", record)), 0.1);
+
+  const auto delegation = AcquireAsReader("/owner/file");
+
+  RecordProperty("seconds", absl::StrCat(MeasureSeconds(
+                                owner, owner.core->AppendRecord("/owner/file", record))));
+}
+
+TEST_F(ClusterScenario, RenameBesideAnUnresponsiveReader) {
+  StartCluster(1);
+  const ClientNode owner = cluster_->StartClient("owner", 60s, CreateTeam("owner"));
+  ASSERT_OK(owner.RunTask(owner.core->CreateDirectory("/owner/first")));
+  ASSERT_LT(MeasureSeconds(owner, owner.core->Rename("/owner/first", "/owner/second")), 0.1);
+
+  const auto delegation = AcquireAsReader("/owner");
+
+  RecordProperty("seconds", absl::StrCat(MeasureSeconds(
+                                owner, owner.core->Rename("/owner/second", "/owner/third"))));
+}
+
+// Counts the bytes that the writer accepts, until the process ends.
+Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) {
+  const Buffer frame = Buffer::AllocateZeroed(kMiB);
+  const std::shared_ptr<StreamWriter> writer = client.CreateFile({.path = std::move(path)});
+  while (true) {
+    const absl::Status status = co_await writer->Write(frame);
+    EXPECT_OK(status);
+    if (!status.ok()) co_return;
+    byte_count += frame.size();
+  }
+}
+
+TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {
+  constexpr size_t kTeamCount = 8;
+  options_.use_encryption = false;
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 2;
+  StartCluster(1);
+  for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().seek_time = 8ms;
+  std::vector<uint64_t> team_bytes(kTeamCount);
+  for (size_t team_index = 0; team_index < kTeamCount; ++team_index) {
+    const std::string team = absl::StrCat("team", team_index);
+    const PresharedKey key = CreateTeam(team);
+    for (size_t index = 0; index < (team_index == 0 ? 1 : 9); ++index) {
+      const ClientNode client = cluster_->StartClient(absl::StrCat(team, "-", index), 60s, key);
+      client.process->GetRuntime().Spawn(
+          WriteForever(*client.core, absl::StrCat("/", team, "/", index), team_bytes[team_index]));
+    }
+  }
+  // The writers' buffers fill first.
+  GetWorld().RunFor(8s);
+  std::ranges::fill(team_bytes, 0);
+  GetWorld().RunFor(10s);
+  GetWorld().KillProcesses();
+
+  const uint64_t total_bytes = std::reduce(team_bytes.begin(), team_bytes.end());
+  ASSERT_GT(total_bytes, 0);
+  RecordProperty("share_percent", absl::StrCat(100.0 * team_bytes[0] * kTeamCount / total_bytes));
+}
+
+Task<absl::Status> ReadAndMeasurePauses(ClientCore& client, std::string path, uint64_t file_bytes,
+                                        Duration& longest_pause) {
+  Runtime& runtime = client.GetRuntime();
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await client.OpenReadStream(std::move(path)));
+  for (uint64_t offset = 0; offset < file_bytes;) {
+    const TimePoint start_time = runtime.GetTime();
+    CO_ASSIGN_OR_RETURN(const Buffer data, co_await reader->ReadNext());
+    longest_pause = std::max(longest_pause, runtime.GetTime() - start_time);
+    offset += data.size();
+  }
+  co_return absl::OkStatus();
+}
+
+TEST_F(ClusterScenario, ReadsOnFullLinksWithASilentRack) {
+  constexpr size_t kFileCount = 4;
+  options_.chunkservers_per_rack = 4;
+  options_.bandwidth.host_bandwidth = 12'500'000;
+  StartCluster(128);
+  for (size_t index = 0; index < kFileCount; ++index)
+    ASSERT_OK(WriteFile(absl::StrCat("/", index)));
+  Duration longest_pause{};
+  std::vector<std::pair<ClientNode, Promise<absl::Status>>> reads;
+  for (size_t index = 0; index < 32; ++index) {
+    const ClientNode client = cluster_->StartClient(absl::StrCat("reader", index));
+    reads.emplace_back(
+        client, StartTask(client.process->GetRuntime(),
+                          ReadAndMeasurePauses(*client.core, absl::StrCat("/", index % kFileCount),
+                                               content_.size(), longest_pause)));
+  }
+  GetWorld().RunFor(5s);
+  for (ServerNode* node : SelectNodes("chunkserver0-")) node->process->Pause();
+  for (const auto& [client, result] : reads)
+    ASSERT_EQ(client.RunTask(result.TakeValue()), absl::OkStatus());
+  RecordProperty("longest_pause_seconds", absl::StrCat(ToSeconds(longest_pause)));
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,64 @@
+"""Judges the measurements of `known_bug_scenarios`, which are in simulated time."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import BINARY
+
+pytestmark = pytest.mark.known_bug
+
+SCENARIO_BINARY = Path(BINARY).with_name("known_bug_scenarios")
+SCENARIO_TIMEOUT_SECONDS = 600
+
+
+@pytest.fixture
+def measure_scenario(tmp_path):
+    """A function that runs one scenario, and returns one of its recorded properties."""
+    def run_scenario(scenario_name, property_name):
+        report_file = tmp_path / "report.json"
+        subprocess.run([SCENARIO_BINARY, f"--gtest_filter=*.{scenario_name}",
+                        f"--gtest_output=json:{report_file}"],
+                       check=True, timeout=SCENARIO_TIMEOUT_SECONDS)
+        [suite] = json.loads(report_file.read_text())["testsuites"]
+        [scenario] = suite["testsuite"]
+        return float(scenario[property_name])
+
+    return run_scenario
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_repair_uses_at_most_a_quarter_of_a_disk_in_every_second(measure_scenario):
+    percent = measure_scenario("RepairToASlowDisk", "peak_disk_percent")
+    check_promise(percent <= 25, f"repair used {percent}% of the disk's bandwidth in one second")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_link_probes_of_one_team_leave_room_for_another(measure_scenario):
+    refusal_count = measure_scenario("LinkProbesOfTwoTeams", "refused_probe_count")
+    check_promise(refusal_count == 0, "the only link probe of a team was refused")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+@pytest.mark.parametrize("operation", ["Write", "Rename"])
+def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, operation):
+    """Without the reader, the scenario asserts that the operation takes under 0.1 s."""
+    seconds = measure_scenario(f"{operation}BesideAnUnresponsiveReader", "seconds")
+    check_promise(seconds < 0.5, f"the owner waited for {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
+    """The tolerance is that of test_overload.py."""
+    percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")
+    check_promise(percent >= 70, f"the team got {percent}% of an equal share")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
+    """Not strict, because the pause depends on the schedule, which most changes alter."""
+    seconds = measure_scenario("ReadsOnFullLinksWithASilentRack", "longest_pause_seconds")
+    check_promise(seconds <= 5, f"a read paused for {seconds} s")
