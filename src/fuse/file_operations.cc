@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <climits>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -185,7 +186,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   RETURN_IF_ERROR(CheckHistory(descriptor));
   // A writer must not take the content without its failed writes for the whole.
-  const absl::Status write_status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+  const absl::Status write_status =
+      FlushForRead(descriptor, inode, /*is_page_read=*/file->lock_owner == 0);
   if (descriptor.is_writable) RETURN_IF_ERROR(write_status);
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
   const std::optional<ContentState> state =
@@ -226,6 +228,19 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
                       [request](Buffer data) { ReplyWithData(request, {std::move(data)}); });
   }
   return absl::OkStatus();
+}
+
+absl::Status FileSystem::FlushForRead(const Descriptor& descriptor, fuse_ino_t inode,
+                                      bool is_page_read) {
+  SharedFile& file = *descriptor.file;
+  if (!is_page_read || !file.has_writer) {
+    return file.writes.Flush(descriptor.initial_failure_count);
+  }
+  // The locked page blocks a probe as the lock of the inode does.
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
+  ++file.blocked_page_read_count;
+  const absl::Cleanup end_wait = [&] { --file.blocked_page_read_count; };
+  return file.writes.Flush(descriptor.initial_failure_count);
 }
 
 bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) {
@@ -309,7 +324,8 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     return absl::OkStatus();
   }
   tasks_.StartTask([this, inode, send_reply, shared_file = descriptor.file] {
-    open_files_->DropPages(*shared_file, inode, TimePoint::clock::now() + kKernelUpdateTimeout)
+    const TimePoint deadline = TimePoint::clock::now() + kKernelUpdateTimeout;
+    open_files_->DropPages(*shared_file, inode, [=] { return TimePoint::clock::now() >= deadline; })
         .IgnoreError();
     send_reply();
   });

@@ -148,6 +148,7 @@ class FileSystem {
   // Fails if the masters were restored after the descriptor was opened. What it has read, written
   // or locked may be lost then.
   absl::Status CheckHistory(const Descriptor& descriptor) const;
+  absl::Status FlushForRead(const Descriptor& descriptor, fuse_ino_t inode, bool is_page_read);
   // Returns OK if every write to the file since the descriptor was opened is stored.
   absl::Status FlushWrites(const Descriptor& descriptor) const;
 

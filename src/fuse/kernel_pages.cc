@@ -5,18 +5,24 @@
 #include <absl/strings/str_format.h>
 
 namespace rackfs {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+
+}  // namespace
 
 void KernelPages::StartDroppingPages(uint64_t node_id) {
   const MutexLock lock(mutex_);
   RequestProbe(node_id);
 }
 
-absl::Status KernelPages::DropPages(uint64_t node_id, TimePoint deadline) {
+absl::Status KernelPages::DropPages(uint64_t node_id, absl::FunctionRef<bool()> ends_wait) {
   MutexLock lock(mutex_);
   const ProbeResult result = RequestProbe(node_id);
-  for (; !is_cancelled_; change_.wait_until(lock, deadline)) {
+  while (!is_cancelled_) {
+    change_.wait_for(lock, kPollInterval, [&] { return result->has_value(); });
     if (const std::optional<absl::Status>& status = *result) return *status;
-    if (TimePoint::clock::now() >= deadline) {
+    if (ends_wait()) {
       return absl::DeadlineExceededError(
           absl::StrFormat("a cached page is still being read: node_id=%d", node_id));
     }

@@ -6,6 +6,8 @@
 #include <memory>
 #include <optional>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/clock.h"
 #include "fuse/kernel_probe.h"
 
@@ -23,8 +25,9 @@ class KernelPages {
 
   void StartDroppingPages(uint64_t node_id);
   // Returns OK once the pages that were cached at the call are gone. This can need further READ
-  // requests, so it must not be called on a thread of the request loop.
-  absl::Status DropPages(uint64_t node_id, TimePoint deadline = kNoDeadline);
+  // requests, so it must not be called on a thread of the request loop. Returns DeadlineExceeded
+  // once `ends_wait`, which it polls, is true; the pages are then dropped later.
+  absl::Status DropPages(uint64_t node_id, absl::FunctionRef<bool()> ends_wait);
 
   // Makes DropPages() fail from now on.
   void Cancel();

@@ -10,6 +10,10 @@ namespace {
 
 // Covers the time from an observation until the kernel has used the reply that it leads to.
 constexpr Duration kExtensionDelay = 300ms;
+// A probe whose lookup changes the size then waits for the pages that are being read. The next one
+// finds that size and does not wait.
+constexpr Duration kLocklessProbeInterval = 5ms;
+constexpr size_t kMaxLocklessProbeCount = 8;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
@@ -212,7 +216,7 @@ absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id
   MutexLock lock(mutex_);
   const uint64_t start_sequence = ++sequence_;
   std::shared_ptr<void> synchronization;
-  for (; !is_cancelled_; change_.wait_until(lock, deadline)) {
+  for (; !is_cancelled_; change_.wait_for(lock, kLocklessProbeInterval)) {
     ApplyWatchdogExtensions();
     const auto file = files_.find(file_id);
     if (file == files_.end()) return absl::OkStatus();
@@ -296,9 +300,18 @@ void KernelSizes::StartLockingProbes(uint64_t file_id) {
 
 void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inode) {
   Node& node = nodes_[node_id];
-  if (is_cancelled_ ||
-      std::exchange(locks_inode ? node.has_locking_probe : node.has_lockless_probe, true)) {
-    return;
+  if (is_cancelled_) return;
+  if (locks_inode) {
+    if (std::exchange(node.has_locking_probe, true)) return;
+  } else {
+    const TimePoint now = TimePoint::clock::now();
+    if (node.lockless_probe_count == kMaxLocklessProbeCount ||
+        (node.lockless_probe_count > 0 &&
+         now < node.lockless_probe_time + kLocklessProbeInterval)) {
+      return;
+    }
+    ++node.lockless_probe_count;
+    node.lockless_probe_time = now;
   }
   probe_.StartProbe(KernelProbe::GetNodePath(node_id),
                     locks_inode ? ProbeCall::kLockInode : ProbeCall::kLookUp,
@@ -313,7 +326,11 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   const auto entry = nodes_.find(node_id);
   if (entry == nodes_.end()) return;
   Node& node = entry->second;
-  (locks_inode ? node.has_locking_probe : node.has_lockless_probe) = false;
+  if (locks_inode) {
+    node.has_locking_probe = false;
+  } else if (node.lockless_probe_count > 0) {
+    --node.lockless_probe_count;
+  }
   if (!size.ok()) {
     node.failure_sequence = start_sequence;
     last_failure_ = size.status();

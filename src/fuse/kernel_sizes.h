@@ -106,7 +106,8 @@ class KernelSizes {
     size_t locked_request_count = 0;
     size_t truncation_count = 0;
     bool has_locking_probe = false;
-    bool has_lockless_probe = false;
+    size_t lockless_probe_count = 0;
+    TimePoint lockless_probe_time;
     // The values of `sequence_` at the start of the last probe that found the current size, and of
     // the last one that failed.
     uint64_t verified_sequence = 0;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kWriteBackInterval = 1s;
 // The leader waits 600 ms longer than a delegation is valid.
 constexpr Duration kLapseCheckInterval = 100ms;
+constexpr Duration kBlockedPageTimeout = 20ms;
 constexpr Duration kInodePollInterval = 1ms;
 // Each worker waits for one commit at a time.
 constexpr size_t kMaxWorkerCount = 128;
@@ -88,12 +89,12 @@ std::vector<std::shared_ptr<SharedFile>> OpenFileTable::ListFiles() {
 }
 
 absl::Status OpenFileTable::DropPages(const SharedFile& file, uint64_t skipped_node_id,
-                                      TimePoint deadline) {
+                                      absl::FunctionRef<bool()> ends_wait) {
   if (!file.has_cached_pages) return absl::OkStatus();
   absl::Status status;
   for (const uint64_t node_id : sizes_.ListOpenNodes(file.file_id)) {
     if (node_id == skipped_node_id) continue;
-    const absl::Status node_status = pages_.DropPages(node_id, deadline);
+    const absl::Status node_status = pages_.DropPages(node_id, ends_wait);
     // The next open() drops the pages of a node that has been closed meanwhile.
     if (std::ranges::count(sizes_.ListOpenNodes(file.file_id), node_id) > 0) {
       status.Update(node_status);
@@ -148,8 +149,12 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
     }
     if (is_inode_missing && !tasks_.Sleep(kInodePollInterval)) return;
   }
-  absl::Status status = DropPages(file);
-  if (status.ok()) status = sizes_.Synchronize(file.file_id);
+  // A page can wait for a write, and that for another mount, whose recall waits in the same way.
+  const TimePoint end_time = TimePoint::clock::now() + kBlockedPageTimeout;
+  absl::Status status = DropPages(file, /*skipped_node_id=*/0, [&] {
+    return file.blocked_page_read_count > 0 && TimePoint::clock::now() >= end_time;
+  });
+  if (status.ok() || absl::IsDeadlineExceeded(status)) status = sizes_.Synchronize(file.file_id);
   if (status.ok()) {
     file.delegation->ConfirmVersion(state.version);
   } else if (!absl::IsCancelled(status)) {

@@ -43,6 +43,8 @@ struct SharedFile {
   std::atomic<bool> has_cached_pages = false;
   // Set by each such read, and cleared when a lapse drops the pages.
   std::atomic<bool> has_new_pages = false;
+  // The reads into the page cache that wait for this mount's writes to the file.
+  std::atomic<int> blocked_page_read_count = 0;
   // Set while the file waits for a write-back, and during it.
   std::atomic<bool> has_write_back = false;
 
@@ -78,8 +80,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   std::shared_ptr<SharedFile> FindFile(uint64_t file_id);
 
   // Drops the cached pages of the open nodes of `file`, as KernelPages::DropPages() does.
-  absl::Status DropPages(const SharedFile& file, uint64_t skipped_node_id = 0,
-                         TimePoint deadline = kNoDeadline);
+  absl::Status DropPages(const SharedFile& file, uint64_t skipped_node_id,
+                         absl::FunctionRef<bool()> ends_wait);
 
   // Completes the writes of the files that are still open when the mount ends.
   absl::Status CloseAll();

@@ -16,6 +16,7 @@ import pytest
 import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
 from mounts import open_descriptor, pause_process, run_abortable_mount, start_blocking_call
+from test_mount_coherence import get_kernel_size
 from test_mount_races import repeat_call
 
 pytestmark = pytest.mark.root
@@ -94,10 +95,11 @@ def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, dir
     (mount / "file").write_bytes(generate_bytes(4 * MIB))
     path = tmp_path / "busy/file"
     buffer = ctypes.create_string_buffer(4096)
+    append_sizes = []
 
     def overwrite_pages():
         with open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
-            for _ in range(15):
+            while len(append_sizes) < 50:
                 offsets = range(0, 32 * len(buffer), len(buffer))
                 assert set(native_aio.submit_writes(descriptor, buffer, offsets)()) == {len(buffer)}
 
@@ -110,5 +112,26 @@ def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, dir
             stack.callback(scanner.kill)
             scanner.stdout.readline()
         with (open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log,
-              repeat_call(lambda: os.write(log, b"line\n"))):
+              repeat_call(lambda: append_sizes.append(os.write(log, b"line\n")))):
             executor.submit(overwrite_pages).result(PROGRAM_TIMEOUT_SECONDS)
+
+
+def test_mounts_that_write_and_map_one_file_stay_current(mount, other_mount):
+    initial_size = 4 * MIB
+    (mount / "file").write_bytes(bytes(initial_size))
+    acknowledgements = []
+
+    def append_records(mount_point):
+        with open_descriptor(mount_point / "file", os.O_RDWR | os.O_APPEND | os.O_SYNC) as log:
+            for _ in range(40):
+                acknowledgements.append(os.write(log, b"x"))
+                expected_size = initial_size + len(acknowledgements)
+                assert get_kernel_size(log) >= expected_size
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as executor:
+        for mount_point in (mount, other_mount):
+            scanner = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", SCAN_PROGRAM, mount_point / "file"], stdout=subprocess.PIPE))
+            stack.callback(scanner.kill)
+            scanner.stdout.readline()
+        list(executor.map(append_records, (mount, other_mount)))

@@ -143,14 +143,15 @@ def test_truncation_of_an_empty_file_sets_its_time(mount):
 @pytest.mark.root
 def test_truncation_beside_appends_needs_no_ptrace_permission(shared_cluster, directory, mount,
                                                               tmp_path):
+    append_sizes = []
     client = CommandLine(shared_cluster.config_file)
     client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
     with (open_descriptor(mount / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log,
           run_mount(client, tmp_path / "rotator", "--path", directory) as rotator,
           open_descriptor(rotator / "log", os.O_WRONLY) as descriptor,
-          repeat_call(lambda: os.write(log, b"line\n"))):
+          repeat_call(lambda: append_sizes.append(os.write(log, b"line\n")))):
         refusal_count = 0
-        for _ in range(100):
+        while len(append_sizes) < 100:
             try:
                 os.ftruncate(descriptor, 0)
             except OSError as error:
