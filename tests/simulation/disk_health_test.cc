@@ -104,6 +104,32 @@ TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   ExpectFullRedundancy();
 }
 
+// One replica takes 32 s to read, about twice the first timeout of its verification.
+class SlowScrubTest : public ControlTest {
+ protected:
+  void SetUp() override {
+    options_.rack_count = 3;
+    options_.chunkservers_per_rack = 1;
+    options_.chunkserver.stall_timeout = 1h;
+    options_.master.chunk_bytes = 32 * kMiB;
+    options_.master.control.scrub_period = 10s;
+    StartCluster(32);
+    FindReplicaFiles(0).front().first->GetConditions().bytes_per_second = kMiB;
+  }
+};
+
+TEST_F(SlowScrubTest, VerificationThatKeepsTimingOutGetsMoreTime) {
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  ASSERT_OK(disk->FlipBit(path, 32 * kMiB - 1000));
+  EXPECT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.scrub().damaged_replicas_found() > 0; }, 5min));
+}
+
+TEST_F(SlowScrubTest, ReportedAgeIncludesAReplicaThatWasNotVerified) {
+  GetWorld().RunFor(70s);
+  EXPECT_GE(FetchStatus().scrub().oldest_unverified_age_seconds(), 70);
+}
+
 TEST_F(DiskHealthTest, DiskThatStartsQuarantinedIsReportedAndSuppliesItsLastReplicas) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

@@ -12,6 +12,7 @@ constexpr size_t kMaxConcurrentBatches = 4096;
 constexpr size_t kMaxBatchSize = 256;
 constexpr int kBatchesPerPollInterval = 3;
 constexpr size_t kMaxUrgentCount = 256;
+constexpr uint32_t kMaxRateHalvings = 10;
 
 // The rest of the period absorbs failovers, restarts and the growth of the inventory.
 constexpr double kPassFraction = 0.8;
@@ -86,6 +87,10 @@ Duration Scrubber::GetOldestUnverifiedAge() const {
         std::lerp(static_cast<double>(logged.previous_pass_start_unix_ms),
                   static_cast<double>(logged.pass_start_unix_ms), std::min(visited_fraction, 1.0));
     oldest_age_ms = std::max(oldest_age_ms, static_cast<double>(now_ms) - verification_time_ms);
+    for (const auto& [chunk_id, replica] : progress.unverified_replicas) {
+      oldest_age_ms =
+          std::max(oldest_age_ms, static_cast<double>(now_ms - replica.verification_unix_ms));
+    }
   }
   return FromSeconds(oldest_age_ms / 1000);
 }
@@ -104,7 +109,7 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   if (due_count == 0) co_return absl::OkStatus();
 
   Batch batch = SelectBatch(disk, due_count);
-  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch.chunk_ids));
+  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch.chunk_ids, GetReadRate(disk)));
   CO_RETURN_IF_ERROR(co_await RecordProgress(disk, std::move(batch)));
   LoadProgress(disk);
   if (GetDueCount(disk) > 0) queue_.Schedule(disk, 1ms);
@@ -115,28 +120,48 @@ Task<> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
   // One chunk per request keeps each request short.
   for (const ChunkId chunk_id : absl::btree_set<ChunkId>(disks_[disk].urgent_chunk_ids)) {
     disks_[disk].urgent_chunk_ids.erase(chunk_id);
-    if (!IsVerifiable(disk, chunk_id)) continue;
-    if (const absl::Status status = co_await VerifyBatch(disk, {chunk_id}); !status.ok()) {
+    auto& unverified_replicas = disks_[disk].unverified_replicas;
+    if (!IsVerifiable(disk, chunk_id)) {
+      unverified_replicas.erase(chunk_id);
+      continue;
+    }
+    // The timeout follows from the rate, so each failure doubles the time for a slow disk.
+    const auto unverified = unverified_replicas.find(chunk_id);
+    const uint32_t failure_count =
+        unverified == unverified_replicas.end() ? 0 : unverified->second.failure_count;
+    const uint64_t rate = (GetReadRate(disk) >> std::min(failure_count, kMaxRateHalvings)) + 1;
+    if (const absl::Status status = co_await VerifyBatch(disk, {chunk_id}, rate); !status.ok()) {
       // The replica stays unverified, but must not stop the pass.
-      AddUrgentReplica(disk, chunk_id);
+      NoteUnverifiedReplica(disk, chunk_id);
       break;
     }
   }
 }
 
-Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids) {
+Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
+                                         uint64_t bytes_per_second) {
   CO_ASSIGN_OR_RETURN(
       const OutcomesByChunk outcomes,
-      co_await checker_.VerifyReplicas(disk, std::move(chunk_ids), GetReadRate(disk)));
+      co_await checker_.VerifyReplicas(disk, std::move(chunk_ids), bytes_per_second));
   for (const auto& [chunk_id, outcome] : outcomes) {
-    if (outcome != proto::REPLICA_OUTCOME_RETRY) continue;
+    if (outcome != proto::REPLICA_OUTCOME_RETRY) {
+      disks_[disk].unverified_replicas.erase(chunk_id);
+      continue;
+    }
     // The cursor may pass an unverified replica only if it is remembered.
     if (disks_[disk].urgent_chunk_ids.size() >= kMaxUrgentCount) {
       co_return absl::UnavailableError("the disk cannot verify its replicas");
     }
-    AddUrgentReplica(disk, chunk_id);
+    NoteUnverifiedReplica(disk, chunk_id);
   }
   co_return absl::OkStatus();
+}
+
+void Scrubber::NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id) {
+  const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
+  const UnverifiedReplica first = {.verification_unix_ms = logged.previous_pass_start_unix_ms};
+  ++disks_[disk].unverified_replicas.try_emplace(chunk_id, first).first->second.failure_count;
+  disks_[disk].urgent_chunk_ids.insert(chunk_id);
 }
 
 Task<absl::Status> Scrubber::RecordProgress(DiskIndex disk, Batch batch) {

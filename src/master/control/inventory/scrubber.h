@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "master/control/inventory/replica_checker.h"
@@ -32,6 +33,13 @@ class Scrubber {
   uint64_t GetBadReplicaCount() const { return bad_replica_count_; }
 
  private:
+  // A replica that the cursor has passed although its verification did not finish.
+  struct UnverifiedReplica {
+    uint32_t failure_count = 0;
+    // It was written or verified after this time.
+    int64_t verification_unix_ms = 0;
+  };
+
   struct DiskProgress {
     // Identifies the pass to which the next three fields belong.
     std::optional<int64_t> pass_start_unix_ms;
@@ -46,6 +54,8 @@ class Scrubber {
     // The replicas that are still to be visited ahead of schedule.
     size_t expedited_count = 0;
     absl::btree_set<ChunkId> urgent_chunk_ids;
+    // A subset of `urgent_chunk_ids`.
+    absl::btree_map<ChunkId, UnverifiedReplica> unverified_replicas;
   };
 
   struct Batch {
@@ -57,7 +67,9 @@ class Scrubber {
 
   Task<absl::Status> ScrubDisk(DiskIndex disk);
   Task<> VerifyUrgentReplicas(DiskIndex disk);
-  Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids);
+  Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
+                                 uint64_t bytes_per_second);
+  void NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
   void ExtendYield(DiskIndex disk);
   void LoadProgress(DiskIndex disk);
