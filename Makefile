@@ -17,10 +17,10 @@ PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/r
   /usr/bin/python3 -m pytest
 PARALLEL_PYTEST := $(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-UNTIMED_MARKERS := not large and not timed and not upgrade
+UNTIMED_MARKERS := not large and not timed and not upgrade and not known_bug
 
 .PHONY: all configure build-tests test test-long test-programs test-browser test-untimed test-timed \
-  test-large test-upgrade package test-package lint demo clean
+  test-large test-upgrade test-known-bugs package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -65,6 +65,12 @@ test-upgrade: all $(RELEASE_BINARIES)
 	@scripts/install_dependencies.sh test
 	RACKFS_RELEASE_DIRECTORY=$(abspath $(RELEASE_DIRECTORY)) \
 	  $(PYTEST) tests/cluster -m upgrade --numprocesses $(PYTEST_WORKERS)
+
+# Most of these wait for timeouts, so more of them run at once.
+test-known-bugs: build-tests $(RELEASE_BINARIES)
+	@scripts/install_dependencies.sh testbed known-bugs
+	RACKFS_RELEASE_DIRECTORY=$(abspath $(RELEASE_DIRECTORY)) \
+	  $(PYTEST) tests/known_bugs -m known_bug --numprocesses $$(( ($(JOBS) + 1) / 2 ))
 
 $(RELEASE_DIRECTORY)/rackfs-%:
 	mkdir -p $@.source

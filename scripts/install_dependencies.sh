@@ -19,6 +19,7 @@ for group; do
     programs)
       packages+=(awscli ffmpeg fio rclone restic rsync samtools)
       command -v npm >/dev/null || packages+=(npm) ;;
+    known-bugs) packages+=(g++ python3-crc32c python3-protobuf strace xfsprogs) ;;
     browser) packages+=(chromium chromium-driver python3-selenium) ;;
     package) packages+=(dpkg-dev file) ;;
     package-test) packages+=(g++ git systemd) ;;

@@ -1,0 +1,83 @@
+"""One expected failure for each of the README's known issues: `make test-known-bugs`.
+
+A script starts its own cluster. It exits with 1 while its bug exists, with 0 if the promise holds,
+and with 2 after an error of its own, which fails the test. The argument `control` omits its trigger.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from broken_promise import BrokenPromiseError
+from local_cluster import BINARY, REPOSITORY
+
+SCRIPT_DIRECTORY = Path(__file__).parent / "scripts"
+TIMEOUT_SECONDS = 420
+
+# These show their bug in every run.
+DETERMINISTIC_SCRIPTS = [
+    "fsck_misses_files_during_changes.py",
+    "failover_cancels_check_of_disk.py",
+    "deleted_replicas_are_not_charged.py",
+    "reader_exhausts_quota_of_owner.py",
+    "removed_teams_count_against_limit.py",
+    "team_add_hides_trash_entries.py",
+    "frozen_cluster_reports_deleted_replicas.py",
+    "status_overstates_with_released_leader.py",
+    "failed_disk_is_hidden_by_moved_disk.py",
+    "replacement_of_hung_disk_is_not_used.py",
+    "last_replica_waits_in_three_racks.py",
+    "idle_descriptors_exceed_memory_budget.py",
+    "overlay_on_mount_crashes_programs.py",
+    "gateway_aborts_at_thread_limit.py",
+    "truncated_segment_lists_exceed_budget.py",
+    "slowed_drain_blocks_repair.py",
+    "leader_unreachable_for_some_clients.py",
+]
+
+# These depend on a race or on the speed of the machine, so they can pass.
+TIMING_DEPENDENT_SCRIPTS = [
+    "session_expiry_stalls_masters.py",
+    "deep_mkdir_stalls_other_teams.py",
+    "repeated_handovers_exceed_failover_bound.py",
+    "writer_stays_on_slow_link.py",
+    "uploads_starve_repair.py",
+    "repair_with_few_chunks_exceeds_bound.py",
+    "repair_exceeds_link_cap.py",
+    "scrub_exceeds_period.py",
+    "snapshot_fetch_exceeds_memory.py",
+    "status_counts_master_with_full_disk.py",
+]
+
+
+def mark_scripts(commands, is_strict):
+    mark = pytest.mark.xfail(raises=BrokenPromiseError, strict=is_strict)
+    return [pytest.param(command, marks=mark, id=command.replace(".py", "").replace(" ", "-"))
+            for command in commands]
+
+
+@pytest.mark.root
+@pytest.mark.known_bug
+@pytest.mark.parametrize("command", mark_scripts(DETERMINISTIC_SCRIPTS, is_strict=True)
+                         + mark_scripts(TIMING_DEPENDENT_SCRIPTS, is_strict=False))
+def test_promise_holds(command, tmp_path):
+    script, *arguments = command.split()
+    release_directory = os.environ.get("RACKFS_RELEASE_DIRECTORY", REPOSITORY / "build/releases")
+    environment = {**os.environ, "RACKFS_BINARY": str(BINARY), "PYTHONDONTWRITEBYTECODE": "1",
+                   "RACKFS_RELEASED_BINARY": f"{release_directory}/rackfs-0.1.0"}
+    with open(tmp_path / "output", "w+", errors="replace") as output_file:
+        status = subprocess.call(
+            ["timeout", "--kill-after=20", str(TIMEOUT_SECONDS), "unshare", "--net", "--mount",
+             "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+             sys.executable, SCRIPT_DIRECTORY / script, *arguments],
+            cwd=REPOSITORY, env=environment, stdin=subprocess.DEVNULL, stdout=output_file,
+            stderr=subprocess.STDOUT)
+        output_file.seek(0)
+        output = output_file.read()
+    # Python itself exits with 1 after an uncaught exception.
+    if status == 1 and "Traceback (most recent call last)" not in output:
+        raise BrokenPromiseError(output)
+    assert status == 0, output
