@@ -145,7 +145,7 @@ TEST_F(StoredStateTest, DamageThatTheSnapshotCoversLosesNoLaterRecord) {
   };
   ASSERT_GT(count_files(".log"), 1U);
   ASSERT_OK(masters_[0].disk.FlipBit(
-      std::ranges::max(FindFiles(masters_[0].disk, ".log"), {}, get_size), 20));
+      std::ranges::max(FindFiles(masters_[0].disk, ".log"), {}, get_size), kBlockBytes + 20));
   EXPECT_EQ(CountSalvagedCommands(), command_count + 5);
 }
 
