@@ -189,6 +189,8 @@ struct CreateDirectoryOptions {
 struct RenameOptions {
   // Moves an existing file, or an empty directory, at the destination to the trash.
   bool overwrite = false;
+  // Needs feature level 3. Fails with ErrorReason::kFileChanged unless the destination has this id.
+  std::optional<uint64_t> expected_destination_id;
 };
 
 enum class EntryKind { kAny, kFile, kDirectory };

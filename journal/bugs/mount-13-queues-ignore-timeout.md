@@ -12,3 +12,6 @@ Lock calls share the timeout of their predecessor, and the last writes run in pa
 have no test.
 
 **Cost and limits.** A call can take twice the timeout.
+
+**Failed attempts.** At first an expired write was not recorded, so the next `fsync` succeeded, and an expired flush kept its locks. A model
+that reviewed the change found it (review2-3); `test_write_that_expires_in_the_queue_fails_its_descriptor` shows it.

@@ -7,12 +7,12 @@ entries.
 removed none or another one. `NodeTable` did the same.
 
 **Fix.** The mount remembers each thread's last lookup, and checks that this directory is still there and empty. Otherwise it answers
-`ESTALE`, on which the kernel looks again.
+`ESTALE`, on which the kernel looks again. From feature level 3, the mutation carries that id as a condition.
 
 **Test.** `test_directory_that_escapes_a_replacing_rename_keeps_its_entries`, and `moved_directory_appears_empty.py`.
 
-**Cost and limits.** Two queries for each `rmdir`, and each rename onto a directory. An empty directory can still move between the check and
-the mutation.
+**Cost and limits.** Two queries for each `rmdir`, and each rename onto a directory. Below level 3, an empty directory can still move
+between the check and the mutation.
 
 **Failed attempts.** With the check alone, the script still failed 11 of 30 attempts: after a negative lookup, `NodeTable` marked whatever
 it had at the name as removed.

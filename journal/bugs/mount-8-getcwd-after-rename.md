@@ -12,3 +12,7 @@ modes.
 
 **Cost and limits.** `getcwd` can still fail between the two lookups. The caller holds the parent's lock then, so it cannot be made to wait
 for the repair.
+
+**Failed attempts.** The first version also reacted to the lookups of probes. A model that reviewed it rotated three directories, and the
+probes started each other until there were 1,500 threads (review2-1). A node now has one such probe at a time;
+`test_rotation_of_entered_directories_starts_few_threads` shows it.

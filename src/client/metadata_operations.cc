@@ -138,6 +138,8 @@ Task<absl::Status> ClientCore::Rename(std::string source, std::string destinatio
   operation.set_source(std::move(source));
   operation.set_destination(std::move(destination));
   operation.set_overwrite(options.overwrite);
+  if (options.expected_destination_id)
+    operation.set_expected_destination_id(*options.expected_destination_id);
   return MutateForStatus(*context_, std::move(request));
 }
 

@@ -183,9 +183,16 @@ absl::StatusOr<std::optional<uint64_t>> FileSystem::CheckRemovedDirectory(
                     ErrorReason::kDirectoryNotEmpty);
 }
 
-absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
+absl::Status FileSystem::WaitForNameChange(
+    std::optional<uint64_t> directory_id,
+    absl::FunctionRef<Future<absl::Status>(std::optional<uint64_t>)> start_change) {
   const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
-  const absl::Status status = WaitForResult(std::move(change));
+  absl::Status status = WaitForResult(start_change(directory_id));
+  // Below feature level 3, CheckRemovedDirectory() is the only check.
+  if (directory_id && absl::IsFailedPrecondition(status) &&
+      GetReason(status) == ErrorReason::kNone) {
+    status = WaitForResult(start_change(std::nullopt));
+  }
   if (GetReason(status) == ErrorReason::kOutcomeUnknown) tracker_->RequestFullCheck();
   return status;
 }
@@ -193,10 +200,14 @@ absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
 absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& link,
                                      EntryKind kind) {
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
+  std::optional<uint64_t> directory_id;
   if (kind == EntryKind::kDirectory) {
-    RETURN_IF_ERROR(CheckRemovedDirectory(request, link, path).status());
+    ASSIGN_OR_RETURN(directory_id, CheckRemovedDirectory(request, link, path));
   }
-  RETURN_IF_ERROR(WaitForNameChange(client_.Remove(path, {.expected_kind = kind})));
+  const auto start_removal = [&](std::optional<uint64_t> expected_id) {
+    return client_.Remove(path, {.expected_kind = kind, .expected_file_id = expected_id});
+  };
+  RETURN_IF_ERROR(WaitForNameChange(directory_id, start_removal));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -217,8 +228,11 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
   ASSIGN_OR_RETURN(const std::optional<uint64_t> replaced_id,
                    CheckRemovedDirectory(request, destination, destination_path));
-  RETURN_IF_ERROR(
-      WaitForNameChange(client_.Rename(source_path, destination_path, {.overwrite = flags == 0})));
+  const auto start_rename = [&](std::optional<uint64_t> expected_id) {
+    return client_.Rename(source_path, destination_path,
+                          {.overwrite = flags == 0, .expected_destination_id = expected_id});
+  };
+  RETURN_IF_ERROR(WaitForNameChange(replaced_id, start_rename));
   const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);
   dentries_.RecordMove(node_id, source);
   dentries_.RevokeOtherNodes(node_id);

@@ -39,6 +39,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.MaintainNamespace.replicated_log_index",
     "rackfs.proto.Remove.expected_file_id",
     "rackfs.proto.Remove.removes_empty_parents",
+    "rackfs.proto.Rename.expected_destination_id",
 };
 
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;

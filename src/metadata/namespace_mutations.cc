@@ -51,6 +51,14 @@ absl::Status Mutation::Rename(const proto::Rename& request) {
                                                                  proto::ACCESS_LEVEL_WRITE));
   RETURN_IF_ERROR(CheckRemovable(source));
   ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.destination()));
+  if (request.has_expected_destination_id()) {
+    const FileId file_id = path.IsPresent() ? tables_.inodes.GetFileId(path.slot) : 0;
+    if (file_id != request.expected_destination_id()) {
+      return MakeFileChangedError(
+          absl::StrFormat("%s has changed: expected_destination_id=%d actual_file_id=%d",
+                          request.destination(), request.expected_destination_id(), file_id));
+    }
+  }
   if (IsBelow(path, source)) {
     return absl::InvalidArgumentError(absl::StrFormat("cannot move %s to %s, which is inside it",
                                                       request.source(), request.destination()));

@@ -22,6 +22,20 @@ TEST_F(RemovalTest, ExpectedFileIdProtectsAReplacement) {
   EXPECT_OK(Mutate(StrFormat("remove {path: '/file' expected_file_id: %d}", new_id)));
 }
 
+TEST_F(RemovalTest, RenameReplacesOnlyTheExpectedDestination) {
+  const auto rename_onto = [&](const char* path, FileId file_id) {
+    return Mutate(StrFormat(
+        "rename {source: '/source' destination: '%s' overwrite: true expected_destination_id: %d}",
+        path, file_id));
+  };
+  ASSERT_OK(PutFile("/source", 1));
+  const FileId old_id = PutFile("/file", 1).value().file_id();
+  const FileId new_id = PutFile("/file", 1).value().file_id();
+  EXPECT_THAT(rename_onto("/file", old_id), HasReason(ErrorReason::kFileChanged));
+  EXPECT_THAT(rename_onto("/missing", new_id), HasReason(ErrorReason::kFileChanged));
+  EXPECT_OK(rename_onto("/file", new_id));
+}
+
 TEST_F(RemovalTest, RemovesOnlyEmptyParentsWithoutAttributes) {
   for (const char* path : {"/top/a/b/c/first", "/top/a/second", "/top/marked/d/third"}) {
     ASSERT_OK(PutFile(path, 1));

@@ -27,3 +27,13 @@ def test_append_flag_does_not_overwrite_another_client(stored_cluster, tmp_path)
         with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
             append_with_flag(descriptor, b"fourth")
     assert stored_cluster.read_file("/early/log") == b"first,second,third,fourth"
+
+
+def test_directories_can_be_replaced_and_removed(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:
+        for name in ("next", "current"):
+            (mount / name).mkdir()
+        os.rename(mount / "next", mount / "current")
+        (mount / "current").rmdir()
+    assert not {"next", "current"} & set(stored_cluster.list_names("/early"))

@@ -1,0 +1,16 @@
+# Two mounts that wrote and mapped one file reported a false end of file
+
+**Found.** A model that reviewed the fixes of the mount saw writes take 1.8 s, and asynchronous reads miss acknowledged bytes. Release 0.2.0
+does the same.
+
+**Cause.** A recall waited for a page, whose read waited for the mount's own write, which waited for the other mount's recall. Only the
+expiry of a delegation ended that.
+
+**Fix.** While the read of a page waits for a write, a recall waits only 20 ms for the pages, and verifies the size with probes that take no
+lock. If one of them blocks on the page, another follows.
+
+**Test.** `test_mounts_that_write_and_map_one_file_stay_current`. `mapped_writers_see_false_end_of_file.py` had no false end in three runs.
+
+**Cost and limits.** In that state, `sendfile` can return an old page of the mapping until the mount's own write has completed.
+`mapped_writers_stall_each_other.py` made about 660 writes in 15 s on a loaded machine, the slowest in 1.2 s; its control made 4,202, the
+slowest in 0.8 s.
