@@ -152,18 +152,25 @@ Task<> WatchDirectory(ServerContext& server, std::string path,
   absl::Status last_status;
   bool may_format = pending_load && server.options.format_empty_disks;
   while (true) {
-    LoadResult disk;
+    std::optional<LoadResult> disk;
+    const Duration poll_interval = server.options.settings.stall_timeout;
     if (pending_load) {
-      disk = *co_await pending_load->TakeValue();
-      pending_load.reset();
+      disk = co_await pending_load->TakeValue(server.runtime.GetTime() + poll_interval);
     } else {
-      co_await server.runtime.Sleep(server.options.settings.stall_timeout);
-      // The directory lock makes this fail while `path` refers to the disk that is in service.
+      co_await server.runtime.Sleep(poll_interval);
+    }
+    if (!disk) {
+      // The directory lock makes this fail while `path` refers to the disk that is in service or is
+      // being loaded. Otherwise a stalled load is abandoned.
       absl::StatusOr<std::shared_ptr<Disk>> directory = server.runtime.OpenDisk(path);
       if (!directory.ok()) continue;
-      disk = co_await LoadOpenDisk(server, *std::move(directory), path, may_format);
+      may_format = may_format && !pending_load;
+      pending_load =
+          StartTask(server.runtime, LoadOpenDisk(server, *std::move(directory), path, may_format));
+      continue;
     }
-    const absl::Status status = co_await AddDisk(server, std::move(disk));
+    pending_load.reset();
+    const absl::Status status = co_await AddDisk(server, *std::move(disk));
     if (status.ok()) {
       spdlog::info("disk {} is in service: disk_id={:016x}", path, server.disks.back()->id);
       server.disks.back()->StartBackgroundTasks();

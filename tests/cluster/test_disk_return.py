@@ -1,29 +1,55 @@
-"""A disk that was replaced under a running chunkserver, and is then put back."""
+"""Replacements of a disk that the running chunkserver still has open."""
 
+import os
 from pathlib import Path
 
 from local_cluster import generate_bytes, wait_until
 
+SETTINGS = {"chunkserver.stall_timeout": "1s"}
 
-def test_replaced_disk_is_used_again_after_its_return(cluster, tmp_path):
-    cluster.start_nodes("--racks", 3, "--chunkservers-per-rack", 1,
-                        settings={"chunkserver.stall_timeout": "1s"})
-    node = cluster.get_nodes(role="chunkserver")[0]
-    disk_directory = Path(node.data_directory)
 
-    def is_mounted_disk_online():
-        disk_id = cluster.get_report("audit", disk_directory)[0]["disk_id"]
-        return any(disk["disk_id"] == disk_id and disk["state"] == "online"
-                   for server in cluster.get_report("status", "--servers")["servers"]
-                   for disk in server["disks"])
+def wait_until_online(cluster, disk_directory):
+    disk_id = cluster.get_report("audit", disk_directory)[0]["disk_id"]
+    wait_until(lambda: any(disk["disk_id"] == disk_id and disk["state"] == "online"
+                           for server in cluster.get_report("status", "--servers")["servers"]
+                           for disk in server["disks"]))
 
-    disk_directory.rename(tmp_path / "original")
+
+def replace_disk(cluster, node, disk_directory, old_disk_directory):
+    disk_directory.rename(old_disk_directory)
     disk_directory.mkdir()
     cluster.run_command("format", "--config", node.config_file, "--allow-root-file-system")
-    wait_until(is_mounted_disk_online)
+    wait_until_online(cluster, disk_directory)
+
+
+def test_replaced_disk_is_used_again_after_its_return(cluster, tmp_path):
+    cluster.start_nodes("--racks", 3, "--chunkservers-per-rack", 1, settings=SETTINGS)
+    node = cluster.get_nodes(role="chunkserver")[0]
+    disk_directory = Path(node.data_directory)
+    replace_disk(cluster, node, disk_directory, tmp_path / "original")
 
     disk_directory.rename(tmp_path / "replacement")
     (tmp_path / "original").rename(disk_directory)
-    wait_until(is_mounted_disk_online)
+    wait_until_online(cluster, disk_directory)
     cluster.write_file("/file", generate_bytes(1000))
     wait_until(lambda: list(disk_directory.glob("replicas/*.sealed")))
+
+
+def test_disk_that_hangs_at_start_up_can_be_replaced(cluster, tmp_path):
+    cluster.start_nodes("--racks", 3, "--chunkservers-per-rack", 1, settings=SETTINGS)
+    node = cluster.get_nodes(role="chunkserver")[0]
+    cluster.stop_nodes()
+    disk_directory = tmp_path / "second_disk"
+    disk_directory.mkdir()
+    # Opening a FIFO blocks until it has a writer.
+    os.mkfifo(disk_directory / "identity")
+    config_file = Path(node.config_file)
+    config_file.write_text(config_file.read_text().replace(
+        f'{node.name}"]', f'{node.name}", "{disk_directory}"]'))
+    with cluster.start_command("chunkserver", "--config", config_file) as chunkserver:
+        try:
+            cluster.start_nodes("--except-rack", node.rack)
+            wait_until_online(cluster, node.data_directory)
+            replace_disk(cluster, node, disk_directory, tmp_path / "hung_disk")
+        finally:
+            chunkserver.kill()

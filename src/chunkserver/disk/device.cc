@@ -145,7 +145,20 @@ Task<absl::Status> Device::SyncFile(File& file) {
 Task<absl::Status> Device::RunSync(Task<absl::Status> sync, bool is_directory) {
   const IoRequest request{.operation = IoOperation::kSync, .is_directory = is_directory};
   const IoQueue::Slot slot = co_await queue_.AcquireSlot(request);
-  co_return co_await Run(std::move(sync));
+  co_return co_await RunFlush(std::move(sync));
+}
+
+Task<absl::Status> Device::RunFlush(Task<absl::Status> operation) {
+  const absl::Status status = co_await Run(std::move(operation));
+  if (absl::IsInternal(status)) ++failed_flush_count_;
+  co_return status;
+}
+
+absl::Status Device::CheckFlushesSince(uint64_t initial_count) const {
+  if (failed_flush_count_ == initial_count) return absl::OkStatus();
+  return absl::InternalError(
+      absl::StrFormat("the disk may have lost cached writes: failed_flush_count=%d",
+                      failed_flush_count_ - initial_count));
 }
 
 Task<absl::Status> Device::SyncReplicaDirectory() {

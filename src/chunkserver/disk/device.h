@@ -63,6 +63,15 @@ class Device {
     }
   }
 
+  // Like Run(), for an operation that includes a sync.
+  Task<absl::Status> RunFlush(Task<absl::Status> operation);
+
+  // A failed flush can discard the drive's cached writes of any file, although the kernel reports
+  // it for only one. Returns an error if one has failed since GetFailedFlushCount() was
+  // `initial_count`.
+  absl::Status CheckFlushesSince(uint64_t initial_count) const;
+  uint64_t GetFailedFlushCount() const { return failed_flush_count_; }
+
   IoQueue& GetQueue() { return queue_; }
   const DiskCostModel& GetCostModel() const { return queue_.GetScheduler().GetCostModel(); }
 
@@ -135,6 +144,7 @@ class Device {
   Disk& disk_;
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
+  uint64_t failed_flush_count_ = 0;
   bool is_replaced_ = false;
   IoQueue queue_;
   Semaphore directory_sync_mutex_;

@@ -27,6 +27,7 @@ PartialCopy::PartialCopy(ServerContext& server, ServedDisk& disk, RepairSources&
 
 Task<absl::Status> PartialCopy::WriteFile(std::string path) {
   sources_.RequireCommittedChecksums(committed_);
+  const uint64_t failed_flush_count = disk_.device.GetFailedFlushCount();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                       co_await disk_.device.OpenFile(std::move(path), OpenMode::kCreateOrTruncate));
   for (uint64_t offset = 0; offset < committed_.length(); offset += options_.batch_bytes) {
@@ -43,7 +44,8 @@ Task<absl::Status> PartialCopy::WriteFile(std::string path) {
                         committed_.chunk_id(), copied_bytes_));
   }
   CO_RETURN_IF_ERROR(co_await disk_.device.Run(file->Truncate(file_end_ + kOmittedIndexBytes)));
-  co_return co_await disk_.device.SyncFile(*file);
+  CO_RETURN_IF_ERROR(co_await disk_.device.SyncFile(*file));
+  co_return disk_.device.CheckFlushesSince(failed_flush_count);
 }
 
 Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uint64_t offset,

@@ -248,6 +248,7 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   Device& device = disk_.device;
   ReplicaFile replica{
       .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
+  replica.initial_failed_flush_count = device.GetFailedFlushCount();
   CO_ASSIGN_OR_RETURN(replica.file, co_await device.OpenFile(path, OpenMode::kCreateOrTruncate));
   if (replica.length > record_bytes_) {
     // Batches are written in any order; this keeps them contiguous on the device.
@@ -274,7 +275,8 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   }
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
       replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
-  co_return co_await device.SyncFile(*replica.file);
+  CO_RETURN_IF_ERROR(co_await device.SyncFile(*replica.file));
+  co_return device.CheckFlushesSince(replica.initial_failed_flush_count);
 }
 
 uint64_t RepairJob::ChooseBatchBytes() const {

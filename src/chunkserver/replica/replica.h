@@ -27,6 +27,8 @@ struct ReplicaFile {
   uint64_t length = 0;
   // True if this process wrote and synced every byte below `length` through `file`.
   bool is_synced = false;
+  // Device::GetFailedFlushCount() before this process first wrote to the file.
+  uint64_t initial_failed_flush_count = 0;
   Trailer trailer = Trailer::kNone;
   // The file offset up to which a writer has preallocated space, or zero.
   uint64_t preallocated_end = 0;

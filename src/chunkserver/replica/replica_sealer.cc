@@ -73,8 +73,12 @@ Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& repli
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {
   Device& device = replica.device;
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
+  // The sync of an acknowledged write may have overlapped a flush that failed.
+  const bool is_synced =
+      replica.is_synced && device.CheckFlushesSince(replica.initial_failed_flush_count).ok();
   // The index was written together with the last record, which is durable if it is committed.
-  if (replica.trailer == Trailer::kIndex && committed.length() == replica.index.GetChunkEnd()) {
+  if (is_synced && replica.trailer == Trailer::kIndex &&
+      committed.length() == replica.index.GetChunkEnd()) {
     if (replica.preallocated_end == 0) co_return absl::OkStatus();
     // Truncation releases the preallocated space even if the size stays the same.
     CO_ASSIGN_OR_RETURN(const uint64_t size, co_await device.Run(replica.file->GetSize()));
@@ -82,7 +86,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
     co_return co_await device.SyncFile(*replica.file);
   }
   std::shared_ptr<File> file = replica.file;
-  if (!replica.is_synced) {
+  if (!is_synced) {
     const ReplicaName name{.chunk_id = replica.chunk_id};
     CO_ASSIGN_OR_RETURN(file, co_await device.OpenFile(name.FormatPath(), OpenMode::kReadWrite));
     CO_RETURN_IF_ERROR(co_await CheckDeviceContent(replica, *file, committed));
@@ -93,7 +97,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
       replica.length == 0
           ? 0
           : replica.index.GetRecords()[replica.index.FindRecord(replica.length - 1)].GetFileEnd();
-  if (!replica.is_synced || replica.trailer != Trailer::kNone || replica.preallocated_end > 0 ||
+  if (!is_synced || replica.trailer != Trailer::kNone || replica.preallocated_end > 0 ||
       replica.index.GetFileEnd() > file_end) {
     CO_RETURN_IF_ERROR(co_await device.Run(file->Truncate(file_end)));
     replica.index.Truncate(replica.length);

@@ -54,6 +54,7 @@ absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause) {
 ReplicaWriter::ReplicaWriter(std::shared_ptr<ReplicaFile> replica)
     : replica_(std::move(replica)), device_(replica_->device), progress_(device_.GetRuntime()) {
   replica_->is_synced = true;
+  replica_->initial_failed_flush_count = device_.GetFailedFlushCount();
 }
 
 absl::Status ReplicaWriter::Append(uint64_t offset, const Buffer& data,
@@ -165,6 +166,11 @@ void ReplicaWriter::StartSyncing() {
   device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
 }
 
+Task<absl::Status> ReplicaWriter::RunFlush(Task<absl::Status> operation) {
+  CO_RETURN_IF_ERROR(co_await device_.RunFlush(std::move(operation)));
+  co_return device_.CheckFlushesSince(replica_->initial_failed_flush_count);
+}
+
 void ReplicaWriter::PublishDurableLength() {
   sync_requests_.erase(sync_requests_.begin(), sync_requests_.upper_bound(synced_length_));
   if (is_directory_synced_) replica_->length = synced_length_;
@@ -191,7 +197,7 @@ Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> s
     const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(request);
     if (IsStopped()) break;
     const uint64_t length = written_length_;
-    if (const absl::Status status = co_await device_.Run(replica_->file->Sync()); status.ok()) {
+    if (const absl::Status status = co_await RunFlush(replica_->file->Sync()); status.ok()) {
       synced_length_ = length;
       PublishDurableLength();
     } else {
@@ -291,10 +297,11 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
                            queue_.empty() &&
                            last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
   File& file = *replica_->file;
-  Task<absl::Status> write = should_sync ? file.WriteAndSync(file_offset, std::move(parts))
-                                         : file.Write(file_offset, std::move(parts));
+  Task<absl::Status> write = should_sync
+                                 ? RunFlush(file.WriteAndSync(file_offset, std::move(parts)))
+                                 : device_.Run(file.Write(file_offset, std::move(parts)));
   if (should_sync) is_syncing_ = true;
-  const absl::Status status = co_await device_.Run(std::move(write));
+  const absl::Status status = co_await write;
   if (should_sync) is_syncing_ = false;
   CO_RETURN_IF_ERROR(status);
   written_length_ = last_record.GetChunkEnd();

@@ -23,7 +23,8 @@ absl::Status MakeNotWritableError(ChunkId chunk_id, std::string_view cause);
 
 // Creates a replica file and appends to it with group commit: records that arrive during a write
 // share the next write, and writes that complete during a sync share the next sync. The first
-// failure is final, because the file system may have dropped the data that it could not sync.
+// failure is final, because the file system may have dropped the data that it could not sync. So
+// is the failed sync of any other file of the disk.
 //
 // Thread ownership: belongs to the device's runtime. Lifetime: create it with std::make_shared.
 class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
@@ -79,6 +80,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
                                    TimePoint deadline);
   bool IsSyncDue() const;
   void StartSyncing();
+  // Runs an operation that syncs the file.
+  Task<absl::Status> RunFlush(Task<absl::Status> operation);
   void PublishDurableLength();
   // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
   Buffer PlanZeroFill(uint64_t file_offset, uint64_t file_end);

@@ -52,7 +52,7 @@ Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& re
   if (replica.length >= read.grant.committed_chunk().length())
     read.disk->store.ReportDamage(replica);
   co_return absl::DataLossError(
-      absl::StrFormat("replica differs from the committed chunk: chunk_id=%016x disk_id=%016x",
+      absl::StrFormat("replica contradicts the committed checksum: chunk_id=%016x disk_id=%016x",
                       replica.chunk_id, read.disk->id));
 }
 

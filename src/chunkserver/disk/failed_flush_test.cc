@@ -1,0 +1,51 @@
+// A failed sync of one file, which may have discarded the cached writes of others.
+#include "chunkserver/testing.h"
+
+namespace rackfs {
+namespace {
+
+class FailedFlushTest : public ChunkserverTest {
+ protected:
+  FailedFlushTest() { WriteSealedChunk({&first_}, 10); }
+
+  void FailOneSync() {
+    first_.disk->GetConditions().failing_sync_count = 1;
+    ASSERT_FALSE(Await(WriteFrame({&first_}, MakeChunk(1000), 0, 1000)).ok());
+  }
+};
+
+TEST_F(FailedFlushTest, UnsyncedBytesOfAnotherReplicaAreNotAcknowledged) {
+  const TestChunk chunk = MakeChunk(2 * kMiB);
+  const Buffer frame = Buffer::CopyFrom(chunk.data.substr(0, kMiB));
+  auto request = MakeWriteRequest({&first_}, chunk.id, 0, frame.GetView());
+  request.set_defers_sync(true);
+  ASSERT_OK(Await(Call(kWriteChunkMethod, first_, request, frame)));
+  FailOneSync();
+  const absl::Status status = Await(WriteFrame({&first_}, chunk, kMiB, kMiB));
+  EXPECT_EQ(GetDetail(status, ErrorDetail::kDiskId), first_.disk_id);
+  EXPECT_OK(Await(WriteFrame({&first_}, MakeChunk(1000), 0, 1000)));
+}
+
+TEST_F(FailedFlushTest, SealReadsAReplicaThatWasOpen) {
+  chunk_capacity_ = kMiB;
+  const TestChunk intact_chunk = WriteChunk({&first_}, MakeChunk(kMiB));
+  const TestChunk damaged_chunk = WriteChunk({&first_}, MakeChunk(kMiB));
+  FailOneSync();
+  ASSERT_OK(first_.disk->FlipBit(first_.FindReplicaPath(damaged_chunk), 8192));
+  EXPECT_EQ(Await(Seal(first_, damaged_chunk)), kDamaged);
+  EXPECT_EQ(Await(Seal(first_, intact_chunk)), kOk);
+  EXPECT_EQ(Await(Verify(first_, intact_chunk)), kOk);
+}
+
+TEST_F(FailedFlushTest, RunningCopyFails) {
+  const TestChunk chunk = WriteSealedChunk({&second_}, 4 * kMiB);
+  const auto reply = StartTask(
+      runtime_,
+      Call(kRepairReplicasMethod, first_, MakeRepairRequest(first_, {chunk}, {&second_}, kMiB)));
+  world_.RunFor(3500ms);
+  FailOneSync();
+  EXPECT_EQ(Await(reply.TakeValue())->value().header.outcomes(0), kRetry);
+}
+
+}  // namespace
+}  // namespace rackfs
