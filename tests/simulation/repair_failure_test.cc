@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <string>
 
+#include "chunkserver/replica/replica_format.h"
+#include "protocol/block_checksums.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
@@ -103,6 +105,61 @@ TEST_F(RepairFailureTest, LostChunksDoNotDelayTheRepairOfOthers) {
   CutPower({SelectHolders().front()});
   GetWorld().RunFor(options_.master.control.dead_timeout + 20s);
   EXPECT_EQ(SelectHolders().size(), kReplicaCount);
+}
+
+TEST_F(RepairFailureTest, RestartEndsTheBackoffOfALostChunk) {
+  StartCluster(1);
+  ServerNode& node = *SelectHolders().front();
+  const std::string intact_bytes = node.disks.front()->ReadFile(FindReplicaPath(node)).value();
+  for (const auto& [disk, path] : FindReplicaFiles(0))
+    ASSERT_OK(disk->FlipBit(path, kDamagedFileOffset));
+  GetWorld().RunFor(5min);
+  ASSERT_EQ(FetchStatus().chunks().lost(), 1);
+  node.process->Kill();
+  ASSERT_OK(node.disks.front()->OverwriteBytes(FindReplicaPath(node), 0, intact_bytes));
+  StartNodes({&node});
+  GetWorld().RunFor(10s);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RepairFailureTest, LastReplicaIsCopiedToTheRackOfAnOverdueOne) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 2;
+  options_.master.control.dead_timeout = 60s;
+  StartCluster(1);
+  const Nodes holders = SelectHolders();
+  CutPower({holders[1], holders[2]});
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(SelectHolders().size(), 2);
+  StartNodes({holders[1], holders[2]});
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(SelectHolders().size(), kReplicaCount);
+  ExpectFullRedundancy();
+}
+
+TEST_F(RepairFailureTest, PrefixOfATrimmedReplicaIsSalvaged) {
+  options_.rack_count = 7;
+  options_.master.control.dead_replica_retention = 5s;
+  StartCluster(1);
+  ServerNode& survivor = *SelectHolders().front();
+  CutPower({&survivor});
+  GetWorld().RunFor(1min);
+  // One record of several cannot be compared with the committed CRC.
+  SimulatedDisk& disk = *survivor.disks.front();
+  const ChunkId chunk_id =
+      client_.RunTask(client_.core->LocateFile("/data/file"))->extents[0].chunk_id;
+  const Buffer prefix = content_.Slice(0, kBlockBytes);
+  const Buffer record = Buffer::Concatenate(EncodeRecord(
+      chunk_id, {.length = kBlockBytes}, ComputeBlockChecksums(0, prefix.GetView()), prefix));
+  ASSERT_OK(disk.OverwriteBytes(FindReplicaPath(survivor), 0, record.GetView()));
+  ASSERT_OK(disk.TruncateFile(FindReplicaPath(survivor), record.size()));
+  CutPower(SelectHolders());
+  GetWorld().RunFor(15s);
+  StartNodes({&survivor});
+  GetWorld().RunFor(1min);
+  const auto reader = client_.RunTask(client_.core->OpenReader("/data/file")).value();
+  ASSERT_OK_AND_ASSIGN(const Buffer bytes, client_.RunTask(reader->Read(0, kBlockBytes)));
+  EXPECT_TRUE(bytes.GetView() == prefix.GetView());
 }
 
 TEST_F(RepairFailureTest, SecondAttemptUsesTheOtherSource) {

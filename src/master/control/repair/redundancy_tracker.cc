@@ -87,7 +87,16 @@ void RedundancyTracker::ExamineDisk(DiskIndex disk) {
   if (inventory.slots.empty() && context_.GetState().GetPendingDeletions(disk).empty()) {
     assessed_view = catalog.GetDisk(disk);
   }
-  if (!assessed_view.HasSameState(catalog.GetDisk(disk))) ScheduleWalk(disk);
+  // A restart can bring the file of a lost chunk, and can end before a walk would start.
+  const LogIndex registration_index =
+      context_.GetServers().GetServerOfDisk(disk).registration_log_index;
+  registration_indexes_.resize(assessed_disks_.size());
+  const bool may_end_backoff =
+      std::exchange(registration_indexes_[disk], registration_index) != registration_index &&
+      !backoffs_.empty() &&
+      !(inventory.bad_slots.empty() && context_.GetState().GetPendingDeletions(disk).empty());
+  if (may_end_backoff) unassessed_disks_.insert(disk);
+  if (may_end_backoff || !assessed_view.HasSameState(catalog.GetDisk(disk))) ScheduleWalk(disk);
 }
 
 void RedundancyTracker::BeginTask(ChunkId chunk_id) {

@@ -126,6 +126,8 @@ class RedundancyTracker {
   // The view of each disk as of the start of its latest walk. A disk that returns to that state
   // before the next walk starts needs none, which saves most walks after a mass restart.
   std::vector<DiskView> assessed_disks_;
+  // Of each disk's server, as of the latest ExamineDisk().
+  std::vector<LogIndex> registration_indexes_;
   // Ordered by urgency (true sorts last) and index.
   absl::btree_set<std::pair<bool, DiskIndex>> waiting_walks_;
   // Disks that need a walk even though their state has not changed.

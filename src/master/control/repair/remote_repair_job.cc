@@ -78,8 +78,12 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
     location.set_disk_id(context_.GetDiskId(source));
     location.set_address(context_.GetServers().GetServerOfDisk(source).address);
     location.set_rack(context_.GetServers().GetServerOfDisk(source).rack);
+    const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(source);
     location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
-      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source);
+      // A deletion with a length is that of a trimmed replica, which belongs to this cluster.
+      const auto deletion = deletions.find(chunk.chunk_id());
+      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source) &&
+             (deletion == deletions.end() || deletion->second.length == 0);
     }));
   }
 }

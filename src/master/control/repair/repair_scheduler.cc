@@ -1,6 +1,7 @@
 #include "master/control/repair/repair_scheduler.h"
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -179,6 +180,15 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
       candidates = {*preferred};
     } else {
       candidates = placement_.FindSubstituteCandidates(request.kept_disks);
+    }
+    if (candidates.empty() && request.priority == RepairPriority::kLastReplica) {
+      // The rack of an overdue replica is better than no second copy.
+      DiskList present_disks;
+      std::ranges::copy_if(request.kept_disks, std::back_inserter(present_disks),
+                           [&](DiskIndex disk) {
+                             return catalog_.GetDisk(disk).condition < DiskCondition::kOverdue;
+                           });
+      candidates = placement_.FindSubstituteCandidates(present_disks);
     }
     const auto* avoided = std::ranges::find(candidates, request.avoided_destination);
     if (avoided != candidates.end() && candidates.size() > 1) candidates.erase(avoided);
