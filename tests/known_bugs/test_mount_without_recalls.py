@@ -1,0 +1,50 @@
+"""Calls that Linux answers alone on a mount that gets no recalls (docs/mount.md)."""
+
+import contextlib
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import io_uring
+from broken_promise import BrokenPromiseError, check_promise
+from mounts import open_descriptor, pause_process, run_mount, run_mount_process
+from test_mount_coherence import append_bytes, get_kernel_size
+from test_stored_cluster import stored_cluster  # noqa: F401
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
+
+
+def test_stopped_mount_with_a_writer_gives_no_false_end(shared_cluster, directory, mount, tmp_path):
+    (mount / "file").write_bytes(b"first,")
+    with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
+          open_descriptor(tmp_path / "paused/file", os.O_RDWR | os.O_DIRECT) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        with pause_process(process):
+            append_bytes(mount / "file", b"second")
+            result = executor.submit(io_uring.read_range, descriptor, 100, 6)
+            with contextlib.suppress(TimeoutError):
+                result.result(20)
+        content = result.result()
+    check_promise(content == b"second", f"a read of an acknowledged append returned {content!r}")
+
+
+def test_stopped_mount_reports_the_unread_bytes(shared_cluster, directory, mount, tmp_path):
+    (mount / "file").write_bytes(b"first,")
+    with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
+          open_descriptor(tmp_path / "paused/file", os.O_RDONLY) as descriptor,
+          pause_process(process)):
+        append_bytes(mount / "file", b"second")
+        size = get_kernel_size(descriptor)
+    check_promise(size == 12, f"FIONREAD is {size} for a file of 12 bytes")
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
+def test_mount_at_level_1_gives_no_false_end(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    stored_cluster.write_file("/early/growing", b"first,")
+    with (run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount,
+          open_descriptor(mount / "growing", os.O_RDONLY | os.O_DIRECT) as descriptor):
+        stored_cluster.run_command("append", "-", "/early/growing", stdin=b"second")
+        content = io_uring.read_range(descriptor, 100, 6)
+    check_promise(content == b"second", f"a read of an acknowledged append returned {content!r}")
