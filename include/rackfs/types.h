@@ -277,7 +277,7 @@ struct ReplicaInfo {
   std::string address;
   std::string rack;
   std::string disk_path;
-  // "good", "damaged", "missing", "suspect", "dead" or "disk_failed".
+  // "good", "damaged", "missing", "suspect", "unhealthy", "dead" or "disk_failed".
   std::string state;
 };
 

@@ -9,6 +9,10 @@ period of failure.
 
 **Fix.** The leader keeps a balance of failing time minus working time for each disk, and drains it above the failure timeout.
 
+**Regression of the first version.** With three racks, writes stayed refused for that margin after the disk had recovered. A model that tested the
+fix found that (`recovered_disk_refuses_writes.py`; now `RecoveredDiskOfTheThirdRackIsWritableAtOnce`). A disk that works at the moment is now
+drained only if three other racks are writable.
+
 **Cost.** The drain of a disk that has recovered ends up to a quarter of that timeout later.
 
 **Remains.** The balance is in the leader's memory, so a failover restarts it.

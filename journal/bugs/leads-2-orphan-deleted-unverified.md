@@ -17,7 +17,7 @@ is in the leader, so it holds at every feature level.
 it would protect only level 3, and it misses the trim that was logged days earlier.
 
 **Cost.** Three paced reads of a chunk for each such deletion. Verifications are not logged, so a failover repeats those whose deletion
-is still pending. These deletions wait while rebalancing is paused.
+is still pending. These deletions wait while rebalancing is paused, as trims do; a model that tested the fix noticed that, and the manual now says so.
 
 **Tests.** `ReplicaReleaseTest.ReturningReplicaRepairsUndetectedDamageOfAllListedOnes` failed before the fix.
 `ReturningReplicaIsDeletedIfTheListedOnesAreIntact` checks that the space is still freed. The original script passes.

@@ -6,7 +6,10 @@
 
 **Cause.** A lookup described a replica from the logged state and the server's silence. A disk's health is only in its heartbeats.
 
-**Fix.** A replica on a disk that the latest heartbeat reports as unhealthy is `suspect`. Readers therefore also try it last.
+**Fix.** A replica on a disk that the latest heartbeat reports as unhealthy is `unhealthy`, and counts as no rack. Readers also try it last.
+
+**Regression of the first version.** It called these replicas `suspect`, which `fsck --deep` does not read, so a readable file was reported as lost. A
+model that tested the fix found that (`fsck_reports_readable_file_as_lost.py`; now `DeepCheckReadsReplicasOnQuarantinedDisks`).
 
 **Cost.** A lookup scans the heartbeat's disks for each replica. That was not measured.
 

@@ -66,8 +66,8 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
   const auto make_problem = [&](FileRange range, std::string description) {
     return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};
   };
-  // Only a replica that the masters know to be damaged may still be intact in part.
-  if (replica.state != "good" && replica.state != "damaged") {
+  // A damaged replica, or one on an unhealthy disk, may still be intact in part.
+  if (replica.state != "good" && replica.state != "damaged" && replica.state != "unhealthy") {
     co_return std::vector{make_problem(part.range, replica.state)};
   }
   const uint64_t chunk_offset = GetChunkOffset(part);
@@ -93,8 +93,10 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
     problems.push_back(
         make_problem({part.range.offset + start - chunk_offset, end - start}, "damaged"));
   }
+  // These ranges are empty, because all bytes may still be readable.
+  if (replica.state == "unhealthy")
+    problems.push_back(make_problem({part.range.offset, 0}, replica.state));
   if (response->has_damaged_metadata()) {
-    // The range is empty, because all bytes may still be readable.
     problems.push_back(make_problem({part.range.offset, 0}, "damaged record header or index"));
   }
   co_return problems;
@@ -131,16 +133,19 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
   uint64_t start = part.range.offset;
   for (const uint64_t end : boundaries) {
     std::set<std::string> racks;
+    bool is_readable = false;
     for (const proto::ReplicaLocation& replica : part.extent->replicas()) {
       const auto covers_range = [&](const ReplicaProblem& problem) {
         return problem.replica.disk_id == replica.disk_id() && problem.range.offset <= start &&
                start < problem.range.offset + problem.range.length;
       };
-      if (std::ranges::none_of(problems, covers_range)) racks.insert(replica.rack());
+      if (std::ranges::any_of(problems, covers_range)) continue;
+      is_readable = true;
+      if (replica.state() != "unhealthy") racks.insert(replica.rack());
     }
     if (racks.size() < kReplicaCount) {
       AppendRange({start, end - start},
-                  racks.empty() ? check.lost_ranges : check.under_replicated_ranges);
+                  is_readable ? check.under_replicated_ranges : check.lost_ranges);
     }
     start = end;
   }

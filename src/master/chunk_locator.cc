@@ -140,9 +140,9 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   if (replica.state == ReplicaState::kMissing) return "missing";
   if (replica.state == ReplicaState::kDamaged) return "damaged";
   // A disk that has restarted may be an old one until its inventory has been compared.
-  const bool is_suspect = !disk.is_reconciled || IsServerSilent(disk.server_index) ||
-                          liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id);
-  return is_suspect ? "suspect" : kGoodState.data();
+  if (!disk.is_reconciled || IsServerSilent(disk.server_index)) return "suspect";
+  return liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id) ? "unhealthy"
+                                                                    : kGoodState.data();
 }
 
 bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {

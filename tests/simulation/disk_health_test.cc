@@ -89,6 +89,29 @@ TEST_F(DiskHealthTest, FileCheckDoesNotCountAReplicaOnAQuarantinedDisk) {
   EXPECT_EQ(check.problems.size(), 1);
 }
 
+TEST_F(DiskHealthTest, DeepCheckReadsReplicasOnQuarantinedDisks) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  for (ServerNode* node : SelectNodes()) RestartWithQuarantinedDisk(*node);
+  GetWorld().RunFor(10s);
+  const FileCheck check =
+      client_.RunTask(client_.core->CheckFile("/data/file", {.verify_data = true})).value();
+  EXPECT_TRUE(check.lost_ranges.empty());
+  EXPECT_EQ(check.under_replicated_ranges.size(), 1);
+}
+
+TEST_F(DiskHealthTest, RecoveredDiskOfTheThirdRackIsWritableAtOnce) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  DiskConditions& conditions = SelectNodes().front()->disks.front()->GetConditions();
+  conditions.is_stalled = true;
+  GetWorld().RunFor(3min);
+  conditions.is_stalled = false;
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.writable_racks() == 3; }, 5s));
+}
+
 TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;
@@ -123,6 +146,16 @@ TEST_F(SlowScrubTest, VerificationThatKeepsTimingOutGetsMoreTime) {
   ASSERT_OK(disk->FlipBit(path, 32 * kMiB - 1000));
   EXPECT_TRUE(WaitForStatus(
       [](const auto& status) { return status.scrub().damaged_replicas_found() > 0; }, 5min));
+}
+
+TEST_F(SlowScrubTest, RefusalsDoNotSlowTheNextAttempt) {
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  GetWorld().RunFor(25s);
+  disk->GetConditions() = {.error_probability = 1, .error_number = EMFILE};
+  GetWorld().RunFor(1min);
+  disk->GetConditions() = {};
+  GetWorld().RunFor(1min);
+  EXPECT_LT(FetchStatus().scrub().oldest_unverified_age_seconds(), 60);
 }
 
 TEST_F(SlowScrubTest, ReportedAgeIncludesAReplicaThatWasNotVerified) {

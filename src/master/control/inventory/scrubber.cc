@@ -120,22 +120,38 @@ Task<> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
   // One chunk per request keeps each request short.
   for (const ChunkId chunk_id : absl::btree_set<ChunkId>(disks_[disk].urgent_chunk_ids)) {
     disks_[disk].urgent_chunk_ids.erase(chunk_id);
-    auto& unverified_replicas = disks_[disk].unverified_replicas;
     if (!IsVerifiable(disk, chunk_id)) {
-      unverified_replicas.erase(chunk_id);
+      disks_[disk].unverified_replicas.erase(chunk_id);
       continue;
     }
-    // The timeout follows from the rate, so each failure doubles the time for a slow disk.
-    const auto unverified = unverified_replicas.find(chunk_id);
-    const uint32_t failure_count =
-        unverified == unverified_replicas.end() ? 0 : unverified->second.failure_count;
-    const uint64_t rate = (GetReadRate(disk) >> std::min(failure_count, kMaxRateHalvings)) + 1;
-    if (const absl::Status status = co_await VerifyBatch(disk, {chunk_id}, rate); !status.ok()) {
+    if (!(co_await VerifyUrgentReplica(disk, chunk_id)).ok()) {
       // The replica stays unverified, but must not stop the pass.
       NoteUnverifiedReplica(disk, chunk_id);
       break;
     }
   }
+}
+
+// The timeout follows from the rate, so each timeout doubles the time for a slow disk.
+Task<absl::Status> Scrubber::VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id) {
+  const auto find_timeout_count = [&]() -> uint32_t* {
+    const auto replica = disks_[disk].unverified_replicas.find(chunk_id);
+    return replica == disks_[disk].unverified_replicas.end() ? nullptr
+                                                             : &replica->second.timeout_count;
+  };
+  const uint32_t* previous_count = find_timeout_count();
+  const uint64_t rate =
+      (GetReadRate(disk) >> (previous_count == nullptr ? 0 : *previous_count)) + 1;
+  const Duration timeout =
+      GetTransferTimeout(context_.GetChunks().FindChunk(chunk_id)->length, 1, rate);
+  const TimePoint start_time = context_.GetTime();
+  const absl::Status status = co_await VerifyBatch(disk, {chunk_id}, rate);
+  // An early refusal says nothing about the disk's speed.
+  if (uint32_t* count = find_timeout_count();
+      count != nullptr && context_.GetTime() - start_time > timeout / 2) {
+    *count = std::min(*count + 1, kMaxRateHalvings);
+  }
+  co_return status;
 }
 
 Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
@@ -160,7 +176,7 @@ Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> ch
 void Scrubber::NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id) {
   const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
   const UnverifiedReplica first = {.verification_unix_ms = logged.previous_pass_start_unix_ms};
-  ++disks_[disk].unverified_replicas.try_emplace(chunk_id, first).first->second.failure_count;
+  disks_[disk].unverified_replicas.try_emplace(chunk_id, first);
   disks_[disk].urgent_chunk_ids.insert(chunk_id);
 }
 

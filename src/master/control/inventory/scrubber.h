@@ -35,7 +35,7 @@ class Scrubber {
  private:
   // A replica that the cursor has passed although its verification did not finish.
   struct UnverifiedReplica {
-    uint32_t failure_count = 0;
+    uint32_t timeout_count = 0;
     // It was written or verified after this time.
     int64_t verification_unix_ms = 0;
   };
@@ -67,6 +67,7 @@ class Scrubber {
 
   Task<absl::Status> ScrubDisk(DiskIndex disk);
   Task<> VerifyUrgentReplicas(DiskIndex disk);
+  Task<absl::Status> VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
                                  uint64_t bytes_per_second);
   void NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id);

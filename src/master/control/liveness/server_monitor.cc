@@ -40,6 +40,11 @@ const proto::DiskHealth* FindDiskHealth(const proto::Heartbeat* heartbeat, DiskI
   return health == heartbeat->disks().end() ? nullptr : &*health;
 }
 
+bool HasOtherWritableRacks(const DiskCatalog& catalog, RackIndex rack) {
+  const auto& racks = catalog.GetWritableRacks();
+  return racks.size() - std::ranges::count(racks, rack) >= kReplicaCount;
+}
+
 // Returns for how long `is_true` has been set in consecutive calls with one `start_time`.
 Duration TrackDuration(bool is_true, TimePoint now, std::optional<TimePoint>& start_time) {
   start_time = is_true ? start_time.value_or(now) : std::optional<TimePoint>();
@@ -221,7 +226,11 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
                           !context_.IsFrozen() && !IsInMaintenance(record);
   const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
                              context_.liveness.GetUnreliableServers().contains(disk.server_index);
-  const bool is_evacuated = TrackFailure(disk_index, is_failing) || is_unreliable;
+  // A disk that works at the moment stays in service if writes need its rack.
+  const bool is_evacuated = (TrackFailure(disk_index, is_failing) &&
+                             (view.condition != DiskCondition::kHealthy ||
+                              HasOtherWritableRacks(context_.GetCatalog(), view.rack))) ||
+                            is_unreliable;
   view.is_evacuated = is_evacuated;
   view.is_draining = disk.is_draining || is_evacuated;
   view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
