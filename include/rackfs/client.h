@@ -152,7 +152,8 @@ class Client {
   Future<absl::StatusOr<FileInfo>> ConcatenateIntoStagingFile(
       std::vector<ConcatenationSource> sources, uint64_t file_id,
       std::vector<uint64_t> discarded_file_ids = {});
-  // Refused unless the staging file has `expected_size`, no holes and no lost range.
+  // Refused unless the staging file has `expected_size`, no holes and no lost range. If it has
+  // been written other than in order, the published file has a new id.
   Future<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
                                                       PublishOptions target);
   Future<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);

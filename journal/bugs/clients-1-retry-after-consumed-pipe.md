@@ -7,7 +7,9 @@ of the pipe and exited 0 (`retried_upload_from_pipe_loses_input.py`).
 before their first request.
 
 **Fix.** `MarkInputConsumed()` turns a retryable error into `Aborted` for a source of unknown size. The atomic commands rewind a regular
-file instead, and keep 75. `append` opens its target before its input, because closing a named pipe discards its content.
+file instead, and keep 75. An opened named pipe counts as consumed, because closing it discards its content.
+Opening the target before the pipe instead was a regression that a reviewing model found: a change of the file while `append` waited for the
+producer made it fail.
 
 **Test.** `test_refusal_is_retryable_only_if_the_input_can_be_read_again`. Two older tests expected 75 after a pipe, and now use a file.
 

@@ -11,3 +11,6 @@ their times stored.
 **Test.** `test_modes_and_times_are_preserved`.
 
 **Cost and limits.** One attribute for each file, and one or two more mutations for each directory.
+
+A reviewing model then found that `get -r` failed in an existing directory of another user, whose mode it now tried to set. A refusal to
+set a mode is no longer an error (`test_tree_is_copied_into_a_directory_of_another_user`).

@@ -14,4 +14,8 @@ Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
 Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
     Client& client, proto::AdministrationRequest request);
 
+// Returns the members that a master last reported, or the configured ones. Needs no particular key,
+// and does not block.
+std::vector<std::string> GetMasterAddresses(Client& client);
+
 }  // namespace rackfs

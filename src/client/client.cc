@@ -1,9 +1,26 @@
 #include "rackfs/client.h"
 
+#include <system_error>
+
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+
 #include "client/administration.h"
 #include "client/client_loop.h"
+#include "common/buffer_pool.h"
 
 namespace rackfs {
+namespace {
+
+// A Client with static storage duration connects in its destructor, so the global state that it
+// uses must be created before it, or never be destroyed.
+[[maybe_unused]] const bool kIsProcessStateInitialized = [] {
+  spdlog::default_logger_raw();
+  BufferPool::GetInstance();
+  return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
+}();
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Create(ClientConfig config) {
   if (config.masters.empty()) return absl::InvalidArgumentError("masters must not be empty");
@@ -13,8 +30,13 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Create(ClientConfig config) {
   if (config.timeout <= 0s) return absl::InvalidArgumentError("timeout must be positive");
   // Keeps the arithmetic on deadlines from overflowing.
   config.timeout = std::min<Duration>(config.timeout, std::chrono::years(10));
-  return std::unique_ptr<Client>(
-      new Client(std::make_shared<ClientLoop>(std::move(config)), /*owns_loop=*/true));
+  try {
+    return std::unique_ptr<Client>(
+        new Client(std::make_shared<ClientLoop>(std::move(config)), /*owns_loop=*/true));
+  } catch (const std::system_error& error) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("cannot start the event loop of the client: %s", error.what()));
+  }
 }
 
 Client::~Client() {
@@ -226,6 +248,10 @@ Future<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
     Client& client, proto::GetClusterStatusRequest request) {
   ClientLoop& loop = ClientLoop::FromClient(client);
   return loop.StartOperation(loop.GetCore().GetClusterStatus(std::move(request)));
+}
+
+std::vector<std::string> GetMasterAddresses(Client& client) {
+  return ClientLoop::FromClient(client).GetCore().GetMasterAddresses();
 }
 
 Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,

@@ -31,7 +31,9 @@ class FetchWorkers;
 
 inline RpcClientOptions MakeRpcOptions(const ClientConfig& config) {
   return {.key = {.identity = config.access_key, .secret = config.secret_key},
-          .require_encryption = config.encryption};
+          .require_encryption = config.encryption,
+          // The loop and the three fetch workers then leave half to the application.
+          .descriptor_limit_divisor = 8};
 }
 
 // The state that all operations of one client share.

@@ -152,6 +152,8 @@ class ClientCore {
   Task<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
   Task<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);
 
+  // May be called on any thread.
+  std::vector<std::string> GetMasterAddresses() const;
   Task<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
       proto::GetClusterStatusRequest request);
   Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(proto::DrainRequest request);

@@ -1,6 +1,7 @@
 #include "client/client_loop.h"
 
 #include <ctime>
+#include <system_error>
 #include <thread>
 #include <tuple>
 
@@ -28,6 +29,7 @@ void ClientLoop::Stop() {
     LeakObject(shared_from_this());
     return;
   }
+  stop_source_.request_stop();
   driver_->DisableLending();
   {
     const MutexLock lock(mutex_);
@@ -47,25 +49,38 @@ void ClientLoop::Stop() {
   fetch_workers_.Stop();
 }
 
-Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(
-    absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer) {
-  if (fork_detector_.IsInherited()) return MakeForkFailure<absl::StatusOr<FileInfo>>();
-  FutureSource<absl::StatusOr<FileInfo>> source;
-  Future<absl::StatusOr<FileInfo>> future = source.GetFuture();
-  // The thread cannot be joined, because it may be blocked on a pipe. It drops everything that it
+Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(TransferOptions options,
+                                                           Transfer transfer) {
+  using Result = absl::StatusOr<FileInfo>;
+  if (fork_detector_.IsInherited()) return MakeForkFailure<Result>();
+  const auto source = std::make_shared<FutureSource<Result>>();
+  Future<Result> future = source->GetFuture();
+  // The thread cannot be joined, because it may be blocked on a file. It drops everything that it
   // owns before it sets the result, after which the process may exit.
-  std::thread([loop = shared_from_this(), transfer = std::move(transfer),
-               source = std::move(source)]() mutable {
-    absl::StatusOr<FileInfo> result;
+  auto run_transfer = [loop = shared_from_this(), options = std::move(options),
+                       transfer = std::move(transfer), source]() mutable {
+    Result result;
     {
+      TransferOptions own_options = std::exchange(options, {});
+      std::stop_source stop_source;
+      const auto request_stop = [&] { stop_source.request_stop(); };
+      const std::stop_callback caller_stop(
+          std::exchange(own_options.stop_token, stop_source.get_token()), request_stop);
+      const std::stop_callback client_stop(loop->stop_source_.get_token(), request_stop);
       Client client(std::move(loop), /*owns_loop=*/false);
-      result = std::exchange(transfer, nullptr)(client);
+      result = std::exchange(transfer, nullptr)(client, own_options);
     }
     // Otherwise the thread would free its OpenSSL state as it exits, concurrently with the cleanup
     // that OpenSSL runs in exit().
     OPENSSL_thread_stop();
-    source.SetResult(std::move(result));
-  }).detach();
+    source->SetResult(std::move(result));
+  };
+  try {
+    std::thread(std::move(run_transfer)).detach();
+  } catch (const std::system_error& error) {
+    source->SetResult(absl::ResourceExhaustedError(
+        absl::StrFormat("cannot start the thread of a transfer: %s", error.what())));
+  }
   return future;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <utility>
 #include <vector>
 
@@ -69,9 +70,11 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
     return {*writer.loop_, writer.writer_};
   }
 
-  // Runs `transfer` on a new thread, with a Client that does not own the loop.
-  Future<absl::StatusOr<FileInfo>> StartTransfer(
-      absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&)> transfer);
+  using Transfer = absl::AnyInvocable<absl::StatusOr<FileInfo>(Client&, const TransferOptions&)>;
+
+  // Runs `transfer` on a new thread, with a Client that does not own the loop, and with `options`
+  // whose stop token also follows Stop().
+  Future<absl::StatusOr<FileInfo>> StartTransfer(TransferOptions options, Transfer transfer);
 
  private:
   // Returns CLOCK_BOOTTIME, which also advances while the machine is suspended.
@@ -104,6 +107,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   void ReleaseObject(std::shared_ptr<void> object);
 
   const ForkDetector fork_detector_;
+  std::stop_source stop_source_;
   const std::shared_ptr<LoopDriver> driver_ = std::make_shared<LoopDriver>();
   FetchWorkers fetch_workers_;
   ClientCore core_;

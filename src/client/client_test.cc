@@ -1,5 +1,7 @@
 #include "rackfs/client.h"
 
+#include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +16,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/chunkserver.h"
+#include "client/administration.h"
 #include "common/testing.h"
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"
@@ -153,6 +156,49 @@ TEST_F(ClientTest, FailsInTheChildOfAForkAndKeepsWorkingInTheParent) {
   EXPECT_OK(pending_upload.Get());
   close(pipe_ends[0]);
   EXPECT_EQ(reader->Read(0, 5).Get().value().GetView(), "bytes");
+}
+
+TEST_F(ClientTest, QueriesTeachAClientTheOtherMasters) {
+  ClientConfig config = cluster_->GetConfig();
+  config.masters.resize(1);
+  ASSERT_OK_AND_ASSIGN(const auto reader, Client::Create(config));
+
+  ASSERT_OK(reader->GetFileInfo("/").Get());
+
+  EXPECT_THAT(GetMasterAddresses(*reader),
+              testing::UnorderedElementsAreArray(cluster_->GetConfig().masters));
+}
+
+TEST_F(ClientTest, TransfersOnStalledPipesEndWithTheClient) {
+  ASSERT_OK(client_->WriteFile({.path = "/file"}, Buffer::AllocateZeroed(8 * kMiB)).Get());
+  const std::string named_pipe = local_directory_ / "pipe";
+  std::array<int, 2> input{};
+  std::array<int, 2> output{};
+  ASSERT_TRUE(pipe(input.data()) == 0 && pipe(output.data()) == 0 &&
+              mkfifo(named_pipe.c_str(), 0600) == 0);
+  // The download then has less room than one piece.
+  ASSERT_EQ(write(output[1], "x", 1), 1);
+  std::array transfers = {client_->UploadFile(input[0], PublishOptions{.path = "/upload"}),
+                          client_->UploadFile(named_pipe, {.path = "/named"}),
+                          client_->DownloadFile("/file", output[1])};
+  for (pollfd request = {.fd = output[1], .events = POLLOUT}; poll(&request, 1, 0) > 0;) {
+    std::this_thread::sleep_for(10ms);
+  }
+
+  client_.reset();
+
+  for (auto& transfer : transfers) {
+    ASSERT_TRUE(transfer.WaitFor(60s));
+    EXPECT_TRUE(absl::IsCancelled(transfer.Get().status()));
+  }
+  for (const int descriptor : {input[0], input[1], output[0], output[1]}) close(descriptor);
+}
+
+TEST_F(ClientTest, DownloadToAnInvalidDescriptorFails) {
+  ASSERT_OK(client_->WriteFile({.path = "/file"}, Buffer::CopyFrom("bytes")).Get());
+  auto download = client_->DownloadFile("/file", -1);
+  ASSERT_TRUE(download.WaitFor(60s));
+  EXPECT_FALSE(download.Get().ok());
 }
 
 TEST_F(ClientTest, ThreadsShareOneClient) {

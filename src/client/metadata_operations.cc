@@ -67,6 +67,25 @@ proto::MutationRequest MakeConcatenation(const std::vector<ConcatenationSource>&
   return request;
 }
 
+// The masters refuse a range that exceeds its file, whereas a FileRange is cut at the end.
+Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
+                                                  proto::MutationRequest request) {
+  absl::StatusOr<FileInfo> result = co_await MutateForFile(context, request);
+  if (!absl::IsOutOfRange(result.status())) co_return result;
+  for (proto::Concatenate::Source& source : *request.mutable_concatenate()->mutable_sources()) {
+    if (source.offset() == 0 && !source.has_length()) continue;
+    proto::QueryRequest query;
+    *query.mutable_get_file_info()->mutable_file() = source.file();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(query)));
+    const uint64_t size = response.file().size();
+    if (source.offset() <= size && source.length() <= size - source.offset()) continue;
+    source.set_offset(std::min(source.offset(), size));
+    source.clear_length();
+    if (!source.has_expected_version()) source.set_expected_version(response.file().version());
+  }
+  co_return co_await MutateForFile(context, std::move(request));
+}
+
 }  // namespace
 
 Task<absl::StatusOr<FileInfo>> ClientCore::GetFileInfo(FileReference file,
@@ -256,7 +275,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
   CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, std::move(part_ids)));
   CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
   if (stop_token.stop_requested()) co_return absl::CancelledError("the concatenation was stopped");
-  co_return co_await MutateForFile(*context_, std::move(request));
+  co_return co_await ApplyConcatenation(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity(std::optional<FileReference> file) {
@@ -291,12 +310,22 @@ Task<absl::StatusOr<TrashPage>> ClientCore::ListTrash(std::string path, std::str
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::Undelete(std::string path, UndeleteOptions options) {
+  // The masters ignore the path if there is an id.
+  for (std::string page_token; options.trash_id != 0 && !path.empty();) {
+    CO_ASSIGN_OR_RETURN(const TrashPage page, co_await ListTrash(path, page_token));
+    if (std::ranges::count(page.entries, options.trash_id, &TrashEntry::trash_id) > 0) break;
+    if (!page.next_page_token) {
+      co_return absl::NotFoundError(absl::StrFormat(
+          "the trash has no entry with id %d at or below %s", options.trash_id, path));
+    }
+    page_token = *page.next_page_token;
+  }
   proto::MutationRequest request;
   proto::Undelete& operation = *request.mutable_undelete();
   operation.set_path(std::move(path));
   operation.set_trash_id(options.trash_id);
   operation.set_destination(std::move(options.destination));
-  return MutateForFile(*context_, std::move(request));
+  co_return co_await MutateForFile(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<uint64_t>> ClientCore::PurgeTrash(std::string path) {
@@ -350,7 +379,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::ConcatenateIntoStagingFile(
   proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
   request.mutable_concatenate()->set_staging_file_id(file_id);
   CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
-  co_return co_await MutateForFile(*context_, std::move(request));
+  co_return co_await ApplyConcatenation(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
@@ -439,6 +468,10 @@ Task<absl::StatusOr<AccessKey>> ClientCore::GetAccessKey(std::string access_key)
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_->masters.SendQuery(std::move(request)));
   co_return DecodeAccessKey(response.access_key());
+}
+
+std::vector<std::string> ClientCore::GetMasterAddresses() const {
+  return context_->masters.GetMemberAddresses();
 }
 
 Task<absl::StatusOr<proto::ClusterStatus>> ClientCore::GetClusterStatus(

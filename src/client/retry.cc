@@ -65,7 +65,9 @@ absl::Status MakeTimeoutError(Duration timeout, const absl::Status& cause) {
   const absl::Status error = absl::UnavailableError(absl::StrFormat(
       "no progress within timeout=%s: %s", FormatDuration(timeout), cause.message()));
   const ErrorReason reason = GetReason(cause);
-  return reason == ErrorReason::kNone ? error : WithReason(error, reason);
+  return reason == ErrorReason::kNone || absl::IsFailedPrecondition(cause)
+             ? error
+             : WithReason(error, reason);
 }
 
 }  // namespace rackfs

@@ -74,8 +74,8 @@ class LatencyEstimator {
 
 bool IsOverloaded(const absl::Status& status);
 
-// Returns the retryable error of an operation that gave up after `timeout`, with the message and
-// reason of `cause`.
+// Returns the retryable error of an operation that gave up after `timeout`, with the message of
+// `cause`, and its reason unless that belongs to FailedPrecondition.
 absl::Status MakeTimeoutError(Duration timeout, const absl::Status& cause);
 
 }  // namespace rackfs

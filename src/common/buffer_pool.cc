@@ -1,5 +1,6 @@
 #include "common/buffer_pool.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -21,7 +22,13 @@ std::shared_ptr<char> MapMemory(size_t size) {
 }  // namespace
 
 BufferPool& BufferPool::GetInstance() {
-  static auto* pool = new BufferPool;
+  static BufferPool* const pool = [] {
+    // The child of a fork() has none of the threads that could hold the mutex.
+    const auto unlock_pool = [] { GetInstance().mutex_.unlock(); };
+    RACKFS_CHECK(pthread_atfork([] { GetInstance().mutex_.lock(); }, unlock_pool, unlock_pool) ==
+                 0);
+    return new BufferPool;
+  }();
   return *pool;
 }
 

@@ -11,6 +11,7 @@
 #include "metadata/client_commands.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
+#include "rpc/field_count.h"
 
 namespace rackfs {
 namespace {
@@ -200,7 +201,8 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
   proto::ClientCommand command = CreateClientCommand(context.principal);
   CO_ASSIGN_OR_RETURN(const auto messages, SplitBatch(request.header.requests()));
-  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel2)) {
+  CO_RETURN_IF_ERROR(CheckFieldCount(*proto::MutationRequest::descriptor(), messages));
+  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3)) {
     CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, messages));
   }
   MutationBatch batch(messages);
@@ -234,6 +236,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_ASSIGN_OR_RETURN(const auto queries, SplitBatch(request.header.requests()));
+  CO_RETURN_IF_ERROR(CheckFieldCount(*proto::QueryRequest::descriptor(), queries));
   CreditAllocator::Request credit_request(query_credits_, context.team_id, context.connection_id,
                                           queries.size());
   CO_ASSIGN_OR_RETURN(
@@ -371,6 +374,11 @@ absl::Status ClientService::AnswerQuery(const Principal& principal,
                                         const proto::QueryRequest& request,
                                         proto::QueryResponse& response, uint64_t& read_bytes) {
   RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, request, response));
+  if (request.include_master_addresses()) {
+    for (const MemberStatus& master : log_.GetLog().GetMemberStatuses()) {
+      response.add_master_addresses(master.member.address);
+    }
+  }
   RETURN_IF_ERROR(CompleteQueryResponse(request, response));
   // A lookup with details is for a report, and no read follows it.
   if (!request.lookup_extents().include_replica_details()) {

@@ -166,7 +166,15 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
 }
 
 bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const {
-  if (!request.has_publish_staging_file() || tables_->cluster.HasFeatureLevel(kFeatureLevel2)) {
+  const bool has_level_2 = tables_->cluster.HasFeatureLevel(kFeatureLevel2);
+  // The uploads of release 0.1.0 publish whichever version their staging file has by then.
+  if (const std::string& key = request.create_staging_file().key();
+      !has_level_2 && key.starts_with("rackfs-upload-1/") &&
+      tables_->inodes.GetIndexes().keyed_staging.contains({caller, key})) {
+    request.mutable_create_staging_file()->clear_key();
+    return true;
+  }
+  if (!request.has_publish_staging_file() || tables_->cluster.HasFeatureLevel(kFeatureLevel3)) {
     return false;
   }
   const proto::PublishStagingFile publication = request.publish_staging_file();
@@ -174,7 +182,8 @@ bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& r
   if (!file.ok()) return false;
   const metadata::Inode& inode = tables_->inodes[file->slot];
   const metadata::FileContent& content = inode.GetFile();
-  if (inode.name.empty() || content.extents.GetSize() != publication.expected_size() ||
+  const bool needs_fence = inode.name.empty() ? content.rewrite_version != 0 : !has_level_2;
+  if (!needs_fence || content.extents.GetSize() != publication.expected_size() ||
       tables_->extents.ContainsHole(content.extents)) {
     return false;
   }

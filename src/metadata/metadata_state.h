@@ -66,7 +66,9 @@ class MetadataState : public StateMachine {
   // For the leader, before it logs `request`. At feature level 1 a published staging file keeps its
   // id, which earlier users of its key still write to. Replaces such a publication, if it is valid
   // now, with a concatenation of the current version, which gives the file another id.
-  // Returns whether it has done so.
+  // Below level 3 it does the same for a file without a key that was overwritten, whose readers
+  // would miss that. At level 1 it also removes the key with which release 0.1.0 would share a
+  // staging file with an earlier upload. Returns whether it has changed `request`.
   bool FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const;
 
   // See metadata::CheckLoggable().

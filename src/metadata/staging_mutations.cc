@@ -63,7 +63,10 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
   const bool is_charged = publication.destination.path.team_id == file.team_id;
   RETURN_IF_ERROR(CheckQuota(publication.destination, is_charged ? Usage() : inode.GetUsage()));
   // Writers in other sessions may still hold the id of a file with a key.
-  const bool needs_new_id = !inode.name.empty() && tables_.cluster.HasFeatureLevel(kFeatureLevel2);
+  // Readers rely on `rewrite_version`, which the publication resets.
+  const bool needs_new_id = inode.name.empty() ? inode.GetFile().rewrite_version != 0 &&
+                                                     tables_.cluster.HasFeatureLevel(kFeatureLevel3)
+                                               : tables_.cluster.HasFeatureLevel(kFeatureLevel2);
   PublishFile(needs_new_id ? tree_.ReissueStagingFile(file.slot) : file.slot, publication);
   return absl::OkStatus();
 }

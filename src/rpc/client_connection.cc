@@ -44,7 +44,8 @@ uint32_t GetTimeoutMs(TimePoint now, TimePoint deadline) {
 
 void ClientConnection::Start(Address address, const RpcClientOptions& options, TimePoint deadline) {
   address_ = std::move(address);
-  if (options.key.identity.starts_with(kServerIdentityPrefix)) wait_metric_.emplace("rpc_send");
+  is_in_server_ = options.key.identity.starts_with(kServerIdentityPrefix);
+  if (is_in_server_) wait_metric_.emplace("rpc_send");
   const TimePoint now = runtime_.GetTime();
   runtime_.Spawn(
       RunWriter(shared_from_this(), options,
@@ -242,7 +243,9 @@ Task<> ClientConnection::RunReader([[maybe_unused]] std::shared_ptr<ClientConnec
       continue;
     }
     if (!absl::IsUnavailable(status)) {
-      spdlog::warn("closing connection: address={} cause={}", address_, status.ToString());
+      // In a program that uses the library, the default logger writes to standard output.
+      spdlog::log(is_in_server_ ? spdlog::level::warn : spdlog::level::debug,
+                  "closing connection: address={} cause={}", address_, status.ToString());
     }
     // A corrupt frame says nothing about stored data, so DataLoss must not reach the callers.
     Close(absl::UnavailableError(status.message()));

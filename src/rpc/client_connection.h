@@ -113,6 +113,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::function<void()> on_retired_;
   std::shared_ptr<Stream> stream_;
   bool is_closed_ = false;
+  bool is_in_server_ = false;
   ConditionVariable writer_wakeup_;
   // Only in servers: a program with a client may fork while the histogram is locked.
   std::optional<QueueWaitMetric> wait_metric_;

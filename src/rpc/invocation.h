@@ -6,7 +6,7 @@
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
-#include <google/protobuf/message_lite.h>
+#include <google/protobuf/message.h>
 
 #include "common/clock.h"
 #include "common/status.h"
@@ -35,7 +35,7 @@ class Invocation {
  public:
   virtual ~Invocation() = default;
 
-  virtual google::protobuf::MessageLite& GetRequest() = 0;
+  virtual google::protobuf::Message& GetRequest() = 0;
   virtual const google::protobuf::MessageLite& GetResponse() const = 0;
   virtual uint64_t EstimateReplyBytes() const = 0;
   // Requires MethodHandler::HasPoolSelector().
@@ -86,7 +86,7 @@ class TypedMethodHandler : public MethodHandler {
    public:
     explicit TypedInvocation(const TypedMethodHandler& owner) : owner_(owner) {}
 
-    google::protobuf::MessageLite& GetRequest() override { return request_; }
+    google::protobuf::Message& GetRequest() override { return request_; }
     const google::protobuf::MessageLite& GetResponse() const override { return response_; }
     uint64_t EstimateReplyBytes() const override {
       return owner_.estimator_ ? owner_.estimator_(request_) : 0;

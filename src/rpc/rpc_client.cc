@@ -47,6 +47,13 @@ class RpcClient::ConnectionPool {
 
   absl::Status OpenConnection(const Address& address, const CallOptions& call_options) {
     if (entries_.size() >= options_.max_connection_count) RETURN_IF_ERROR(CloseIdleConnection());
+    if (options_.descriptor_limit_divisor > 0) {
+      const uint64_t retained_count =
+          runtime_.GetNetwork().GetDescriptorLimit() / options_.descriptor_limit_divisor;
+      bool has_closed = true;
+      while (has_closed && entries_.size() > retained_count)
+        has_closed = CloseIdleConnection().ok();
+    }
     const auto entry = entries_.insert(entries_.end(), {.address = address});
     const Key key(entry->address, call_options.lane);
     index_.emplace(key, entry);

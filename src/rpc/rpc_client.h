@@ -21,6 +21,8 @@ struct RpcClientOptions {
   // Idle connections are closed, least recently used first, to stay within this bound.
   size_t max_connection_count = 1024;
   StreamWrapper wrap_stream = std::identity();
+  // If not zero, idle connections are also closed above the descriptor limit divided by this.
+  uint64_t descriptor_limit_divisor = 0;
 };
 
 // The usual CallOptions::silence_timeout. It allows for ten probes.

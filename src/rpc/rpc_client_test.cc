@@ -154,6 +154,16 @@ TEST_F(RpcClientTest, CallsAfterAndAcrossTheIdleTimeoutSucceed) {
   EXPECT_OK(Call(client_, {}));
 }
 
+TEST_F(RpcClientTest, ClientWritesNothingToStandardOutputAboutACorruptReply) {
+  StartServer({.use_encryption = false});
+  world_.GetNetwork().GetConditions().stream_corruption_probability = 0.2;
+  testing::internal::CaptureStdout();
+
+  for (uint64_t label = 0; label < 200; ++label) Call(client_, {.label = label}).IgnoreError();
+
+  EXPECT_THAT(testing::internal::GetCapturedStdout(), testing::Not(testing::HasSubstr("address=")));
+}
+
 TEST_F(RpcClientTest, CorruptionAndResetsNeverMisrouteRepeatOrMisreportACall) {
   StartServer({.use_encryption = false, .max_requests_in_flight = 16, .max_connection_count = 3});
   NetworkConditions& conditions = world_.GetNetwork().GetConditions();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 
 #include "common/check.h"
 #include "rpc/server_connection.h"
@@ -48,31 +49,37 @@ class RpcServer::ConnectionSet {
   void AddConnection(std::shared_ptr<Stream> stream) {
     const std::optional<Principal> principal = ParseIdentity(stream->GetIdentity());
     const size_t max_count = options_.max_connection_count - options_.count_reserved_connections();
-    if (!principal ||
-        (!principal->is_server && connections_.size() >= max_count + kMaxClosingConnectionCount)) {
-      return;
+    if (!principal) return;
+    const uint64_t connection_id = next_connection_id_++;
+    bool has_slot = true;
+    if (connections_.size() >= max_count) {
+      const bool can_close_gracefully =
+          principal->is_server || connections_.size() < max_count + kMaxClosingConnectionCount;
+      has_slot = (can_close_gracefully && CloseIdleConnection()) || principal->is_server ||
+                 CloseConnectionOfLargestTeam(principal->team_id);
+      if (!has_slot && !can_close_gracefully) return;
     }
     const auto position = connections_.insert(
         connections_.end(),
         std::make_shared<ServerConnection>(runtime_, methods_, admission_, std::move(stream),
-                                           *principal, next_connection_id_++));
-    if (connections_.size() > max_count && !CloseIdleConnection() && !principal->is_server) {
+                                           *principal, connection_id));
+    if (!has_slot) {
       (*position)->StartClosing();
+    } else if (!principal->is_server) {
+      team_connections_[principal->team_id].emplace(connection_id, position->get());
     }
-    runtime_.Spawn(ServeConnection(position));
+    runtime_.Spawn(ServeConnection(position, principal->team_id, connection_id));
     if (!std::exchange(is_checking_timeouts_, true)) runtime_.Spawn(CheckTimeouts());
   }
 
-  // Closes the connection that has been idle longest in a rotating sample, which excludes the
-  // newest
-  // one. Returns false if all of the sample are busy.
+  // Closes the connection that has been idle longest in a rotating sample. Returns false if all of
+  // the sample are busy.
   bool CloseIdleConnection() {
     const auto get_idle_start = [](const std::shared_ptr<ServerConnection>& connection) {
       return connection->GetIdleStart().value_or(kNoDeadline);
     };
-    const auto sample_end =
-        std::next(connections_.begin(),
-                  std::min<ptrdiff_t>(kEvictionSampleCount, std::ssize(connections_) - 1));
+    const auto sample_end = std::next(
+        connections_.begin(), std::min<ptrdiff_t>(kEvictionSampleCount, std::ssize(connections_)));
     const auto oldest =
         std::ranges::min_element(connections_.begin(), sample_end, {}, get_idle_start);
     const bool is_idle = oldest != sample_end && (*oldest)->GetIdleStart().has_value();
@@ -81,8 +88,27 @@ class RpcServer::ConnectionSet {
     return is_idle;
   }
 
-  Task<> ServeConnection(ConnectionList::iterator position) {
+  // Closes the newest connection, even a busy one, of the team that has the most. Returns false if
+  // that would leave it with fewer than `new_team_id` is about to have.
+  bool CloseConnectionOfLargestTeam(TeamId new_team_id) {
+    const auto largest = std::ranges::max_element(
+        team_connections_, {}, [](const auto& team) { return team.second.size(); });
+    const auto own = team_connections_.find(new_team_id);
+    const size_t own_count = own == team_connections_.end() ? 0 : own->second.size();
+    if (largest == team_connections_.end() || largest->second.size() < own_count + 2) return false;
+    largest->second.extract(std::prev(largest->second.end()))
+        .mapped()
+        ->Close(absl::UnavailableError("the team has more than its share of the connections"));
+    return true;
+  }
+
+  Task<> ServeConnection(ConnectionList::iterator position, TeamId team_id,
+                         uint64_t connection_id) {
     co_await (*position)->ServeRequests();
+    if (const auto team = team_connections_.find(team_id); team != team_connections_.end()) {
+      team->second.erase(connection_id);
+      if (team->second.empty()) team_connections_.erase(team);
+    }
     connections_.erase(position);
   }
 
@@ -101,6 +127,8 @@ class RpcServer::ConnectionSet {
   AdmissionPools& admission_;
   std::unique_ptr<Listener> listener_;
   ConnectionList connections_;
+  // The admitted connections of clients, by team and connection id.
+  std::map<TeamId, std::map<uint64_t, ServerConnection*>> team_connections_;
   uint64_t next_connection_id_ = 1;
   bool is_checking_timeouts_ = false;
 };

@@ -162,6 +162,45 @@ TEST_F(RpcServerTest, ClosesTheConnectionAfterACorruptFrame) {
   EXPECT_TRUE(started_labels_.empty());
 }
 
+TEST_F(RpcServerTest, RefusesAHeaderWithTooManyFieldsBeforeParsingIt) {
+  StartServer();
+  Header header;
+  for (int count = 0; count < 300'000; ++count) {
+    header.GetReflection()->MutableUnknownFields(&header)->AddLengthDelimited(15);
+  }
+  const CallOptions options = {.deadline = world_.GetTime() + 10s};
+
+  const Result result =
+      world_.RunTask(client_process_, client_.Call(kEcho, kAddress, header, options));
+
+  ExpectError(result, StatusCode::kInvalidArgument, ErrorReason::kNone);
+  EXPECT_TRUE(started_labels_.empty());
+}
+
+TEST_F(RpcServerTest, TeamWithTruncatedFramesDoesNotHoldAllConnections) {
+  StartServer({.max_connection_count = 4});
+  for (int count = 0; count < 4; ++count) {
+    WriteBytes(*OpenStream(), EncodeRequest(1).substr(0, kFramePrefixBytes));
+    world_.RunFor(10ms);
+  }
+
+  EXPECT_OK(Call(CreateClient(keys_.DeriveAccessKey(/*team_id=*/2, /*key_id=*/1)), {}));
+}
+
+TEST_F(RpcServerTest, ClientKeepsIdleConnectionsOnlyWithinItsShareOfDescriptors) {
+  StartServer();
+  Runtime& runtime = client_process_.GetRuntime();
+  RpcClient& client = client_process_.CreateComponent<RpcClient>(
+      runtime,
+      RpcClientOptions{.key = keys_.DeriveAccessKey(1, 1),
+                       .require_encryption = false,
+                       .descriptor_limit_divisor = runtime.GetNetwork().GetDescriptorLimit() / 2});
+
+  for (const uint32_t lane : {0, 1, 2, 3, 0}) ASSERT_OK(Call(client, {.lane = lane}));
+
+  EXPECT_EQ(last_context_.connection_id, 5);
+}
+
 TEST_F(RpcServerTest, ParsesAFrameThatArrivesByteByByte) {
   StartServer();
   const std::shared_ptr<Stream> stream = OpenStream();

@@ -4,6 +4,7 @@
 
 #include "common/error_proto.h"
 #include "common/queue_wait_metric.h"
+#include "rpc/field_count.h"
 
 namespace rackfs {
 namespace {
@@ -128,11 +129,8 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
 
   CO_ASSIGN_OR_RETURN(const std::string_view header, co_await reader_.ReadHeader(prefix));
   call->invocation = call->method->CreateInvocation();
-  if (!call->invocation->GetRequest().ParseFromArray(header.data(),
-                                                     static_cast<int>(header.size()))) {
-    const char* method_name = call->method->GetName();
-    QueueReply(std::move(call), absl::InvalidArgumentError(
-                                    absl::StrFormat("malformed request: method=%s", method_name)));
+  if (const absl::Status refusal = ParseRequest(header, *call); !refusal.ok()) {
+    QueueReply(std::move(call), refusal);
     co_return co_await reader_.SkipBytes(prefix.payload_bytes);
   }
   if (call->method->HasPoolSelector() && call->controller == nullptr) {
@@ -174,6 +172,16 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
   return absl::PermissionDeniedError(
       absl::StrFormat("method requires the cluster key: method=%s team_id=%d",
                       call.method->GetName(), principal_.team_id));
+}
+
+absl::Status ServerConnection::ParseRequest(std::string_view header, Call& call) const {
+  google::protobuf::Message& request = call.invocation->GetRequest();
+  if (!principal_.is_server)
+    RETURN_IF_ERROR(CheckFieldCount(*request.GetDescriptor(), {&header, 1}));
+  if (request.ParseFromArray(header.data(), static_cast<int>(header.size())))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("malformed request: method=%s", call.method->GetName()));
 }
 
 absl::Status ServerConnection::ReserveMemory(const FramePrefix& prefix, Call& call) {

@@ -33,15 +33,18 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // Tells the client that later requests are not executed. The connection must be idle.
   void StartClosing();
 
+  // Closes the connection at once. The client cannot tell whether its requests were executed.
+  void Close(const absl::Status& cause);
+
  private:
   struct Call;
 
   Task<absl::Status> ReceiveRequest();
   absl::Status AdmitCall(const FramePrefix& prefix, Call& call);
+  absl::Status ParseRequest(std::string_view header, Call& call) const;
   absl::Status ReserveMemory(const FramePrefix& prefix, Call& call);
   void ScheduleCall(std::unique_ptr<Call> call);
   void QueueReply(std::unique_ptr<Call> call, absl::StatusOr<Buffer> result);
-  void Close(const absl::Status& cause);
 
   // `self` keeps the connection alive.
   Task<> RunHandler(std::shared_ptr<ServerConnection> self, std::unique_ptr<Call> call);

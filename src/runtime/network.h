@@ -128,6 +128,9 @@ class Network {
                                                            KeyResolver resolve_key,
                                                            bool use_encryption) = 0;
 
+  // The number of sockets and other descriptors that the process may have.
+  virtual uint64_t GetDescriptorLimit() const { return UINT64_MAX; }
+
   // Binds to `address`, or to an ephemeral port if `address` is empty.
   virtual absl::StatusOr<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(
       const Address& address) = 0;

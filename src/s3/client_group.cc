@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/administration.h"
 #include "common/status.h"
 #include "runtime/linux/system_call.h"
 
@@ -31,7 +32,9 @@ std::shared_ptr<Client> ClientGroup::BorrowClient() {
     if (GetOperationCount(client) < kOperationCountPerClient) return client;
   }
   if (clients_.size() < max_client_count) {
-    absl::StatusOr<std::unique_ptr<Client>> client = Client::Create(config_);
+    ClientConfig config = config_;
+    config.masters = GetMasterAddresses(primary_client_);
+    absl::StatusOr<std::unique_ptr<Client>> client = Client::Create(std::move(config));
     if (client.ok()) return clients_.emplace_back(*std::move(client));
   }
   return *std::ranges::min_element(clients_, {}, GetOperationCount);

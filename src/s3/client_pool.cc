@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "client/administration.h"
 #include "common/path.h"
 #include "common/status.h"
 #include "s3/errors.h"
@@ -70,6 +71,7 @@ absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::CreateClients(
       if (groups_.size() >= kMaxCachedGroupCount) group = EvictIdleGroup();
     }
     ClientConfig config = config_;
+    config.masters = GetMasterAddresses(own_clients_->GetPrimaryClient());
     config.access_key = access_key;
     config.secret_key = secret_key;
     ASSIGN_OR_RETURN(std::shared_ptr<ClientGroup> group, ClientGroup::Create(config));

@@ -64,6 +64,20 @@ def test_modes_and_times_are_preserved(shared_cluster, directory, tree, tmp_path
     assert describe_entry(tmp_path / "single") == describe_entry(tree / "private")
 
 
+@pytest.mark.root
+def test_tree_is_copied_into_a_directory_of_another_user(shared_cluster, directory, tree):
+    (tree / "shared").mkdir()
+    (tree / "shared/file").write_bytes(b"content")
+    shared_cluster.run_command("put", "-r", f"{tree}/.", directory)
+    (tree / "shared/file").unlink()
+    os.chown(tree / "shared", 1, 1)
+
+    subprocess.run(["setpriv", "--bounding-set=-fowner", BINARY, "get", "-r", f"{directory}/.",
+                    tree], env=shared_cluster.environment, check=True)
+
+    assert (tree / "shared/file").read_bytes() == b"content"
+
+
 def test_printed_continuation_keeps_the_options(shared_cluster, directory, tree, tmp_path):
     (tree / "link").symlink_to(tmp_path / "late file")
     error = shared_cluster.get_error("--timeout=90s", "put", "-rL", "--bwlimit=1Gbit", tree,

@@ -67,6 +67,19 @@ def test_store_to_a_dirty_mapped_page_fails_the_upload(shared_cluster, directory
         assert b"changed during the upload" in error
 
 
+def test_append_follows_changes_until_its_named_pipe_is_open(shared_cluster, directory, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    process = shared_cluster.start_command("append", tmp_path / "pipe", f"{directory}/log")
+    # The command has time to reach the pipe, although the result must not depend on that.
+    shared_cluster.list_names(directory)
+    shared_cluster.write_file(f"{directory}/log", b"first ")
+
+    (tmp_path / "pipe").write_bytes(b"second")
+
+    assert process.wait() == 0
+    assert shared_cluster.read_file(f"{directory}/log") == b"first second"
+
+
 def test_drain_in_effect_is_not_retryable(cluster):
     cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1")
     cluster.write_file("/file", b"content")

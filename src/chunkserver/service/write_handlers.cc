@@ -33,6 +33,9 @@ constexpr int kReplyTimeDivisor = 8;
 constexpr int kStallFactor = 32;
 constexpr int kMaxCachedTransferCount = 4;
 
+// A stream that has waited longer for this server's credit is not refused further down its chain.
+constexpr Duration kMaxRefusalDelay = 5s;
+
 // This server's position in the chain of a request.
 struct ChainPosition {
   bool IsLast() const { return index + 1 == grant.replicas_size(); }
@@ -222,8 +225,10 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
   request.set_length(credit->burst.length);
   Message<proto::AcquireCreditResponse> reply;
   reply.header.set_length(request.length());
+  const TimePoint start_time = server.runtime.GetTime();
   CO_RETURN_IF_ERROR(co_await WaitUnlessStalled(position, wait_until));
   if (!position.IsLast()) {
+    if (server.runtime.GetTime() - start_time > kMaxRefusalDelay) request.set_is_continuation(true);
     credits.MarkProvisional(*credit);
     CO_ASSIGN_OR_RETURN(
         reply,

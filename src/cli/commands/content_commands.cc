@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <filesystem>
+
 #include <absl/strings/str_cat.h>
 
 #include "cli/client_command.h"
@@ -75,10 +77,12 @@ void AddAppendCommand(Command& root) {
       return StoreAtomicInput(
           local, [&](const Buffer& record) { return AppendRecord(client, path, record); });
     }
-    // In this order, because closing a named pipe discards its content.
-    ASSIGN_OR_RETURN(const FileWriter writer, client.OpenAppender(path).Get());
     ASSIGN_OR_RETURN(const FileDescriptor input, OpenLocalInput(local));
-    return StreamInput(client, input, writer);
+    const absl::StatusOr<FileWriter> writer = client.OpenAppender(path).Get();
+    if (writer.ok()) return StreamInput(client, input, *writer);
+    // Closing a named pipe discards its content.
+    const bool is_consumed = local != "-" && std::filesystem::is_fifo(local);
+    return is_consumed ? MarkInputConsumed(writer.status(), local) : writer.status();
   });
 }
 

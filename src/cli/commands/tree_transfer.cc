@@ -49,7 +49,7 @@ std::optional<std::string> FindLocalSymlinkTarget(const std::string& path) {
 }
 
 absl::Status SetLocalMode(const std::string& path, mode_t mode) {
-  if (chmod(path.c_str(), mode) == 0) return absl::OkStatus();
+  if (chmod(path.c_str(), mode) == 0 || IsAttributeRefusal(errno)) return absl::OkStatus();
   return MakeLocalError("cannot set the mode of", path);
 }
 
@@ -68,9 +68,8 @@ absl::Status SyncLocalEntry(const std::string& path, const std::optional<FileInf
     const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT},
                                            FromUnixTimeNs(source->modification_time_unix_ns)};
     const std::optional<mode_t> mode = FindModeAttribute(*source);
-    // Only the owner may set the time of a directory that existed before.
-    if ((futimens(entry.GetValue(), times.data()) != 0 && errno != EPERM) ||
-        (mode && fchmod(entry.GetValue(), *mode) != 0)) {
+    if ((futimens(entry.GetValue(), times.data()) != 0 && !IsAttributeRefusal(errno)) ||
+        (mode && fchmod(entry.GetValue(), *mode) != 0 && !IsAttributeRefusal(errno))) {
       return MakeLocalError("cannot set the mode and time of", path);
     }
   }

@@ -126,7 +126,8 @@ Task<> ClientSession::KeepAlive(SessionId session_id) {
     HandleExpiry(session_id, response.status());
     if (!response.ok()) continue;
     interval = std::max<Duration>(10ms, 1ms * (response->session_timeout_ms() / 5));
-    for (const std::string& address : response->master_addresses()) masters_.AddMaster(address);
+    masters_.RecordMembers(
+        {response->master_addresses().begin(), response->master_addresses().end()});
   }
 }
 

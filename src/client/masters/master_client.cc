@@ -42,6 +42,10 @@ constexpr size_t kPendingCallsPerCost = 2;
 // The leader executes every mutation and takes part in every quorum check.
 constexpr size_t kLeaderCost = 16;
 
+// A client without a session learns the members of the group from a query this often.
+constexpr Duration kMemberRefreshInterval = 2s;
+constexpr Duration kIdleMemberRefreshInterval = 5min;
+
 // A larger mutation gains nothing from a batch, and could make it exceed the limit of a command.
 constexpr size_t kMaxBatchedMutationBytes = 32 * kKiB;
 
@@ -107,7 +111,7 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
       mutation_limiter_(runtime, retry_budget, BacklogLimiter::GetMetadataOptions(),
                         &leader_route_.credits) {
   RACKFS_CHECK(!config.masters.empty());
-  for (const Address& address : config.masters) AddMaster(address);
+  RecordMembers(config.masters);
   leader_index_ = query_index_ = runtime_.GetRandomBelow(masters_.size());
 }
 
@@ -128,6 +132,12 @@ Task<absl::StatusOr<proto::MutationResponse>> MasterClient::SendMutation(
 Task<absl::StatusOr<proto::QueryResponse>> MasterClient::RunQuery(proto::QueryRequest request,
                                                                   MasterCallOptions options) {
   options.deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
+  if (!member_request_time_) runtime_.Spawn(RefreshMembersWhileIdle());
+  if (!member_request_time_ ||
+      runtime_.GetTime() - *member_request_time_ >= kMemberRefreshInterval) {
+    member_request_time_ = runtime_.GetTime();
+    request.set_include_master_addresses(true);
+  }
   if (IsBatchable(request)) {
     CO_RETURN_IF_ERROR(ValidateStrings(request));
     auto result = co_await query_batcher_.SendRequest<proto::QueryResponse>(
@@ -136,15 +146,42 @@ Task<absl::StatusOr<proto::QueryResponse>> MasterClient::RunQuery(proto::QueryRe
                                    runtime_.GetTime() + kMinQueryFailoverDelay < *options.deadline;
     if (!has_expired_early) CO_RETURN_IF_ERROR(result.status());
     std::optional<proto::QueryResponse> response = std::move(result).value_or(std::nullopt);
-    if (response && !response->has_error()) co_return *std::move(response);
+    if (response && !response->has_error()) {
+      RecordMembers({response->master_addresses().begin(), response->master_addresses().end()});
+      co_return *std::move(response);
+    }
     if (response) {
       const absl::Status error = DecodeError(response->error());
       if (!error.ok() && !IsRetryable(error)) co_return error;
     }
   }
   // This also repeats a query that its batch did not answer, or answered with a retryable error.
-  co_return co_await CallWithCredit(kQueryMethod, std::move(request), /*needs_leader=*/false,
-                                    options);
+  CO_ASSIGN_OR_RETURN(
+      proto::QueryResponse response,
+      co_await CallWithCredit(kQueryMethod, std::move(request), /*needs_leader=*/false, options));
+  RecordMembers({response.master_addresses().begin(), response.master_addresses().end()});
+  co_return response;
+}
+
+Task<> MasterClient::RefreshMembersWhileIdle() {
+  proto::QueryRequest request;
+  request.mutable_get_capacity();
+  while (true) {
+    co_await runtime_.Sleep(kIdleMemberRefreshInterval);
+    (co_await RunQuery(request, {})).IgnoreError();
+  }
+}
+
+void MasterClient::RecordMembers(std::vector<Address> addresses) {
+  if (addresses.empty()) return;
+  for (const Address& address : addresses) AddMaster(address);
+  const MutexLock lock(members_mutex_);
+  member_addresses_ = std::move(addresses);
+}
+
+std::vector<Address> MasterClient::GetMemberAddresses() const {
+  const MutexLock lock(members_mutex_);
+  return member_addresses_;
 }
 
 size_t MasterClient::AddMaster(const Address& address) {
@@ -440,6 +477,10 @@ absl::Status MasterClient::Call::GetError() const {
           ? MakeTimeoutError(client_.timeout_,
                              cause_.ok() ? absl::UnavailableError("no master was reached") : cause_)
           : final_error_;
+  // For the application, kNotSent implies a retryable error.
+  if (GetReason(error) == ErrorReason::kNotSent && !IsRetryable(error)) {
+    error = WithReason(error, ErrorReason::kNone);
+  }
   if (!options_.has_effect || !is_in_doubt_) return error;
   return WithReason(absl::UnknownError(absl::StrFormat(
                         "the operation may or may not have been applied: %s", error.message())),

@@ -14,6 +14,7 @@
 #include "client/masters/credit_window.h"
 #include "client/masters/request_batcher.h"
 #include "client/retry.h"
+#include "common/mutex.h"
 #include "protocol/master_methods.h"
 #include "rackfs/client_config.h"
 #include "rpc/rpc_client.h"
@@ -55,6 +56,11 @@ class MasterClient {
 
   // Returns the index of the master at `address`, which is added if it is unknown.
   size_t AddMaster(const Address& address);
+
+  // Adds the current members of the group, as a master has reported them.
+  void RecordMembers(std::vector<Address> addresses);
+  // Returns those, or the configured masters. Thread-safe.
+  std::vector<Address> GetMemberAddresses() const;
 
   // Increases when a reply shows that the masters were restored or rolled back. Whatever they
   // answered or acknowledged at a lower count may no longer be true.
@@ -232,6 +238,7 @@ class MasterClient {
   static absl::Status GetUnloggedError(const google::protobuf::Message& /*response*/) { return {}; }
 
   Route& GetRoute(bool needs_leader) { return needs_leader ? leader_route_ : query_route_; }
+  Task<> RefreshMembersWhileIdle();
   size_t ChooseQueryMaster();
   void RecordCompletion(size_t index, const absl::Status& status, bool is_query);
 
@@ -240,6 +247,10 @@ class MasterClient {
   RequestBudget& retry_budget_;
   Duration timeout_;
   std::vector<Master> masters_;
+  mutable Mutex members_mutex_;
+  std::vector<Address> member_addresses_ ABSL_GUARDED_BY(members_mutex_);
+  // When a query last asked for the members.
+  std::optional<TimePoint> member_request_time_;
   Route leader_route_{runtime_};
   Route query_route_{runtime_};
   size_t leader_index_ = 0;

@@ -25,6 +25,12 @@ proto::QueryRequest MakeLookupRequest(const FileReference& file, FileRange range
 
 }  // namespace
 
+FileReference ReferenceById(FileReference reference, FileId file_id) {
+  reference.path.clear();
+  reference.file_id = file_id;
+  return reference;
+}
+
 uint64_t GetRangeEnd(FileRange range, uint64_t file_size) {
   if (range.offset >= file_size) return range.offset;
   return range.offset + std::min(range.length, file_size - range.offset);
@@ -37,7 +43,7 @@ Task<absl::StatusOr<std::shared_ptr<ExtentCache>>> ExtentCache::Open(ClientConte
   CO_ASSIGN_OR_RETURN(
       proto::QueryResponse response,
       co_await context.masters.SendQuery(MakeLookupRequest(file, range, include_replica_details)));
-  auto cache = std::make_shared<ExtentCache>(context, DecodeFileInfo(response.file()),
+  auto cache = std::make_shared<ExtentCache>(context, file, DecodeFileInfo(response.file()),
                                              include_replica_details);
   // Details are for a report, which may describe a link.
   if (!include_replica_details) CO_RETURN_IF_ERROR(CheckNotSymlink(cache->GetFileInfo()));
@@ -59,8 +65,8 @@ Task<absl::StatusOr<ExtentPointer>> ExtentCache::ResolveExtent(uint64_t offset, 
   const Semaphore::Permit lock =
       co_await lookup_mutex_.Acquire(1, context_.runtime.GetTime() + 20ms);
   if (ExtentPointer extent = FindExtent(offset)) co_return extent;
-  const proto::QueryRequest request = MakeLookupRequest(
-      FileReference::FromId(file_.file_id), {offset, end - offset}, include_replica_details_);
+  const proto::QueryRequest request =
+      MakeLookupRequest(reference_, {offset, end - offset}, include_replica_details_);
   CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
                       co_await context_.masters.SendQuery(request, options));
   if (IsRolledBack()) {

@@ -19,6 +19,9 @@ inline uint64_t GetExtentEnd(const proto::LocatedExtent& extent) {
 // Returns the end of `range` in a file of `file_size` bytes, which is not before its offset.
 uint64_t GetRangeEnd(FileRange range, uint64_t file_size);
 
+// Returns `reference` with `file_id` instead of its path. Its conditions still apply.
+FileReference ReferenceById(FileReference reference, FileId file_id);
+
 // The locations of the bytes of one version of a file, looked up in pages as they are needed.
 // Appends and compaction do not change that version; anything else is ErrorReason::kFileChanged.
 //
@@ -30,13 +33,16 @@ class ExtentCache {
       ClientContext& context, FileReference file, FileRange range,
       bool include_replica_details = false);
 
-  ExtentCache(ClientContext& context, FileInfo file, bool include_replica_details)
+  ExtentCache(ClientContext& context, const FileReference& reference, FileInfo file,
+              bool include_replica_details)
       : context_(context),
         file_(std::move(file)),
+        reference_(ReferenceById(reference, file_.file_id)),
         include_replica_details_(include_replica_details),
         lookup_mutex_(context.runtime, 1) {}
 
   const FileInfo& GetFileInfo() const { return file_; }
+  const FileReference& GetReference() const { return reference_; }
 
   // True once the masters are known to have been rolled back since the first lookup. An equal
   // `rewrite_version` then no longer implies equal content.
@@ -58,6 +64,7 @@ class ExtentCache {
 
   ClientContext& context_;
   const FileInfo file_;
+  const FileReference reference_;
   const bool include_replica_details_;
   const uint64_t rollback_count_ = context_.masters.GetRollbackCount();
   Semaphore lookup_mutex_;

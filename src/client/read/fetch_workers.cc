@@ -1,5 +1,7 @@
 #include "client/read/fetch_workers.h"
 
+#include <system_error>
+
 #include "client/client_context.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -35,7 +37,12 @@ FetchWorkers::~FetchWorkers() = default;
 Task<absl::StatusOr<VerifiedRange>> FetchWorkers::FetchRange(size_t replica_index,
                                                              ChunkFetch fetch) {
   std::unique_ptr<Worker>& slot = workers_[replica_index % workers_.size()];
-  if (!slot) slot = std::make_unique<Worker>(rpc_options_);
+  try {
+    if (!slot) slot = std::make_unique<Worker>(rpc_options_);
+  } catch (const std::system_error&) {
+    if (!fallback_rpc_) fallback_rpc_ = std::make_unique<RpcClient>(runtime_, rpc_options_);
+  }
+  if (!slot) co_return co_await FetchChunkRange(*fallback_rpc_, std::move(fetch));
   const FetchPromise promise(runtime_);
   Runtime& worker_runtime = slot->thread.GetRuntime();
   worker_runtime.Post([&worker_runtime, task = FetchAndPostResult(slot->rpc, std::move(fetch),

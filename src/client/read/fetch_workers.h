@@ -30,6 +30,8 @@ class FetchWorkers {
   Runtime& runtime_;
   const RpcClientOptions rpc_options_;
   std::array<std::unique_ptr<Worker>, kReplicaCount> workers_;
+  // Fetches on `runtime_` while the process lacks the descriptors or the thread for a worker.
+  std::unique_ptr<RpcClient> fallback_rpc_;
 };
 
 }  // namespace rackfs

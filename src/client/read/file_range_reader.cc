@@ -28,6 +28,8 @@ Task<absl::StatusOr<Buffer>> ReadVersion(ClientContext& context,
     if (offset == 0) output = Buffer::Allocate(length);
     std::ranges::copy(data.GetView(), output.data() + offset);
     offset += data.size();
+    // The pieces of a hole never suspend, and would keep the loop for the whole range.
+    co_await context.runtime.Yield();
   }
   co_return output;
 }
@@ -47,7 +49,7 @@ class FileRangeReader : public RangeReader {
  private:
   Task<absl::StatusOr<Buffer>> ReadCurrentVersion(uint64_t offset, uint64_t length,
                                                   std::optional<ContentState> state) {
-    const FileReference file = FileReference::FromId(file_.file_id);
+    const FileReference file = extents_->GetReference();
     const FileRange range{offset, length};
     if (extents_->FindExtent(offset)) {
       const std::shared_ptr<ExtentCache> extents = extents_;

@@ -2,6 +2,7 @@
 
 #include <coroutine>
 #include <semaphore>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -47,10 +48,15 @@ Task<> BlockingExecutor::RunCleanup(Task<absl::Status> operation) {
 Task<> BlockingExecutor::RunWorkers(size_t max_count, std::function<Task<>()> run_worker) {
   std::vector<std::jthread> threads;
   while (threads.size() + 1 < max_count && added_thread_slots.try_acquire()) {
-    threads.emplace_back([&] {
-      RunWithoutSuspension(run_worker());
+    try {
+      threads.emplace_back([&] {
+        RunWithoutSuspension(run_worker());
+        added_thread_slots.release();
+      });
+    } catch (const std::system_error&) {
       added_thread_slots.release();
-    });
+      break;
+    }
   }
   co_await run_worker();
 }

@@ -66,8 +66,12 @@ Task<absl::Status> CopyStream(TransferExecutor& executor, ReaderPointer reader, 
 class Download {
  public:
   // `head` reads the first TransferTuning::head_bytes of the file.
-  Download(const TransferContext& context, ReaderPointer head, PartialFile& output)
-      : context_(context), head_(std::move(head)), output_(output) {}
+  Download(const TransferContext& context, const FileReference& source, ReaderPointer head,
+           PartialFile& output)
+      : context_(context),
+        head_(std::move(head)),
+        output_(output),
+        reference_(ReferenceById(source, head_->GetFileInfo().file_id)) {}
 
   // Leaves the complete content in the partial file, which has `partial_size` bytes now.
   Task<absl::Status> FillPartialFile(uint64_t partial_size, bool is_resumable) {
@@ -129,9 +133,7 @@ class Download {
 
   Task<absl::StatusOr<ReaderPointer>> OpenSegment(FileRange segment) {
     if (segment.length == file_.size && file_.size <= context_.tuning.head_bytes) co_return head_;
-    CO_ASSIGN_OR_RETURN(
-        ReaderPointer reader,
-        co_await OpenReader(executor_, FileReference::FromId(file_.file_id), segment));
+    CO_ASSIGN_OR_RETURN(ReaderPointer reader, co_await OpenReader(executor_, reference_, segment));
     CO_RETURN_IF_ERROR(CheckVersion(reader->GetFileInfo()));
     co_return reader;
   }
@@ -139,8 +141,7 @@ class Download {
   // Returns nullopt if the checksums differ, and otherwise the part of `range` that spans its
   // blocks of zeros. Data whose blocks end with their own CRC32C can have the checksum of zeros.
   Task<absl::StatusOr<std::optional<FileRange>>> CompareWithSource(FileRange range) {
-    auto remote = executor_.StartOperation(
-        executor_.GetCore().ComputeChecksum(FileReference::FromId(file_.file_id), range));
+    auto remote = executor_.StartOperation(executor_.GetCore().ComputeChecksum(reference_, range));
     const uint64_t buffer_bytes = context_.tuning.buffer_bytes;
     uint32_t local_crc32c = 0;
     FileRange zero_span = {range.offset, 0};
@@ -175,6 +176,7 @@ class Download {
   const TransferContext& context_;
   const ReaderPointer head_;
   PartialFile& output_;
+  const FileReference reference_;
   TransferExecutor& executor_ = context_.executor;
   const FileInfo file_ = head_->GetFileInfo();
   TransferState state_{context_, file_.size};
@@ -217,7 +219,7 @@ Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileRefer
   const FileInfo& file = head->GetFileInfo();
   CO_ASSIGN_OR_RETURN(const uint64_t partial_size, output.OpenExclusively(file));
   const bool is_resumable = file.size >= context.options.min_resumable_bytes;
-  Download download(context, head, output);
+  Download download(context, source, head, output);
   absl::Status status = co_await download.FillPartialFile(partial_size, is_resumable);
   const bool keeps_partial_file =
       is_resumable &&

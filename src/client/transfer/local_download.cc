@@ -131,7 +131,8 @@ class LocalPartialFile final : public PartialFile {
     if (const auto target = FindSymlinkTarget(source)) return PublishSymlink(*target, times.data());
     // The owner is not restored, so neither are the set-user-ID and set-group-ID bits.
     if (const auto mode = FindModeAttribute(source);
-        mode && fchmod(file_.GetDescriptor(), *mode & ACCESSPERMS) != 0) {
+        mode && fchmod(file_.GetDescriptor(), *mode & ACCESSPERMS) != 0 &&
+        !IsAttributeRefusal(errno)) {
       return MakeLocalError("cannot set the mode of", file_.GetName());
     }
     if (futimens(file_.GetDescriptor(), times.data()) != 0 || fsync(file_.GetDescriptor()) != 0) {
@@ -254,19 +255,24 @@ absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& sou
 Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, std::string local_path,
                                                       DownloadOptions options) {
   return loop_->StartTransfer(
-      [=](Client& client) { return DownloadToPath(client, file, local_path, options); });
+      std::move(options.transfer),
+      [file, local_path, overwrite = options.overwrite, sync_directory = options.sync_directory](
+          Client& client, const TransferOptions& transfer) {
+        return DownloadToPath(client, file, local_path, {overwrite, transfer, sync_directory});
+      });
 }
 
 Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, int descriptor,
                                                       FileRange range, TransferOptions options) {
-  return loop_->StartTransfer([=](Client& client) {
-    const LocalFile output = LocalFile::FromDescriptor(descriptor, options.stop_token);
-    output.EnlargePipeBuffer();
-    BlockingExecutor executor(ClientLoop::FromClient(client), options.stop_token);
-    return BlockingExecutor::RunTransfer(DownloadToStream(
-        {executor, options}, file, range,
-        [&](std::string_view bytes) { return output.WriteBytes(bytes, std::nullopt); }));
-  });
+  return loop_->StartTransfer(
+      std::move(options), [=](Client& client, const TransferOptions& options) {
+        const LocalFile output = LocalFile::FromDescriptor(descriptor, options.stop_token);
+        output.EnlargePipeBuffer();
+        BlockingExecutor executor(ClientLoop::FromClient(client), options.stop_token);
+        return BlockingExecutor::RunTransfer(DownloadToStream(
+            {executor, options}, file, range,
+            [&](std::string_view bytes) { return output.WriteBytes(bytes, std::nullopt); }));
+      });
 }
 
 }  // namespace rackfs

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 
 #include <absl/strings/str_cat.h>
 
@@ -13,6 +16,21 @@
 #include "common/status.h"
 
 namespace rackfs {
+namespace {
+
+// As write(2), for a pipe or socket that poll(2) has reported as writable. O_NONBLOCK would also
+// affect the other users of the descriptor.
+ssize_t WriteWithoutBlocking(int descriptor, std::string_view bytes) {
+  const iovec part = {const_cast<char*>(bytes.data()), bytes.size()};
+  const ssize_t count = pwritev2(descriptor, &part, 1, /*offset=*/-1, RWF_NOWAIT);
+  if (count >= 0 || errno != EOPNOTSUPP) return count;
+  int queued_bytes = 0;
+  const bool is_empty = ioctl(descriptor, FIONREAD, &queued_bytes) == 0 && queued_bytes == 0;
+  const size_t free_bytes = std::max(PIPE_BUF, is_empty ? fcntl(descriptor, F_GETPIPE_SZ) : 0);
+  return write(descriptor, bytes.data(), std::min(bytes.size(), free_bytes));
+}
+
+}  // namespace
 
 absl::Status MakeStoppedError() { return absl::CancelledError("the transfer was stopped"); }
 
@@ -21,6 +39,10 @@ absl::Status MakeLocalError(std::string_view operation, std::string_view path) {
   absl::StatusCode code = absl::ErrnoToStatusCode(error_number);
   if (IsRetryable(absl::Status(code, ""))) code = absl::StatusCode::kInternal;
   return MakeSystemError(code, error_number, operation, path);
+}
+
+bool IsAttributeRefusal(int error_number) {
+  return error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS;
 }
 
 int64_t ToUnixTimeNs(const timespec& time) {
@@ -67,10 +89,16 @@ absl::StatusOr<Buffer> LocalFile::ReadBytes(size_t length, std::optional<uint64_
 }
 
 absl::Status LocalFile::WriteBytes(std::string_view bytes, std::optional<uint64_t> offset) const {
+  bool is_stoppable = false;
+  if (!offset && stop_token_.stop_possible()) {
+    ASSIGN_OR_RETURN(const struct stat attributes, GetAttributes());
+    is_stoppable = S_ISFIFO(attributes.st_mode) || S_ISSOCK(attributes.st_mode);
+  }
   while (!bytes.empty()) {
     if (!offset) RETURN_IF_ERROR(WaitForEvent(POLLOUT));
-    const ssize_t count = offset ? pwrite(descriptor_, bytes.data(), bytes.size(), *offset)
-                                 : write(descriptor_, bytes.data(), bytes.size());
+    const ssize_t count = offset         ? pwrite(descriptor_, bytes.data(), bytes.size(), *offset)
+                          : is_stoppable ? WriteWithoutBlocking(descriptor_, bytes)
+                                         : write(descriptor_, bytes.data(), bytes.size());
     if (count >= 0) {
       bytes.remove_prefix(count);
       if (offset) *offset += count;

@@ -26,6 +26,10 @@ inline constexpr mode_t kPublicFileMode = 0666;
 // Returns errno as an error with the corresponding code, or Internal if that code is retryable.
 absl::Status MakeLocalError(std::string_view operation, std::string_view path);
 
+// True if setting a mode or time has failed with `error_number` because another user owns the
+// entry, or the file system does not store that attribute. A copy goes on without it.
+bool IsAttributeRefusal(int error_number);
+
 // Saturates outside the years 1678 to 2261.
 int64_t ToUnixTimeNs(const timespec& time);
 timespec FromUnixTimeNs(int64_t time_ns);

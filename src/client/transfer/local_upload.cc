@@ -132,38 +132,47 @@ absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
                                         const PublishOptions& target,
                                         const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenLocalFile(local_path, O_RDONLY));
+  // The first read of a named pipe then waits for its writer, and notices a stop request.
+  std::error_code ignored_error;
+  const int flags =
+      O_RDONLY | (std::filesystem::is_fifo(local_path, ignored_error) ? O_NONBLOCK : 0);
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenLocalFile(local_path, flags));
   const LocalFile file(descriptor.GetValue(), local_path, options.stop_token);
   return UploadLocalFile(client, file, target, options, GetSourceIdentity(local_path));
 }
 
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(std::string local_path, PublishOptions target,
                                                     TransferOptions options) {
-  return loop_->StartTransfer(
-      [=](Client& client) { return UploadFromPath(client, local_path, target, options); });
+  return loop_->StartTransfer(std::move(options),
+                              [=](Client& client, const TransferOptions& options) {
+                                return UploadFromPath(client, local_path, target, options);
+                              });
 }
 
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, PublishOptions target,
                                                     TransferOptions options) {
-  return loop_->StartTransfer([=](Client& client) {
-    const LocalFile file = LocalFile::FromDescriptor(descriptor, options.stop_token);
-    return UploadLocalFile(client, file, target, options, /*source_identity=*/"");
-  });
+  return loop_->StartTransfer(
+      std::move(options), [=](Client& client, const TransferOptions& options) {
+        const LocalFile file = LocalFile::FromDescriptor(descriptor, options.stop_token);
+        return UploadLocalFile(client, file, target, options, /*source_identity=*/"");
+      });
 }
 
 Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, FileWriter writer,
                                                     TransferOptions options) {
-  return loop_->StartTransfer([=](Client& /*client*/) -> absl::StatusOr<FileInfo> {
-    const LocalFile file = LocalFile::FromDescriptor(descriptor, options.stop_token);
-    ASSIGN_OR_RETURN(const struct stat attributes, file.GetAttributes());
-    DescriptorSource source(file, attributes);
-    const auto [loop, stream_writer] = ClientLoop::UnwrapWriter(writer);
-    BlockingExecutor executor(loop, options.stop_token);
-    ASSIGN_OR_RETURN(FileInfo result, BlockingExecutor::RunTransfer(UploadToWriter(
-                                          {executor, options}, source, stream_writer)));
-    source.ConsumeInput();
-    return result;
-  });
+  return loop_->StartTransfer(
+      std::move(options),
+      [=](Client& /*client*/, const TransferOptions& options) -> absl::StatusOr<FileInfo> {
+        const LocalFile file = LocalFile::FromDescriptor(descriptor, options.stop_token);
+        ASSIGN_OR_RETURN(const struct stat attributes, file.GetAttributes());
+        DescriptorSource source(file, attributes);
+        const auto [loop, stream_writer] = ClientLoop::UnwrapWriter(writer);
+        BlockingExecutor executor(loop, options.stop_token);
+        ASSIGN_OR_RETURN(FileInfo result, BlockingExecutor::RunTransfer(UploadToWriter(
+                                              {executor, options}, source, stream_writer)));
+        source.ConsumeInput();
+        return result;
+      });
 }
 
 }  // namespace rackfs

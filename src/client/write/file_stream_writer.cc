@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client/proto_conversion.h"
+#include "client/read/extent_cache.h"
 #include "client/write/write_pipeline.h"
 #include "common/coverage_probe.h"
 
@@ -219,11 +220,7 @@ class FileStreamWriter : public StreamWriter,
     FileReference reference;
     if (const auto* append = std::get_if<AppendTarget>(&target_)) reference = append->reference;
     if (const auto* target = std::get_if<OffsetTarget>(&target_)) reference = target->file;
-    if (file_.file_id != 0) {
-      reference.path.clear();
-      reference.file_id = file_.file_id;
-    }
-    return reference;
+    return file_.file_id == 0 ? reference : ReferenceById(reference, file_.file_id);
   }
 
   Task<absl::StatusOr<FileInfo>> Publish(PublishOptions options) {

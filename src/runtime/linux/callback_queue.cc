@@ -2,12 +2,15 @@
 
 #include <sys/eventfd.h>
 
+#include <cerrno>
+#include <system_error>
+
 #include "common/check.h"
 
 namespace rackfs {
 
 CallbackQueue::CallbackQueue() : event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  RACKFS_CHECK(event_.IsValid());
+  if (!event_.IsValid()) throw std::system_error(errno, std::generic_category(), "eventfd");
 }
 
 void CallbackQueue::Post(absl::AnyInvocable<void()> callback) {

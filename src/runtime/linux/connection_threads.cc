@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cmath>
 #include <condition_variable>
+#include <system_error>
 #include <thread>
 
 namespace rackfs {
@@ -96,8 +97,12 @@ void ConnectionThreads::StartWindow(TimePoint now) {
         std::min(static_cast<size_t>(std::ceil(transfer_utilization / kThreadUtilization)),
                  max_thread_count_);
   }
-  while (workers_.size() < active_thread_count_)
-    workers_.push_back(std::make_unique<Worker>(*this));
+  try {
+    while (workers_.size() < active_thread_count_)
+      workers_.push_back(std::make_unique<Worker>(*this));
+  } catch (const std::system_error&) {
+    active_thread_count_ = workers_.size();
+  }
   window_ = {.start = now, .initial_idle_time = idle_time};
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/linux/linux_network.h"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -9,6 +10,11 @@
 #include "runtime/linux/udp_socket.h"
 
 namespace rackfs {
+
+uint64_t LinuxNetwork::GetDescriptorLimit() const {
+  rlimit limit = {};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+}
 
 Task<absl::StatusOr<std::shared_ptr<Stream>>> LinuxNetwork::Connect(Address address,
                                                                     PresharedKey key,

@@ -18,6 +18,7 @@ class LinuxNetwork : public Network {
                                                         bool require_encryption,
                                                         TimePoint deadline) override;
   Task<absl::Status> ProbeListener(Address address, TimePoint deadline) override;
+  uint64_t GetDescriptorLimit() const override;
 
   // These two block while they resolve a host name.
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const Address& address, KeyResolver resolve_key,

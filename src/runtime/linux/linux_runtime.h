@@ -19,6 +19,7 @@ namespace rackfs {
 // call Shutdown() after it, before destroying them.
 class LinuxRuntime : public Runtime {
  public:
+  // Like std::thread, throws std::system_error if the process lacks resources.
   LinuxRuntime();
   ~LinuxRuntime() override;
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cerrno>
+#include <system_error>
 
 #include "common/check.h"
 
@@ -18,8 +19,11 @@ Reactor::Reactor(CallbackQueue& callback_queue)
     : callback_queue_(callback_queue),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
-  RACKFS_CHECK(ControlEpoll(EPOLL_CTL_ADD, timer_.GetValue(), EPOLLIN, nullptr) &&
-               ControlEpoll(EPOLL_CTL_ADD, callback_queue.GetEventHandle(), EPOLLIN, nullptr));
+  if (!epoll_.IsValid() || !timer_.IsValid() ||
+      !ControlEpoll(EPOLL_CTL_ADD, timer_.GetValue(), EPOLLIN, nullptr) ||
+      !ControlEpoll(EPOLL_CTL_ADD, callback_queue.GetEventHandle(), EPOLLIN, nullptr)) {
+    throw std::system_error(errno, std::generic_category(), "epoll");
+  }
 }
 
 absl::Status Reactor::AddDescriptor(int handle, Observer& observer) {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
+#include <system_error>
 
 namespace rackfs {
 
@@ -70,10 +71,15 @@ void ThreadPool::Submit(absl::AnyInvocable<void()> work) {
     };
   }
   if (queue_->PushWork(std::move(work)) || threads_.size() >= max_thread_count_) return;
-  threads_.emplace_back([queue = queue_, name = thread_name_] {
-    pthread_setname_np(pthread_self(), name);
-    while (absl::AnyInvocable<void()> next_work = queue->PopWork()) next_work();
-  });
+  try {
+    threads_.emplace_back([queue = queue_, name = thread_name_] {
+      pthread_setname_np(pthread_self(), name);
+      while (absl::AnyInvocable<void()> next_work = queue->PopWork()) next_work();
+    });
+  } catch (const std::system_error&) {
+    // At the process's limit of threads, the existing ones or the caller do the work.
+    if (threads_.empty()) queue_->PopWork()();
+  }
 }
 
 void ThreadPool::JoinThreads() {
