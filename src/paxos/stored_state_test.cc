@@ -131,21 +131,20 @@ TEST_F(StoredStateTest, SurvivorWithDamagedManifestIsSalvagedFromItsFiles) {
 TEST_F(StoredStateTest, DamageThatTheSnapshotCoversLosesNoLaterRecord) {
   settings_.snapshot_log_bytes = kMiB;
   StartGroup(1);
-  const auto count_files = [&](const char* suffix) {
-    return FindFiles(masters_[0].disk, suffix).size();
-  };
+  SimulatedDisk& disk = masters_[0].disk;
   uint64_t command_count = 1;
-  for (; count_files(".snapshot") == 0; ++command_count) group_.CommitCommands(1);
+  for (; FindFiles(disk, ".snapshot").empty(); ++command_count) group_.CommitCommands(1);
   group_.CommitCommands(5);
   ASSERT_TRUE(group_.WaitUntilConverged());
+  // A power cut can undo the removal of obsolete segments.
+  const std::vector<std::string> paths = FindFiles(disk, ".log");
   CutAllPower();
-  // The longest segment was open when the snapshot began.
+  // The longer segment was open when the snapshot began.
   const auto get_size = [&](const std::string& path) {
-    return masters_[0].disk.ReadFile(path).value().find_last_not_of('\0');
+    return disk.ReadFile(path).value().find_last_not_of('\0');
   };
-  ASSERT_GT(count_files(".log"), 1U);
-  ASSERT_OK(masters_[0].disk.FlipBit(
-      std::ranges::max(FindFiles(masters_[0].disk, ".log"), {}, get_size), kBlockBytes + 20));
+  ASSERT_EQ(paths.size(), 2U);
+  ASSERT_OK(disk.FlipBit(std::ranges::max(paths, {}, get_size), kBlockBytes + 20));
   EXPECT_EQ(CountSalvagedCommands(), command_count + 5);
 }
 
