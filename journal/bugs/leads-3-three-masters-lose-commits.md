@@ -18,6 +18,12 @@ requires that the local chosen entries match the leader's.
 would then call themselves damaged. Filling the unused space with checksummed sectors needs a new format and an extra sync whenever a file
 grows. Neither was built.
 
+The first version forgot the conflict at the next ballot. A model that reviewed it (`frozen_cluster_overwrites_lost_commits.py`) took two
+backups of the frozen cluster and restarted the leader, whose log then began after the conflict, and the master fetched a snapshot over
+its commits. The conflict is now part of each log record until a leader's log matches; see `LostCommitsOutlastSnapshotsAndRestarts`.
+The same model zeroed more records than have copies (`zeroed_log_tail_counts_as_intact.py`), and the master started as intact. A copy of a
+later record now counts as proof of damage; see `ZeroedRecordsBeforeTheCopiesCountAsDamage`.
+
 **What remains.** Let A and B commit an entry while C is down, and let B return with its earlier disk while A is down. The disks of B and C
 then equal those of a run in which the entry was never proposed, and in that run they must elect a leader, because three masters promise to
 start without one rack. So no protocol can refuse. The loss stays undetected if A never returns, if A lost power within five ticks (250 ms)

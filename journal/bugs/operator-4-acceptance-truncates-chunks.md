@@ -13,7 +13,10 @@ or a repair in place keeps its intact later bytes. Repair now prefers the disk o
 **Rejected and wrong guesses.** The first version lacked that preference. When all three replicas had moved, repair rebuilt the prefix on
 the original disks and trimmed the longer files, which the test of operator-1 showed.
 
-**What remains.** A copy to another disk, by a drain or after a loss, holds only the accepted length.
+The preference alone still let a move trim the last longer file, so a trim now leaves such a file on its disk, like the other replicas of
+a lost history; see `MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes`.
+
+**What remains.** A copy to another disk holds only the accepted length, so the later bytes leave with a drained or lost disk.
 
 **Cost.** The digest of a disk with a longer replica differs from the masters', so its periodic audit lists the disk.
 

@@ -80,14 +80,15 @@ wire::ConsensusReply Acceptor::HandleAccept(Ballot ballot, const wire::Accept& a
   if (!last_index) {
     const bool is_gap = previous_index > state_.log.GetLastIndex();
     reply.set_resume_index(is_gap ? state_.log.GetLastIndex() : state_.commit_index);
-    has_lost_commits_ |= ContradictsCommits(Decode(accept.span().previous()));
-    if (accept.is_log_start() && previous_index > state_.commit_index && !has_lost_commits_) {
+    if (ContradictsCommits(Decode(accept.span().previous()))) SetLostCommits(true);
+    if (accept.is_log_start() && previous_index > state_.commit_index && !HasLostCommits()) {
       required_snapshot_index_ = previous_index;
     }
     return reply;
   }
   required_snapshot_index_ = 0;
   matched_index_ = std::max(matched_index_, *last_index);
+  if (matched_index_ >= state_.commit_index) SetLostCommits(false);
   LearnCommitIndex(accept.commit_index());
   UpdateRecovery();
   reply.set_matched_index(*last_index);
@@ -101,7 +102,7 @@ void Acceptor::CompleteAcceptReply(Ballot ballot, wire::ConsensusReply& reply) c
   reply.set_is_granted(ballot == state_.promised_ballot);
   reply.set_boot_id(boot_id_);
   reply.set_is_recovered(is_recovered_);
-  reply.set_has_lost_commits(has_lost_commits_);
+  reply.set_has_lost_commits(HasLostCommits());
   reply.set_is_recovering(!is_recovered_ && recovery_ballot_ == ballot);
   reply.set_matched_index(reply.is_granted() ? std::min(matched_index_, durable_index_) : 0);
 }
@@ -114,6 +115,7 @@ void Acceptor::LearnCommitIndex(LogIndex index) {
 bool Acceptor::AdoptSuffix(const wire::LogSpan& suffix) { return MergeSpan(suffix).has_value(); }
 
 LogIndex Acceptor::AppendAsLeader(LogEntry entry) {
+  SetLostCommits(false);
   matched_index_ = state_.log.Append(std::move(entry));
   return matched_index_;
 }
@@ -148,6 +150,7 @@ wire::LogRecord Acceptor::BeginWrite() {
   wire::LogRecord record;
   *record.mutable_promised_ballot() = Encode(state_.promised_ballot);
   record.set_integrity(state_.integrity);
+  record.set_has_lost_commits(state_.has_lost_commits);
   written_version_ = version_;
   written_index_ = state_.log.ReadSpan(durable_index_, kMaxRecordBytes, *record.mutable_span());
   written_commit_index_ = std::min(state_.commit_index, written_index_);
@@ -167,7 +170,6 @@ bool Acceptor::Promise(Ballot ballot) {
     state_.promised_ballot = ballot;
     matched_index_ = 0;
     leader_commit_index_ = 0;
-    has_lost_commits_ = false;
     ++version_;
   }
   return ballot == state_.promised_ballot;
@@ -177,6 +179,13 @@ void Acceptor::SetIntact() {
   if (state_.integrity == wire::INTEGRITY_INTACT) return;
   state_.integrity = wire::INTEGRITY_INTACT;
   ++version_;
+}
+
+void Acceptor::SetLostCommits(bool has_lost_commits) {
+  if (state_.has_lost_commits == has_lost_commits) return;
+  state_.has_lost_commits = has_lost_commits;
+  if (has_lost_commits) required_snapshot_index_ = 0;
+  RequestWrite();
 }
 
 std::optional<LogIndex> Acceptor::MergeSpan(const wire::LogSpan& span) {

@@ -14,6 +14,8 @@ struct AcceptorState {
   wire::Integrity integrity = wire::INTEGRITY_EMPTY;
   LogIndex commit_index = 0;
   MemoryLog log;
+  // See Acceptor::HasLostCommits().
+  bool has_lost_commits = false;
 };
 
 // The promise, the log and the recovery state of one master. Performs no I/O.
@@ -42,9 +44,10 @@ class Acceptor {
   // True if no log that holds the entries up to the commit index can hold `position`.
   bool ContradictsCommits(LogPosition position) const;
 
-  // True if the promised ballot's leader lacks an entry that this master knows to be chosen. This
-  // log may be the only copy of that entry, so no snapshot replaces it.
-  bool HasLostCommits() const { return has_lost_commits_; }
+  // True from a leader that lacks an entry which this master knows to be chosen, until a leader has
+  // all of those. This log may be the only copy of the entry, so no snapshot replaces it. The value
+  // is stored, because a leader that has compacted its log no longer shows the conflict.
+  bool HasLostCommits() const { return state_.has_lost_commits; }
 
   // Returns a refusal that describes this acceptor.
   wire::ConsensusReply MakeReply() const;
@@ -90,6 +93,7 @@ class Acceptor {
   // Returns false if a greater ballot is promised.
   bool Promise(Ballot ballot);
   void SetIntact();
+  void SetLostCommits(bool has_lost_commits);
   std::optional<LogIndex> MergeSpan(const wire::LogSpan& span);
   void UpdateRecovery();
 
@@ -103,7 +107,6 @@ class Acceptor {
   // The highest commit index that the promised ballot's leader has reported.
   LogIndex leader_commit_index_ = 0;
   LogIndex required_snapshot_index_ = 0;
-  bool has_lost_commits_ = false;
 
   // Counts the changes of the promise and the integrity. The first write of a boot stores them.
   uint64_t version_ = 1;

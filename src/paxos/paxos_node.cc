@@ -18,7 +18,7 @@ namespace wire = paxos::wire;
 // Several segments fit between two snapshots, so that most of the log can then be removed.
 uint64_t GetSegmentBytes(const PaxosSettings& settings) {
   const uint64_t block_count = settings.snapshot_log_bytes / 4 / Buffer::kAlignment;
-  return std::clamp<uint64_t>(block_count * Buffer::kAlignment, 32 * kKiB, 16 * kMiB);
+  return std::clamp<uint64_t>(block_count * Buffer::kAlignment, 32 * kKiB, paxos::kMaxSegmentBytes);
 }
 
 }  // namespace

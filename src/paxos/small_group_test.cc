@@ -51,6 +51,21 @@ TEST_F(SmallGroupTest, ZeroedLastRecordLosesNoCommit) {
   EXPECT_EQ(group_.WaitForLeader().state_machine->GetSummary().command_count, 2U);
 }
 
+TEST_F(SmallGroupTest, ZeroedRecordsBeforeTheCopiesCountAsDamage) {
+  CommitWithoutOneMaster(8, 0s);
+  const std::string path = FindFiles(follower_->disk, ".log").at(0);
+  const size_t last_offset = follower_->disk.ReadFile(path).value().find_last_not_of('\0');
+  ASSERT_OK(follower_->disk.OverwriteBytes(
+      path, (last_offset / Buffer::kAlignment - 3) * Buffer::kAlignment,
+      std::string(4 * Buffer::kAlignment, '\0')));
+  group_.Start(*follower_);
+  group_.Start(*absent_);
+  world_.RunFor(10s);
+  EXPECT_EQ(group_.FindLeader(), nullptr);
+  group_.Start(*leader_);
+  EXPECT_EQ(group_.WaitForLeader().state_machine->GetSummary().command_count, 9U);
+}
+
 TEST_F(SmallGroupTest, MasterWithLostCommitsAnswersNoRead) {
   CommitWithoutOneMaster(300, 0s);
   follower_->disk.RestoreImage(old_image_);
@@ -60,6 +75,27 @@ TEST_F(SmallGroupTest, MasterWithLostCommitsAnswersNoRead) {
     world_.RunFor(10ms);
     ASSERT_FALSE(group_.WaitForReadIndex(*leader_).ok());
   }
+}
+
+TEST_F(SmallGroupTest, LostCommitsOutlastSnapshotsAndRestarts) {
+  group_.GetOptions().settings.snapshot_log_bytes = 256 * kKiB;
+  CommitWithoutOneMaster(3, 500ms);
+  follower_->disk.RestoreImage(old_image_);
+  StartWithoutOldLeader();
+  group_.Start(*leader_);
+  world_.RunFor(5s);
+  leader_->host.CutPower();
+  group_.ClearHistory();
+  group_.CommitCommands(300);
+  StartWithoutOldLeader();
+  // The old leader replays other commands at the same positions.
+  group_.ClearHistory();
+  group_.Start(*leader_);
+  world_.RunFor(10s);
+
+  EXPECT_EQ(leader_->state_machine->GetSummary().command_count, 4U);
+  EXPECT_TRUE(std::ranges::any_of(group_.WaitForLeader().node->GetMemberStatuses(),
+                                  &MemberStatus::has_lost_commits));
 }
 
 TEST_F(SmallGroupTest, LeaderLearnsOfASingleLostCommit) {

@@ -148,14 +148,13 @@ Task<absl::Status> StateLoader::LoadSnapshotFile(uint64_t file_id) {
 
 Task<absl::Status> StateLoader::LoadSegments() {
   std::vector<Manifest::Segment>& segments = state_.manifest.segments;
-  for (size_t index = 0; index < segments.size(); ++index) {
+  for (Manifest::Segment& segment : segments) {
     CO_ASSIGN_OR_RETURN(
         const bool is_valid,
-        co_await RunStep(
-            [&] { return LoadSegment(segments[index], ReadErrorPolicy::kFail); },
-            [&] { return LoadSegment(segments[index], ReadErrorPolicy::kSubstitute); }));
+        co_await RunStep([&] { return LoadSegment(segment, ReadErrorPolicy::kFail); },
+                         [&] { return LoadSegment(segment, ReadErrorPolicy::kSubstitute); }));
     // A later segment is replayed too if it continues the snapshot or the valid entries.
-    if (!is_valid && segments[index].last_index == 0) segments[index].length = 0;
+    if (!is_valid && segment.last_index == 0) segment.length = 0;
   }
   std::erase_if(segments, [](const Manifest::Segment& segment) { return segment.length == 0; });
   co_return absl::OkStatus();
@@ -220,17 +219,19 @@ Task<ParsedSegment> StateLoader::ParseOpenSegment(uint64_t file_id, File& file, 
   TailCopies copies(disk_);
   while (true) {
     ParsedSegment parsed = ParseLogSegment(file_id, bytes, start_offset);
-    const std::optional<std::string> copy =
+    const std::optional<TailCopies::Copy> copy =
         co_await copies.FindRecord(file_id, parsed.valid_length);
     if (!copy) co_return parsed;
-    std::vector<Buffer> parts = {Buffer::CopyFrom(*copy)};
-    if (!(co_await file.WriteAndSync(parsed.valid_length, std::move(parts))).ok()) {
+    std::vector<Buffer> parts = {Buffer::CopyFrom(copy->encoded_record)};
+    // A copy of a later record proves that the missing one was durable.
+    if (copy->offset > parsed.valid_length ||
+        !(co_await file.WriteAndSync(parsed.valid_length, std::move(parts))).ok()) {
       parsed.is_damaged = true;
       co_return parsed;
     }
     spdlog::warn("log record restored from its copy: path={} offset={}", GetSegmentPath(file_id),
                  parsed.valid_length);
-    bytes.replace(parsed.valid_length, copy->size(), *copy);
+    bytes.replace(parsed.valid_length, copy->encoded_record.size(), copy->encoded_record);
   }
 }
 
@@ -246,6 +247,7 @@ bool StateLoader::ReplayRecord(const std::string& bytes) {
   if (!acceptor.log.Merge(record.span(), /*commit_index=*/0)) return false;
   acceptor.promised_ballot = std::max(acceptor.promised_ballot, Decode(record.promised_ballot()));
   acceptor.integrity = record.integrity();
+  acceptor.has_lost_commits = record.has_lost_commits();
   acceptor.commit_index = std::min(record.commit_index(), acceptor.log.GetLastIndex());
   return true;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/constants.h"
 #include "paxos/protocol.h"
 #include "runtime/disk.h"
 
@@ -15,6 +16,9 @@ namespace rackfs::paxos {
 inline constexpr const char* kDirectoryPath = "paxos";
 inline constexpr const char* kIncomingSnapshotPath = "paxos/incoming-snapshot";
 inline constexpr const char* kReservePath = "paxos/reserve";
+
+// No record is appended to a segment that has reached this length.
+inline constexpr uint64_t kMaxSegmentBytes = 16 * kMiB;
 
 std::string GetSegmentPath(uint64_t file_id);
 std::string GetSnapshotPath(uint64_t file_id);

@@ -26,14 +26,21 @@ Task<absl::Status> TailCopies::WriteCopy(Buffer record) {
   co_return status;
 }
 
-Task<std::optional<std::string>> TailCopies::FindRecord(uint64_t file_id, uint64_t offset) {
+Task<std::optional<TailCopies::Copy>> TailCopies::FindRecord(uint64_t file_id,
+                                                             uint64_t min_offset) {
+  std::vector<std::string> contents;
   for (size_t index = 0; index < files_.size(); ++index) {
     const auto file = co_await disk_.OpenFile(GetCopyPath(index), {.use_direct_io = true});
     if (!file.ok()) continue;
-    const auto bytes = co_await ReadSegment(**file, std::nullopt, ReadErrorPolicy::kSubstitute);
-    if (!bytes.ok()) continue;
-    if (const std::optional<std::string> payload = ParseLogRecord(file_id, offset, *bytes)) {
-      co_return bytes->substr(0, GetLogRecordBytes(payload->size()));
+    auto bytes = co_await ReadSegment(**file, std::nullopt, ReadErrorPolicy::kSubstitute);
+    if (bytes.ok()) contents.push_back(*std::move(bytes));
+  }
+  // Only the checksums contain the offset. Every record begins below the limit of a segment.
+  for (uint64_t offset = min_offset; offset < kMaxSegmentBytes; offset += Buffer::kAlignment) {
+    for (const std::string& bytes : contents) {
+      if (const std::optional<std::string> payload = ParseLogRecord(file_id, offset, bytes)) {
+        co_return Copy{offset, bytes.substr(0, GetLogRecordBytes(payload->size()))};
+      }
     }
   }
   co_return std::nullopt;

@@ -23,8 +23,13 @@ class TailCopies {
   // pending.
   Task<absl::Status> WriteCopy(Buffer record);
 
-  // Returns the encoded record at `offset` of the segment `file_id`, if a valid copy is readable.
-  Task<std::optional<std::string>> FindRecord(uint64_t file_id, uint64_t offset);
+  struct Copy {
+    uint64_t offset = 0;
+    std::string encoded_record;
+  };
+
+  // Returns the first valid copy of a record at or after `min_offset` of the segment `file_id`.
+  Task<std::optional<Copy>> FindRecord(uint64_t file_id, uint64_t min_offset);
 
  private:
   Task<absl::Status> TryWriteCopy(Buffer record);

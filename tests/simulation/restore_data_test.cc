@@ -243,6 +243,25 @@ TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
   }
 }
 
+TEST_F(RestoreDataTest, MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/first", "first"));
+  CreateBackup("older");
+  ASSERT_OK(WriteText("/second", "second"));
+  CreateBackup("latest");
+  RestoreBackup("older");
+  ASSERT_OK(AcceptRestore());
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/first")).value();
+  for (const ReplicaInfo& replica : layout.extents.front().replicas) {
+    ASSERT_OK(Drain(replica.server_name));
+    GetWorld().RunFor(30s);
+    EXPECT_EQ(Drain(replica.server_name).value().remaining_replicas(), 0);
+  }
+
+  RestoreBackup("latest");
+  EXPECT_EQ(ReadText("/second"), "second");
+}
+
 TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {
   StartCluster(1);
   ASSERT_OK(WriteText("/before", "before"));

@@ -189,11 +189,13 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   co_return status;
 }
 
-Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deletion_index) {
+Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deletion_index,
+                                               uint64_t max_length) {
   const ChunkLock lock = co_await LockChunk(chunk_id);
   tombstones_.AddTombstone(chunk_id, deletion_index, runtime_.GetTime());
   const auto entry = inventory_.find(chunk_id);
-  if (entry == inventory_.end() || entry->second.name.placement_index >= deletion_index) {
+  if (entry == inventory_.end() || entry->second.name.placement_index >= deletion_index ||
+      entry->second.name.length > max_length) {
     co_return absl::OkStatus();
   }
   const std::string path = entry->second.name.FormatPath();

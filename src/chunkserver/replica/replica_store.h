@@ -99,8 +99,9 @@ class ReplicaStore {
   Task<absl::Status> SealReplica(proto::ChunkSummary committed);
 
   // Removes the replica and its duplicates, unless its placement index is at least
-  // `deletion_index`.
-  Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index);
+  // `deletion_index` or its sealed length exceeds `max_length`.
+  Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index,
+                                   uint64_t max_length = UINT64_MAX);
 
   // Makes a synced and sealed temporary file the replica of its chunk, durably. The placement index
   // never decreases. Returns Aborted if a later deletion covers this placement, and AlreadyExists

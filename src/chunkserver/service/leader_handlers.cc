@@ -205,7 +205,9 @@ Reply<proto::ReplicaOutcomes> DeleteReplicas(ServerContext& server, RequestConte
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   ItemRunner runner(server, header.stamp(), context.deadline, "deletion");
   const auto delete_replica = [disk](const proto::DeleteReplicasRequest::Deletion& deletion) {
-    return disk->store.DeleteReplica(deletion.chunk_id(), deletion.deletion_log_index());
+    return disk->store.DeleteReplica(
+        deletion.chunk_id(), deletion.deletion_log_index(),
+        deletion.has_max_length() ? deletion.max_length() : UINT64_MAX);
   };
   auto reply = co_await runner.RunItems(header.deletions(), kDeleteConcurrency, delete_replica);
   auto synced_reply = co_await SyncOutcomes(*disk, std::move(reply));

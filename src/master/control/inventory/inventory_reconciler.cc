@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/replica_digest.h"
+#include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -172,6 +173,14 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
   const std::optional<ReplicaState> replica = state.GetChunks().FindReplica(chunk_id, disk);
   const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
   const bool has_committed_length = record != nullptr && record->length == length;
+  // A trim has left this file for its later bytes, and would leave it again.
+  if (!replica && record != nullptr && length > record->length &&
+      !state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) &&
+      state.GetServers().GetDisk(disk).is_reconciled &&
+      HasOrdinaryReplicas(state.GetChunks().GetReplicas(chunk_id),
+                          context_.GetCatalog().GetDisks())) {
+    return;
+  }
   if (replica == ReplicaState::kGood && !has_committed_length) {
     differences.suspect_chunk_ids.push_back(chunk_id);
   } else if (!replica && !state.GetPendingDeletions(disk).contains(chunk_id) &&

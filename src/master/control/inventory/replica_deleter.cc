@@ -94,6 +94,11 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();
     deletion.set_chunk_id(entry->first);
     deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
+    const ChunkRecord* record = context_.GetChunks().FindChunk(entry->first);
+    if (record != nullptr &&
+        !context_.GetChunks().WasIssued(entry->first, context_.GetState().GetEpoch())) {
+      deletion.set_max_length(record->length);
+    }
   }
   if (entry == deletions.end()) {
     cursors_.erase(disk);
