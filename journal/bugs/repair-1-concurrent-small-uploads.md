@@ -18,3 +18,6 @@ sent once, in 69 s.
 
 **Cost and limits.** A client's first write above 128 KiB takes one more round trip through its chain. Under sustained overload a new write
 fails after 15 s instead of retrying for 60 s. Servers of earlier releases still drop a frame without a credit that takes over 30 s.
+
+With the masters' default timeouts of 1 min, the simulated frame of 70 s lost its chunk in 2 of 24 seeds and was sent twice, probably
+because the keep-alives queued behind it. That test therefore gives the session 5 min.

@@ -253,7 +253,7 @@ class TreeCopier {
   // Returns FailedPrecondition if the local and the stored file differ.
   absl::Status CompareFiles(const std::string& path) {
     const std::string local_path = GetLocalPath(path);
-    const absl::Status difference = absl::FailedPreconditionError("the files differ");
+    absl::Status difference = absl::FailedPreconditionError("the files differ");
     ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetRemotePath(path)).Get());
     const auto local_target =
         transfer_.dereference ? std::nullopt : FindLocalSymlinkTarget(local_path);

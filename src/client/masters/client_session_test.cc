@@ -201,10 +201,12 @@ TEST_F(ClientSessionTest, ClientsDoNotConnectToEveryMasterInAFailover) {
     clients.push_back(client);
   }
   cluster_.FindLeader()->host->CutPower();
+  // At the clients, because a new leader also gets connections from other servers.
   const auto count_connections = [&] {
     int64_t count = 0;
-    for (const ServerNode* master : cluster_.GetRunningMasters()) {
-      count += std::ranges::count_if(master->host->GetInterface().stream_endpoints,
+    for (int index = 0; index < kClientCount; ++index) {
+      SimulatedHost& host = world_.GetHost(absl::StrFormat("other%d", index));
+      count += std::ranges::count_if(host.GetInterface().stream_endpoints,
                                      [](const auto& endpoint) { return !endpoint.expired(); });
     }
     return count;

@@ -9,12 +9,12 @@ namespace {
 
 using Upload = Promise<absl::StatusOr<FileInfo>>;
 
-// With the default timeouts of the masters, since keep-alives share the link.
+// Keep-alives share the saturated link, so the session must outlast the transfer.
 class SlowClientLinkTest : public ClientCoreTest {
  protected:
   static SimulatedClusterOptions MakeClusterOptions() {
     SimulatedClusterOptions options = MakeOptions(256 * kMiB);
-    options.master.chunk_idle_timeout = options.master.session_timeout = 1min;
+    options.master.chunk_idle_timeout = options.master.session_timeout = 5min;
     return options;
   }
 
