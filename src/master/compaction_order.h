@@ -12,19 +12,21 @@
 namespace rackfs {
 
 // Orders the ranges of one pass by source chunk, the least referenced first. A chunk is freed only
-// when its last extent has moved, so in the order of the files a full cluster could use up its
-// reserve without freeing any. Performs no I/O.
+// when its last extent has moved, so the order of the files could use up the free
+// space without freeing any. Performs no I/O.
 //
 // Lifetime: `chunks` must outlive it.
 class CompactionOrder {
  public:
   explicit CompactionOrder(const ChunkTable& chunks) : chunks_(chunks) {}
 
-  // Beyond a bound on the extents, forgets the most referenced chunks.
-  void AddRange(const CompactionRange& range);
+  // Adds the extents of `range` whose chunks are at most half referenced, and returns true if there
+  // are any. Beyond a bound on the extents, forgets the most referenced chunks.
+  bool AddRange(const CompactionRange& range);
 
-  // Returns one range for each extent. Omits the chunks that would still be referenced afterwards.
-  std::vector<CompactionRange> TakeRanges();
+  // Returns one range for each extent. Omits the chunks that would still be referenced afterwards,
+  // given that no extent longer than `max_extent_bytes` can move.
+  std::vector<CompactionRange> TakeRanges(uint64_t max_extent_bytes);
 
  private:
   const ChunkTable& chunks_;

@@ -1,6 +1,7 @@
 #include "master/compactor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -21,6 +22,18 @@ constexpr Duration kPausePerSlice = 10ms;
 
 bool IsClusterFull(const DiskCatalog& catalog) {
   return catalog.GetWritableRacks().size() < kReplicaCount;
+}
+
+// True unless all extents of sparse chunks can be copied before the first of those chunks is freed.
+// Their size is at most that of the unreferenced bytes.
+bool IsSpaceScarce(const LeaderContext& context) {
+  const DiskCatalog& catalog = context.GetCatalog();
+  uint64_t available_bytes = 0;
+  for (const DiskIndex disk : catalog.GetWritableDisks()) {
+    available_bytes += catalog.GetDisk(disk).available_bytes;
+  }
+  return IsClusterFull(catalog) || std::cmp_less(available_bytes / kReplicaCount,
+                                                 context.GetChunks().CountUnreferencedBytes());
 }
 
 }  // namespace
@@ -50,7 +63,8 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
     return context.GetChunks().FindChunk(chunk_id) == nullptr ||
            !LacksGoodReplica(context.GetState(), chunk_id);
   });
-  const bool was_full = IsClusterFull(context.GetCatalog());
+  const bool needs_chunk_order = IsSpaceScarce(context);
+  is_out_of_space_ = false;
   CompactionOrder order(context.GetChunks());
   Batch batch = {.max_bytes = ComputeMaxJobBytes(context.GetCatalog())};
   int64_t slice_count = 0;
@@ -58,14 +72,15 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
     for (CompactionRange& range : planner.PlanSlice()) {
       if (range.is_in_damaged_chunk) {
         co_await StartSalvageJob(term, std::move(range));
-      } else if (was_full) {
-        order.AddRange(range);
-      } else if (!IsClusterFull(context.GetCatalog())) {
+        continue;
+      }
+      if (needs_chunk_order && order.AddRange(range)) continue;
+      if (!IsClusterFull(context.GetCatalog())) {
         co_await AddToBatch(term, batch, std::move(range));
       }
     }
   }
-  std::vector<CompactionRange> ordered_ranges = order.TakeRanges();
+  std::vector<CompactionRange> ordered_ranges = order.TakeRanges(batch.max_bytes);
   for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
   co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
@@ -108,6 +123,8 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   LeaderContext& context = term.GetContext();
   const size_t disk_count = context.GetCatalog().GetDiskCount();
   co_await jobs_.WaitForCapacity(std::clamp<size_t>(disk_count / kDisksPerJob, 1, kMaxJobCount));
+  // Later jobs would take the remaining space without completing the chunks of the failed one.
+  if (is_out_of_space_) co_return;
   while (GetCompactionRateFraction(term) == 0) {
     if (!co_await context.Sleep(LeaderContext::kMaxWaitTime)) co_return;
   }
@@ -120,6 +137,8 @@ Task<> Compactor::RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges) 
     source = MakeExtentSource(ranges.front(), *disk);
   CompactionJob job(term, log_, expiry_manager_, std::move(ranges));
   const absl::Status status = co_await job.RewriteRanges();
+  is_out_of_space_ |=
+      !source && GetReason(status) == ErrorReason::kNoSpace && IsSpaceScarce(term.GetContext());
   if (source && job.HasUnreadableSource()) unreadable_sources_.insert(*source);
   if (!status.ok()) spdlog::info("compaction postponed to the next pass: {}", status.ToString());
 }

@@ -67,6 +67,8 @@ class Compactor {
   ExpiryManager& expiry_manager_;
   const MasterSettings& settings_;
   TaskGroup jobs_;
+  // A job of the current pass has failed for lack of space.
+  bool is_out_of_space_ = false;
   // An entry stays until its chunk is repaired or freed.
   absl::btree_set<ExtentSource> unreadable_sources_;
   // The highest file version of the previous pass. All files draw their versions from one counter,

@@ -63,6 +63,12 @@ class RepairFailureTest : public ControlTest {
     EXPECT_TRUE(bytes.GetView() == content_.GetView().substr(kMiB / 2));
   }
 
+  absl::Status SetCompactionRate(double fraction) {
+    return Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(fraction);
+    });
+  }
+
   // Leaves 3% of each disk, which is too little for new chunks.
   void FillDisks() {
     for (const ServerNode* node : SelectNodes()) {
@@ -259,17 +265,33 @@ TEST_F(RepairFailureTest, CompactionStopsCopyingAnExtentWithALostBlock) {
   EXPECT_FALSE(GetWorld().RunUntil(has_open_chunk, 10s));
 }
 
+TEST_F(RepairFailureTest, FullClusterDoesNotRewriteFullyReferencedChunks) {
+  options_.rack_count = 3;
+  options_.master.compaction_interval = 1s;
+  StartCluster(48);
+  FillDisks();
+  ASSERT_OK(SetCompactionRate(0));
+  // The small extents alternate between two chunks, and cover both.
+  std::vector<ConcatenationSource> sources;
+  for (uint64_t offset = 0; offset < kMiB; offset += kMiB / 32) {
+    for (const uint64_t start : {offset, kMiB + offset})
+      sources.push_back({"/data/file", {start, kMiB / 32}});
+  }
+  sources.push_back({"/data/file", {2 * kMiB, 46 * kMiB}});
+  ASSERT_OK(client_.RunTask(client_.core->Concatenate(sources, {.path = "/data/mixed"})));
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  ASSERT_OK(SetCompactionRate(1));
+  GetWorld().RunFor(10s);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
 TEST_F(RepairFailureTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesShare) {
   constexpr int kFileCount = 8;
   options_.rack_count = 3;
   options_.master.compaction_interval = 1s;
   StartCluster(0);
-  const auto set_compaction_rate = [&](double rate) {
-    return Administer([&](auto& request) {
-      request.mutable_update_background_policy()->set_rebalance_rate(rate);
-    });
-  };
-  ASSERT_OK(set_compaction_rate(0));
+  ASSERT_OK(SetCompactionRate(0));
   const Buffer record = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / kFileCount));
   for (int index = 0; index < 40 * kFileCount; ++index) {
     const std::string path = absl::StrFormat("/log%d", index % kFileCount);
@@ -282,7 +304,7 @@ TEST_F(RepairFailureTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesSha
     ASSERT_OK(
         client_.RunTask(client_.core->Remove(absl::StrFormat("/log%d", index), {.purge = true})));
   }
-  ASSERT_OK(set_compaction_rate(1));
+  ASSERT_OK(SetCompactionRate(1));
   GetWorld().RunFor(3min);
   EXPECT_LT(SelectNodes().front()->disks.front()->GetUsedBytes(), 20 * kMiB);
 }

@@ -81,6 +81,12 @@ ChunkOverhead ChunkTable::GetOverhead(TeamId team_id) const {
   return entry == overheads_.end() ? ChunkOverhead() : entry->second;
 }
 
+int64_t ChunkTable::CountUnreferencedBytes() const {
+  int64_t byte_count = 0;
+  for (const auto& [team_id, overhead] : overheads_) byte_count += overhead.unreferenced_bytes;
+  return byte_count;
+}
+
 bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   const auto tag = static_cast<uint32_t>(chunk_id);

@@ -110,6 +110,8 @@ class ChunkTable {
   const DiskInventory& GetInventory(DiskIndex disk_index) const;
 
   ChunkOverhead GetOverhead(TeamId team_id) const;
+  // The sum over all teams.
+  int64_t CountUnreferencedBytes() const;
 
   // The chunks that list more than three replicas. Each has an entry in one shard.
   const ExtraReplicas& GetExtraReplicas() const { return extra_replicas_; }
