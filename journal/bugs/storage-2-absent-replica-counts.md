@@ -12,6 +12,9 @@ most of its blocks counted too.
 in turn, and builds a partial copy from all of them. That copy is read back and installed if it has more intact bytes than the
 holder had, whose file stays as a duplicate.
 
+**A fault of the first version.** A model that reviewed it showed that in a full cluster these duplicates took the reserve for good
+(`partial_updates_use_up_reserve.py`). A full disk now gets no such update; `RepairFailureTest.PartialUpdateDoesNotUseTheReserve` checks that.
+
 **Cost.** Each retry of a lost chunk writes a temporary copy, at the lowest priority and eventually once an hour. Damage to a
 holder that no restart reveals can therefore wait for three hours.
 

@@ -216,6 +216,18 @@ TEST_F(RepairFailureTest, FullClusterRepairsInPlace) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RepairFailureTest, PartialUpdateDoesNotUseTheReserve) {
+  options_.rack_count = 3;
+  StartCluster(48);
+  FillDisks();
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  const auto files = FindReplicaFiles(0);
+  for (const auto& [disk, path] : files) ASSERT_OK(disk->FlipBit(path, kDamagedFileOffset));
+  ASSERT_OK(files[0].first->FlipBit(files[0].second, kDamagedFileOffset + 2 * kBlockBytes));
+  GetWorld().RunFor(options_.master.control.scrub_period + 30s);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
 TEST_F(RepairFailureTest, SealsThatDoNotStartMarkNoReplicaAsDamaged) {
   options_.rack_count = 3;
   StartCluster(0);

@@ -142,6 +142,7 @@ void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome ou
     const bool was_partial_allowed =
         task.request.allows_partial_copy ||
         (task.request.allows_partial_update &&
+         !context_.GetCatalog().GetDisk(*task.destination).is_full &&
          context_.GetChunks().FindReplica(chunk_id, *task.destination) == ReplicaState::kDamaged);
     if (was_partial_allowed) history.has_failed_partial_copy = !is_partial;
   }

@@ -68,10 +68,11 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
     return context_.GetChunks().FindReplica(chunk.chunk_id(), *task_.destination) ==
            ReplicaState::kDamaged;
   }));
-  request.set_allows_partial_copy(
-      task_.request.allows_partial_copy ||
-      (task_.request.allows_partial_update && request.has_listed_replicas()));
   request.set_may_use_reserve(context_.GetCatalog().GetDisk(*task_.destination).is_full);
+  // An update keeps the old file, so it would take the reserve for as long as the chunk is lost.
+  const bool allows_update = task_.request.allows_partial_update && request.has_listed_replicas() &&
+                             !request.may_use_reserve();
+  request.set_allows_partial_copy(task_.request.allows_partial_copy || allows_update);
   for (const DiskIndex source : task_.sources) {
     if (source == task_.destination) continue;
     proto::ReplicaLocation& location = *request.add_sources();
