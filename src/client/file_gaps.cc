@@ -17,13 +17,14 @@ bool HasDeadServer(const proto::LocatedExtent& extent) {
 }
 
 Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileReference file,
-                                               FileRange searched_range) {
+                                               FileRange searched_range, bool needs_holes) {
   proto::QueryRequest request;
   proto::LookupExtents& lookup = *request.mutable_lookup_extents();
   *lookup.mutable_file() = EncodeFileReference(file);
   lookup.set_offset(searched_range.offset);
   lookup.set_length(std::min(searched_range.length, kMaxFileBytes));
   lookup.set_include_replica_details(true);
+  lookup.set_skips_available_extents(!needs_holes);
   FileGaps gaps;
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::QueryResponse response,
@@ -37,8 +38,9 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
         AppendRange(range, gaps.lost_ranges);
         if (!gaps.destroyed_range && !HasDeadServer(extent)) gaps.destroyed_range = range;
       }
-      lookup.set_offset(range.offset + range.length);
-      lookup.set_length(lookup.length() - range.length);
+      const uint64_t end = range.offset + range.length;
+      lookup.set_length(lookup.length() - (end - lookup.offset()));
+      lookup.set_offset(end);
     }
     if (!response.has_more()) co_return gaps;
   }
@@ -63,7 +65,7 @@ void AppendRange(FileRange range, std::vector<FileRange>& ranges) {
 }
 
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id) {
-  return FindGapsInRange(context, FileReference::FromId(file_id), {});
+  return FindGapsInRange(context, FileReference::FromId(file_id), {}, /*needs_holes=*/true);
 }
 
 Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
@@ -72,7 +74,8 @@ Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
   while (!sources.empty()) {
     std::vector<Task<absl::StatusOr<FileGaps>>> searches;
     for (; !sources.empty() && searches.size() < kMaxConcurrentFileCount; sources.pop_back()) {
-      searches.push_back(FindGapsInRange(context, sources.back().file, sources.back().range));
+      searches.push_back(FindGapsInRange(context, sources.back().file, sources.back().range,
+                                         /*needs_holes=*/false));
     }
     for (const auto& gaps : co_await WaitForAll(context.runtime, std::move(searches))) {
       if (absl::IsNotFound(gaps.status())) continue;

@@ -34,7 +34,8 @@ void AppendRange(FileRange range, std::vector<FileRange>& ranges);
 
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id);
 
-// Returns the gaps of those `sources` that have a lost range. Ignores the ones that do not exist.
+// Returns the gaps, but not all holes, of those `sources` that have a lost range. Ignores the ones
+// that do not exist.
 Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
     ClientContext& context, std::vector<ConcatenationSource> sources);
 

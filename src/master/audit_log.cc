@@ -68,6 +68,7 @@ const google::protobuf::Message* FindAuditedOperation(const proto::MutationReque
     case Request::kRemove:
     case Request::kUndelete:
     case Request::kPurgeTrash:
+    case Request::kDiscardStagingFiles:
     case Request::kCreateTeam:
     case Request::kRemoveTeam:
     case Request::kSetQuota:

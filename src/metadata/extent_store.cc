@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/metadata_limits.h"
 
 namespace rackfs::metadata {
 namespace {
+
+constexpr size_t kMaxExaminedSegments = 128;
 
 // Segments up to this size are copied rather than shared where they adjoin other extents, so that
 // concatenations and appends after a snapshot do not accumulate tiny segments.
@@ -46,6 +50,23 @@ void ExtentStore::VisitExtents(const ExtentList& list, uint64_t offset, uint64_t
       position = extent_end;
     }
   }
+}
+
+uint64_t ExtentStore::SkipExtents(const ExtentList& list, uint64_t offset, uint64_t end,
+                                  absl::FunctionRef<bool(const Extent&)> predicate) const {
+  if (offset >= list.GetSize()) return offset;
+  absl::flat_hash_set<SegmentSlot> examined_slots;
+  for (size_t index = FindSegment(list, offset); index < list.segments.GetCount() && offset < end &&
+                                                 examined_slots.size() < kMaxExaminedSegments;
+       ++index) {
+    const SegmentReference& reference = list.segments[index];
+    if (examined_slots.insert(reference.slot).second &&
+        !std::ranges::all_of(segments_[reference.slot].extents, predicate)) {
+      break;
+    }
+    offset = std::min(reference.end_offset, end);
+  }
+  return offset;
 }
 
 uint32_t ExtentStore::GetShareCount(const ExtentList& list, uint64_t offset) const {

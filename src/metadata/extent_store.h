@@ -70,6 +70,11 @@ class ExtentStore {
   void VisitExtents(const ExtentList& list, uint64_t offset, uint64_t length,
                     Visitor visitor) const;
 
+  // Returns an offset from `offset` to `end` before which all extents from `offset` on satisfy
+  // `predicate`. It examines a shared segment once, and a bounded number of extents.
+  uint64_t SkipExtents(const ExtentList& list, uint64_t offset, uint64_t end,
+                       absl::FunctionRef<bool(const Extent&)> predicate) const;
+
   // Lets the cache misses of an append overlap with those of its validation.
   void PrefetchLastSegment(const ExtentList& list) const {
     if (list.GetSize() == 0) return;

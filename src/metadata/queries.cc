@@ -109,8 +109,14 @@ class Query {
       extent.Encode(*located.mutable_extent());
       return true;
     };
-    tables_.extents.VisitExtents(tables_.inodes[file.slot].GetFile().extents, request.offset(),
-                                 request.length(), add_extent);
+    const ExtentList& list = tables_.inodes[file.slot].GetFile().extents;
+    uint64_t offset = std::min(request.offset(), list.GetSize());
+    const uint64_t end = offset + std::min(request.length(), list.GetSize() - offset);
+    if (request.skips_available_extents()) {
+      offset = tables_.extents.SkipExtents(
+          list, offset, end, [this](const Extent& extent) { return IsAvailable(extent); });
+    }
+    tables_.extents.VisitExtents(list, offset, end - offset, add_extent);
     return absl::OkStatus();
   }
 
@@ -197,6 +203,16 @@ class Query {
     proto::FileReference reference;
     reference.set_file_id(file_id);
     return ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_READ);
+  }
+
+  bool IsAvailable(const Extent& extent) const {
+    if (extent.IsHole()) return true;
+    const ClusterState& cluster = tables_.cluster;
+    return std::ranges::any_of(cluster.GetChunks().GetReplicas(extent.GetChunkId()),
+                               [&](const Replica& replica) {
+                                 return replica.state == ReplicaState::kGood &&
+                                        cluster.GetServers().IsDiskAvailable(replica.disk_index);
+                               });
   }
 
   void SetFile(const ResolvedFile& file) {

@@ -3,6 +3,7 @@
 #include <boost/asio/packaged_task.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/system/system_error.hpp>
 
 #include "common/constants.h"
 
@@ -11,6 +12,13 @@ namespace {
 
 // Hashing a smaller block takes little longer than starting a thread.
 constexpr size_t kMinThreadedBlockBytes = 128 * kKiB;
+
+// Returns null if the process has reached its limit of threads.
+std::unique_ptr<boost::asio::thread_pool> TryStartThread() try {
+  return std::make_unique<boost::asio::thread_pool>(1);
+} catch (const boost::system::system_error&) {
+  return nullptr;
+}
 
 }  // namespace
 
@@ -22,7 +30,7 @@ ContentHasher::~ContentHasher() = default;
 
 void ContentHasher::AddBlock(const Buffer& block) {
   if (!md5_thread_ && block.size() >= kMinThreadedBlockBytes) {
-    md5_thread_ = std::make_unique<boost::asio::thread_pool>(1);
+    md5_thread_ = TryStartThread();
   }
   if (pending_blocks_.size() == kMaxPendingBlocks) {
     pending_blocks_.front().get();

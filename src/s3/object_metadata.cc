@@ -21,6 +21,8 @@ constexpr const char* kDigestAttribute = "s3.digest";
 constexpr std::string_view kHeaderAttributePrefix = "s3.header.";
 // The rest is left for the digest and for other interfaces.
 constexpr size_t kMaxHeaderAttributeBytes = kMaxAttributeBytes - kKiB;
+// Of the 256 attributes of a file, a completed upload needs three for itself.
+constexpr size_t kMaxHeaderAttributeCount = 253;
 
 constexpr std::array kContentHeaders = {"cache-control",    "content-disposition",
                                         "content-encoding", "content-language",
@@ -124,6 +126,11 @@ absl::StatusOr<Attributes> EncodeHeaders(const Request& request) {
     }
     total_bytes += kHeaderAttributePrefix.size() + name.size() + value.size();
     attributes[std::string(kHeaderAttributePrefix) + name] = value;
+  }
+  if (attributes.size() > kMaxHeaderAttributeCount) {
+    return MakeError("MetadataTooLarge",
+                     absl::StrFormat("the metadata has %d headers, the limit is %d",
+                                     attributes.size(), kMaxHeaderAttributeCount));
   }
   if (total_bytes <= kMaxHeaderAttributeBytes) return attributes;
   return MakeError("MetadataTooLarge", absl::StrFormat("the metadata has %d bytes, the limit is %d",

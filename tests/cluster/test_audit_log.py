@@ -33,3 +33,15 @@ def test_record_goes_to_the_process_log_if_its_file_is_full(cluster):
 
     assert any("/purged-file" in path.read_text()
                for path in (cluster.directory / "logs").glob("master*"))
+
+
+def test_abort_of_an_upload_is_recorded(cluster):
+    cluster.start_nodes(*SMALL_CLUSTER)
+    cluster.run_command("mkdir", "/bucket")
+    with Gateway(cluster) as gateway:
+        gateway.create_client().create_multipart_upload(Bucket="bucket", Key="key")
+
+    cluster.run_command("uploads", "abort", "/bucket/key")
+
+    assert any("DiscardStagingFiles" in path.read_text()
+               for path in (cluster.directory / "audit").iterdir())

@@ -19,10 +19,10 @@ from test_stored_cluster import stored_cluster  # noqa: F401
 SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1")
 
 
-def start_upload(s3, bucket, content=b"part"):
+def start_upload(s3, bucket, content=b"part", **options):
     """Returns the arguments that complete a new upload with one part."""
     upload = {"Bucket": bucket, "Key": "key"}
-    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    upload["UploadId"] = s3.create_multipart_upload(**upload, **options)["UploadId"]
     etag = s3.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
     return {**upload, "MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
 
@@ -38,6 +38,15 @@ def test_put_without_a_key_is_not_taken_for_create_bucket(gateway, bucket):
     assert gateway.send_request(
         "PUT", f"/{bucket}/", b"", {"x-amz-copy-source": "/a/b"}) == (400, b"InvalidArgument")
     assert gateway.send_request("PUT", f"/{bucket}", b"<CreateBucketConfiguration/>")[0] == 200
+
+
+def test_upload_with_the_most_headers_can_be_completed(s3, bucket, expect_error):
+    name = {"Bucket": bucket, "Key": "key"}
+    metadata = {f"{index:x}": "1" for index in range(254)}
+    with expect_error("MetadataTooLarge"):
+        s3.create_multipart_upload(**name, Metadata=metadata)
+    del metadata["0"]
+    s3.complete_multipart_upload(**start_upload(s3, bucket, Metadata=metadata))
 
 
 def test_copy_of_lost_data_replaces_nothing(cluster):
