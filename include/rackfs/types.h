@@ -189,7 +189,8 @@ struct CreateDirectoryOptions {
 struct RenameOptions {
   // Moves an existing file, or an empty directory, at the destination to the trash.
   bool overwrite = false;
-  // Needs feature level 3. Fails with ErrorReason::kFileChanged unless the destination has this id.
+  // Ignored below feature level 3. Fails with ErrorReason::kFileChanged unless the destination has
+  // this id.
   std::optional<uint64_t> expected_destination_id;
 };
 
@@ -202,8 +203,8 @@ struct RemoveOptions {
   EntryKind expected_kind = EntryKind::kAny;
   // Fails with ErrorReason::kFileChanged if the entry has an attribute. Needs feature level 2.
   bool expects_no_attributes = false;
-  // The next two need feature level 3. Fails with ErrorReason::kFileChanged if the entry has
-  // another id.
+  // The next two are ignored below feature level 3. Fails with ErrorReason::kFileChanged if the
+  // entry has another id.
   std::optional<uint64_t> expected_file_id;
   // Also purges the parents that become empty and have no attributes, except the top-level one.
   bool removes_empty_parents = false;

@@ -5,8 +5,8 @@ the old content came back (`self_copy_reverts_acknowledged_write.py`).
 
 **Cause.** The copy named its source by file id, which stays readable in the trash, and its target had no condition.
 
-**Fix.** The concatenation names the source by path and version, and the target by the id that a lookup found. After a mismatch the gateway
-repeats the whole copy, conditions included.
+**Fix.** For a copy onto the same key, the concatenation names the source by path and version, and the target by the id that a lookup found.
+After a mismatch the gateway repeats the whole copy, conditions included.
 
 **Test.** `test_self_copy_does_not_undo_a_concurrent_put_or_delete`.
 

@@ -9,4 +9,4 @@
 
 **Test.** `test_listing_shows_no_directory_of_a_deleted_key` and `RemovalTest.RemovesOnlyEmptyParentsWithoutAttributes`.
 
-**Cost and limits.** Below level 3 the behavior is as before, and each delete first has one refused request.
+**Cost and limits.** Below level 3 the behavior is as before.

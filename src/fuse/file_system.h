@@ -210,10 +210,7 @@ class FileSystem {
     return tracker_->CheckNode(inode, fuse_req_ctx(request)->pid);
   }
 
-  // `start_change` gets the id of the directory that the change must remove.
-  absl::Status WaitForNameChange(
-      std::optional<uint64_t> directory_id,
-      absl::FunctionRef<Future<absl::Status>(std::optional<uint64_t>)> start_change);
+  absl::Status WaitForNameChange(Future<absl::Status> change);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.

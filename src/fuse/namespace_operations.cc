@@ -183,16 +183,9 @@ absl::StatusOr<std::optional<uint64_t>> FileSystem::CheckRemovedDirectory(
                     ErrorReason::kDirectoryNotEmpty);
 }
 
-absl::Status FileSystem::WaitForNameChange(
-    std::optional<uint64_t> directory_id,
-    absl::FunctionRef<Future<absl::Status>(std::optional<uint64_t>)> start_change) {
+absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
   const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
-  absl::Status status = WaitForResult(start_change(directory_id));
-  // Below feature level 3, CheckRemovedDirectory() is the only check.
-  if (directory_id && absl::IsFailedPrecondition(status) &&
-      GetReason(status) == ErrorReason::kNone) {
-    status = WaitForResult(start_change(std::nullopt));
-  }
+  const absl::Status status = WaitForResult(std::move(change));
   if (GetReason(status) == ErrorReason::kOutcomeUnknown) tracker_->RequestFullCheck();
   return status;
 }
@@ -204,10 +197,9 @@ absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& 
   if (kind == EntryKind::kDirectory) {
     ASSIGN_OR_RETURN(directory_id, CheckRemovedDirectory(request, link, path));
   }
-  const auto start_removal = [&](std::optional<uint64_t> expected_id) {
-    return client_.Remove(path, {.expected_kind = kind, .expected_file_id = expected_id});
-  };
-  RETURN_IF_ERROR(WaitForNameChange(directory_id, start_removal));
+  // Below feature level 3 the masters ignore the id, and CheckRemovedDirectory() is the only check.
+  RETURN_IF_ERROR(WaitForNameChange(
+      client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id})));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -228,11 +220,9 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
   ASSIGN_OR_RETURN(const std::string destination_path, GetPath(destination));
   ASSIGN_OR_RETURN(const std::optional<uint64_t> replaced_id,
                    CheckRemovedDirectory(request, destination, destination_path));
-  const auto start_rename = [&](std::optional<uint64_t> expected_id) {
-    return client_.Rename(source_path, destination_path,
-                          {.overwrite = flags == 0, .expected_destination_id = expected_id});
-  };
-  RETURN_IF_ERROR(WaitForNameChange(replaced_id, start_rename));
+  RETURN_IF_ERROR(WaitForNameChange(
+      client_.Rename(source_path, destination_path,
+                     {.overwrite = flags == 0, .expected_destination_id = replaced_id})));
   const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);
   dentries_.RecordMove(node_id, source);
   dentries_.RevokeOtherNodes(node_id);

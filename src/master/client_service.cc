@@ -136,6 +136,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
   log_.GetState().FenceStagingWriters(caller, mutation);
   CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
+  DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));

@@ -1,8 +1,9 @@
 #include "master/commit_verifier.h"
 
 #include <algorithm>
-#include <functional>
 #include <map>
+#include <memory>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -20,6 +21,31 @@ constexpr size_t kMaxConcurrentCheckCount = 16;
 // A replica answers from memory.
 constexpr Duration kCheckTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
+
+// The answers of the replicas of one chunk. The first confirmation suffices.
+struct Inquiry {
+  Inquiry(Runtime& runtime, int replica_count) : progress(runtime), pending_count(replica_count) {}
+
+  ConditionVariable progress;
+  int pending_count;
+  bool is_confirmed = false;
+  bool is_contradicted = false;
+};
+
+// `rpc` must outlive the task.
+Task<> AskReplica(RpcClient& rpc, std::string address, proto::CheckRangeRequest request,
+                  uint32_t expected_crc32c, TimePoint deadline, std::shared_ptr<Inquiry> inquiry) {
+  const auto reply =
+      co_await rpc.Call(kCheckRangeMethod, address, std::move(request), {.deadline = deadline});
+  if (reply.ok() && reply->header.damaged_ranges().empty() &&
+      reply->header.crc32c() == expected_crc32c) {
+    inquiry->is_confirmed = true;
+  } else if (!IsRetryable(reply.status())) {
+    inquiry->is_contradicted = true;
+  }
+  --inquiry->pending_count;
+  inquiry->progress.NotifyAll();
+}
 
 }  // namespace
 
@@ -74,32 +100,22 @@ Task<absl::Status> CommitVerifier::ConfirmOrSeal(proto::ChunkSummary chunk, Time
   extent.mutable_extent()->set_chunk_id(chunk.chunk_id());
   extent.mutable_extent()->set_length(chunk.length());
   locator_.LocateExtent(extent, /*include_details=*/false);
-  std::vector<proto::ReplicaLocation> replicas(extent.replicas().begin(), extent.replicas().end());
-  std::ranges::partition(replicas, std::not_fn(&proto::ReplicaLocation::is_suspect));
-
-  absl::Status transient_error;
-  for (const proto::ReplicaLocation& replica : replicas) {
+  const auto inquiry = std::make_shared<Inquiry>(runtime_, extent.replicas_size());
+  for (const proto::ReplicaLocation& replica : extent.replicas()) {
     proto::CheckRangeRequest request;
     request.set_read_token(extent.read_token());
     request.set_disk_id(replica.disk_id());
     request.set_length(chunk.length());
-    const auto reply =
-        co_await rpc_.Call(kCheckRangeMethod, replica.address(), std::move(request),
-                           {.deadline = std::min(deadline, runtime_.GetTime() + kCheckTimeout)});
-    if (reply.ok() && reply->header.damaged_ranges().empty() &&
-        reply->header.crc32c() == chunk.crc32c()) {
-      co_return absl::OkStatus();
-    }
-    if (!IsRetryable(reply.status())) {
-      transient_error = absl::OkStatus();
-      break;
-    }
-    transient_error = reply.status();
+    runtime_.Spawn(AskReplica(rpc_, replica.address(), std::move(request), chunk.crc32c(),
+                              std::min(deadline, runtime_.GetTime() + kCheckTimeout), inquiry));
   }
-  if (!transient_error.ok()) {
+  co_await inquiry->progress.WaitUntil(
+      [&] { return inquiry->is_confirmed || inquiry->pending_count == 0; });
+  if (inquiry->is_confirmed) co_return absl::OkStatus();
+  if (!inquiry->is_contradicted) {
     co_return MakeOverloadedError(
-        absl::StrFormat("no replica has confirmed the commit yet: chunk_id=%016x: %s",
-                        chunk.chunk_id(), transient_error.message()),
+        absl::StrFormat("no replica has confirmed the commit yet: chunk_id=%016x",
+                        chunk.chunk_id()),
         kRetryDelay);
   }
   spdlog::warn(

@@ -7,6 +7,14 @@
 
 namespace rackfs {
 
+void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
+  if (level >= kFeatureLevel3) return;
+  if (mutation.has_rename()) mutation.mutable_rename()->clear_expected_destination_id();
+  if (!mutation.has_remove()) return;
+  mutation.mutable_remove()->clear_expected_file_id();
+  mutation.mutable_remove()->clear_removes_empty_parents();
+}
+
 absl::Status CheckFeatureLevel(const proto::MutationRequest& mutation, FeatureLevel level) {
   if (level >= kMaxFeatureLevel) return absl::OkStatus();
   const std::string bytes = mutation.SerializeAsString();

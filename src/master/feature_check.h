@@ -10,6 +10,10 @@
 
 namespace rackfs {
 
+// Below level 3, removes the fields that only narrow a race. A leader of an earlier release ignores
+// them, so a refusal could contradict an attempt that it has applied.
+void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level);
+
 // Each returns FailedPrecondition if a mutation, or one of a batch, has a field or operation that
 // the state machine would ignore at `level`.
 absl::Status CheckFeatureLevel(const proto::MutationRequest& mutation, FeatureLevel level);

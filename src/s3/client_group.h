@@ -8,6 +8,7 @@
 #include "common/clock.h"
 #include "common/mutex.h"
 #include "rackfs/client.h"
+#include "s3/retry_queue.h"
 
 namespace rackfs::s3 {
 
@@ -27,12 +28,15 @@ class ClientGroup {
 
   Duration GetTimeout() const { return config_.timeout; }
 
+  RetryQueue& GetRetryQueue() { return retry_queue_; }
+
   // Returns a client for one small operation, which counts as load until the result is destroyed.
   std::shared_ptr<Client> BorrowClient();
 
  private:
   const ClientConfig config_;
   Client& primary_client_;
+  RetryQueue retry_queue_;
   Mutex mutex_;
   std::vector<std::shared_ptr<Client>> clients_ ABSL_GUARDED_BY(mutex_);
 };

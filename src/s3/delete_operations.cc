@@ -1,6 +1,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "s3/errors.h"
 #include "s3/object_store.h"
@@ -12,6 +13,7 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr size_t kMaxDeletedKeys = 1000;
+constexpr Duration kPruneRetryDelay = 50ms;
 
 // Returns the key of the directory that holds `key`, which is empty for the bucket.
 std::string GetParentKey(const std::string& key) {
@@ -29,9 +31,14 @@ bool IsUnsupported(const absl::Status& status) {
   return absl::IsFailedPrecondition(status) && GetReason(status) == ErrorReason::kNone;
 }
 
+bool IsOverloaded(const absl::Status& status) {
+  return GetReason(status) == ErrorReason::kOverloaded;
+}
+
 // Returns true if another request to the masters would probably wait for the timeout as well.
 bool IsOutage(const absl::Status& status) {
-  return IsRetryable(status) || GetReason(status) == ErrorReason::kOutcomeUnknown;
+  return (IsRetryable(status) && !IsOverloaded(status)) ||
+         GetReason(status) == ErrorReason::kOutcomeUnknown;
 }
 
 absl::Status UnmarkDirectory(Client& client, const ObjectName& name) {
@@ -62,13 +69,21 @@ absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
 // After a failure the directory remains as an object, which can be deleted. From feature level 3
 // on, the removal of an object has already done this.
-void PruneDirectories(Client& client, const std::string& bucket, std::set<std::string> keys) {
+void PruneDirectories(Context& context, std::set<std::string> keys) {
+  const std::string& bucket = context.request.object.bucket;
+  TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
   while (!keys.empty()) {
     // The greatest key has no descendant in `keys`.
     const ObjectName name{bucket, keys.extract(std::prev(keys.end())).value()};
     if (name.key.empty()) return;
-    const absl::Status status = RemoveImplicitDirectory(client, name);
-    if (IsOutage(status)) return;
+    const absl::Status status = RemoveImplicitDirectory(context.client, name);
+    if (IsOverloaded(status) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPruneRetryDelay);
+      keys.insert(name.key);
+      continue;
+    }
+    if (IsOverloaded(status) || IsOutage(status)) return;
+    deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
     if (status.ok()) keys.insert(GetParentKey(name.key));
   }
 }
@@ -87,22 +102,15 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
     results[index] = file_id.status();
     if (file_id.ok()) file_ids[index] = *file_id;
   }
-  // The second pass is for a cluster below feature level 3.
-  for (const bool has_level_3 : {true, false}) {
-    if (file_ids.empty()) break;
-    RETURN_IF_ERROR(CheckClientConnected(context));
-    std::map<size_t, Future<absl::Status>> removals;
-    for (const auto& [index, file_id] : file_ids) {
-      RemoveOptions options = GetRemoveOptions(names[index]);
-      if (has_level_3) options.expected_file_id = file_id;
-      options.removes_empty_parents = has_level_3;
-      removals.emplace(index, client.Remove(names[index].GetPath(), options));
-    }
-    for (auto& [index, removal] : removals) {
-      results[index] = removal.Get();
-      if (!IsUnsupported(results[index])) file_ids.erase(index);
-    }
+  RETURN_IF_ERROR(CheckClientConnected(context));
+  std::map<size_t, Future<absl::Status>> removals;
+  for (const auto& [index, file_id] : file_ids) {
+    RemoveOptions options = GetRemoveOptions(names[index]);
+    options.expected_file_id = file_id;
+    options.removes_empty_parents = true;
+    removals.emplace(index, client.Remove(names[index].GetPath(), options));
   }
+  for (auto& [index, removal] : removals) results[index] = removal.Get();
   std::erase_if(names, [&](const auto& entry) {
     return GetReason(results[entry.first]) != ErrorReason::kFileChanged;
   });
@@ -111,8 +119,10 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
 
 // Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
 // entries only loses its marker. No request follows one that has timed out.
-void FinishRemovals(Client& client, const std::string& bucket, const std::vector<std::string>& keys,
+void FinishRemovals(Context& context, const std::vector<std::string>& keys,
                     std::vector<absl::Status>& results) {
+  Client& client = context.client;
+  const std::string& bucket = context.request.object.bucket;
   absl::Status outage;
   if (std::ranges::any_of(results, IsOutage)) {
     outage = absl::UnavailableError("the masters did not answer a request for another key");
@@ -134,7 +144,7 @@ void FinishRemovals(Client& client, const std::string& bucket, const std::vector
     }
     if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
   }
-  if (outage.ok()) PruneDirectories(client, bucket, std::move(directory_keys));
+  if (outage.ok()) PruneDirectories(context, std::move(directory_keys));
 }
 
 // Deletes concurrently, and returns the result for each of `keys`.
@@ -151,7 +161,7 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
   const absl::Status status =
       RepeatWhileChanged(context, [&] { return RemoveObjects(context, names, results); });
   for (const auto& [index, name] : names) results[index] = status;
-  FinishRemovals(context.client, bucket, keys, results);
+  FinishRemovals(context, keys, results);
   return results;
 }
 

@@ -65,12 +65,17 @@ absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishO
 }
 
 absl::Status RepeatWhileChanged(Context& context, absl::FunctionRef<absl::Status()> run_attempt) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
+  TimePoint deadline;
+  RetryQueue::Permit permit;
   const size_t reservation_count = context.reservations.size();
   for (;;) {
     absl::Status status = run_attempt();
     if (absl::IsAlreadyExists(status)) return MakePreconditionError();
     if (GetReason(status) != ErrorReason::kFileChanged) return status;
+    if (!permit) {
+      deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
+      permit = context.clients.GetRetryQueue().AcquirePermit(context.request.object.GetPath());
+    }
     if (std::chrono::steady_clock::now() >= deadline) {
       return MakeError("SlowDown", absl::StrFormat("concurrent requests keep changing the key: %s",
                                                    status.message()));

@@ -166,9 +166,12 @@ absl::StatusOr<FileInfo> CopyContent(Context& context, bool copies_metadata) {
   ASSIGN_OR_RETURN(target, FencePublication(context, std::move(target)));
   AddDigest({digest, file.size}, target);
   if (!digest.HasMd5()) target.attributes.merge(EncodePartSizes(GetPartSizes(file)));
-  // By id, the source would still be valid after it has been replaced or deleted.
+  // An id stays valid after its file has been replaced or deleted. A copy onto the same key would
+  // then undo that, while a copy to another key has simply read the source earlier.
+  const FileReference reference =
+      source.path == target.path ? FileReference(source.path) : FileReference::FromId(file.file_id);
   std::vector<ConcatenationSource> sources;
-  if (!file.is_directory) sources.push_back({source.path, {}, file.version});
+  if (!file.is_directory) sources.push_back({reference, {}, file.version});
   absl::StatusOr<FileInfo> copy = context.client.Concatenate(sources, target).Get();
   RETURN_IF_ERROR(TreatMissingAsChanged(copy.status()));
   return copy;

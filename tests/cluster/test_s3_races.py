@@ -2,12 +2,13 @@
 
 import contextlib
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import MIB, generate_bytes
+from local_cluster import MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
 
 # Lets a request reach the step that a pause blocks. A shorter wait only makes a test less strict.
@@ -39,6 +40,25 @@ def test_self_copy_does_not_undo_a_concurrent_put_or_delete(cluster, own_gateway
     assert own_gateway.send_request("GET", targets[0]) == (200, b"")
     assert own_gateway.send_request("GET", targets[1]) == (404, b"NoSuchKey")
     assert statuses == [200, 404]
+
+
+def test_copy_to_another_key_keeps_the_source_that_it_has_read(cluster, own_gateway):
+    cluster.write_file("/bucket/key", b"old")
+    addresses = {node.address for node in cluster.get_nodes(role="chunkserver")}
+
+    def has_started_to_read():
+        lines = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
+        return any(f"pid={own_gateway.process.pid}," in line and line.split()[4] in addresses
+                   for line in lines)
+
+    with cluster.pause_nodes(role="chunkserver"):
+        copy = own_gateway.start_request("PUT", "/bucket/copy", b"", {
+            "x-amz-copy-source": "/bucket/key", "x-amz-checksum-algorithm": "SHA256"})
+        wait_until(has_started_to_read)
+        assert own_gateway.send_request("PUT", "/bucket/key", b"")[0] == 200
+
+    assert read_response(copy)[0] == 200
+    assert cluster.read_file("/bucket/copy") == b"old"
 
 
 @contextlib.contextmanager

@@ -147,6 +147,25 @@ TEST_F(FaultyClientTest, CommitWithReceiptNeedsNoChunkserver) {
   EXPECT_OK(CommitPrefix("/faulty/file", written_.size(), ComputeCrc32c(written_), receipt));
 }
 
+TEST_F(FaultyClientTest, CommitWithoutReceiptDoesNotWaitForASilentReplica) {
+  StartFaultyClient();
+  WriteFrame("first");
+  for (ServerNode* node : SelectNodes()) {
+    if (SimulatedCluster::GetAddress(*node) == chunk_.replicas(0).address()) CutPower({node});
+  }
+  const TimePoint start_time = GetWorld().GetTime();
+  EXPECT_OK(CommitPrefix("/faulty/file", written_.size(), ComputeCrc32c(written_), ""));
+  EXPECT_LT(GetWorld().GetTime() - start_time, 500ms);
+}
+
+TEST_F(FaultyClientTest, RemovalWithLevel3OptionsIsNotRefusedAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartFaultyClient();
+  const FileId file_id = Mutate("create_directory {path: '/faulty/d'}").value().file().file_id();
+  EXPECT_OK(Mutate(StrFormat(
+      "remove {path: '/faulty/d' expected_file_id: %d removes_empty_parents: true}", file_id)));
+}
+
 TEST_F(FaultyClientTest, OversizedPathIsNotQuotedInAStoredResult) {
   StartFaultyClient();
   const FileId directory_id =
