@@ -124,23 +124,10 @@ std::unique_ptr<SnapshotLoader> MetadataState::CreateSnapshotLoader() {
   return metadata::CreateSnapshotLoader([this](std::unique_ptr<Tables>& loaded_tables) {
     tables_.swap(loaded_tables);
     tables_->cluster.SetObserver(cluster_observer_);
-    is_released_ = false;
   });
 }
 
-std::shared_ptr<void> MetadataState::ReleaseState() {
-  const auto other = std::make_shared<MetadataState>();
-  other->tables_->cluster.CopyServersFrom(tables_->cluster);
-  tables_.swap(other->tables_);
-  is_released_ = true;
-  return other;
-}
-
 absl::Status MetadataState::Authenticate(const Principal& principal) const {
-  if (is_released_) {
-    return WithReason(absl::UnavailableError("this master is replacing its state"),
-                      ErrorReason::kNotLeader);
-  }
   return tables_->teams.Authenticate(principal);
 }
 

@@ -45,10 +45,6 @@ class MetadataState : public StateMachine {
   std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
   std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;
 
-  // Keeps only the servers, whose heartbeats continue. Authenticate() then returns Unavailable.
-  std::shared_ptr<void> ReleaseState() override;
-  bool IsReleased() const { return is_released_; }
-
   // Returns Unauthenticated unless the access key of `principal` exists and is not revoked. A
   // server has no access key; it passes, and has the rights of the administrator.
   absl::Status Authenticate(const Principal& principal) const;
@@ -135,7 +131,6 @@ class MetadataState : public StateMachine {
  private:
   std::unique_ptr<metadata::Tables> tables_;
   ClusterObserver* cluster_observer_ = nullptr;
-  bool is_released_ = false;
 };
 
 }  // namespace rackfs

@@ -44,7 +44,6 @@ TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
   EXPECT_FALSE(get_status().IsUpToDate());
   ASSERT_TRUE(group_.WaitUntilConverged(1min));
   EXPECT_TRUE(get_status().IsUpToDate());
-  EXPECT_FALSE(follower.state_machine->HasHeldTwoStates());
 }
 
 TEST_F(MemberGroupTest, FollowerWithAFullDiskIsNeverUpToDate) {

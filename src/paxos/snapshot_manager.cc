@@ -240,18 +240,9 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
        .bytes_per_second = driver_.GetOptions().settings.snapshot_transfer_rate,
        .timeout = driver_.GetCallTimeout()});
   if (has_operation_failed_ && !(co_await CheckSpace()).ok()) co_await store_.RemoveUnusedFiles();
-  // Two states can exceed the memory, so an existing one is released between download and loading.
   std::shared_ptr<SnapshotLoader> loader = state_machine_.CreateSnapshotLoader();
-  const bool has_state = applier_.GetAppliedIndex() > 0;
-  CO_ASSIGN_OR_RETURN(const SnapshotInfo info, co_await download.Run(has_state ? nullptr : loader,
-                                                                     disk_, kIncomingSnapshotPath));
-  if (has_state) {
-    // The log of another leader may have made the snapshot unnecessary.
-    if (!core_.IsDiverged() && core_.GetAcceptor().GetRequiredSnapshotIndex() == 0) {
-      co_return co_await disk_.RemoveFile(kIncomingSnapshotPath);
-    }
-    CO_RETURN_IF_ERROR(co_await ReleaseStateAndLoad(loader));
-  }
+  CO_ASSIGN_OR_RETURN(const SnapshotInfo info,
+                      co_await download.Run(loader, disk_, kIncomingSnapshotPath));
   CO_RETURN_IF_ERROR(co_await Commit(info));
   if (core_.IsDiverged() || applier_.GetAppliedIndex() < info.last.index) {
     core_.InstallSnapshot(info.last, info.membership);
@@ -263,16 +254,6 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
   // The loader may now own the previous state, which takes long to free.
   co_await runtime_.Offload([loader = std::move(loader)]() mutable { loader.reset(); });
   co_return absl::OkStatus();
-}
-
-Task<absl::Status> SnapshotManager::ReleaseStateAndLoad(std::shared_ptr<SnapshotLoader> loader) {
-  core_.SetDiverged(true);
-  driver_.NotifyChange();
-  std::shared_ptr<void> state = state_machine_.ReleaseState();
-  co_await runtime_.Offload([state = std::move(state)]() mutable { state.reset(); });
-  CO_ASSIGN_OR_RETURN(auto file, co_await disk_.OpenFile(kIncomingSnapshotPath, {}));
-  const SnapshotSource source = MakeFileSource(std::move(file));
-  co_return (co_await LoadSnapshot(runtime_, source, std::move(loader))).status();
 }
 
 Task<absl::Status> SnapshotManager::Commit(SnapshotInfo info) {

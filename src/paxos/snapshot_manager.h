@@ -48,9 +48,6 @@ class SnapshotManager {
   Task<absl::Status> Write(SnapshotInfo info, std::unique_ptr<SnapshotReader> reader);
   Task<absl::Status> CheckSpace();
   Task<absl::Status> Fetch(Member source);
-  // Marks this master as diverged until a snapshot is installed, which a failure makes it fetch
-  // again.
-  Task<absl::Status> ReleaseStateAndLoad(std::shared_ptr<SnapshotLoader> loader);
   Task<absl::Status> Commit(SnapshotInfo info);
 
   void RecordDigest();

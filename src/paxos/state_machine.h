@@ -54,10 +54,6 @@ class StateMachine {
   // Captures the current state without copying it, so that service does not pause.
   virtual std::unique_ptr<SnapshotReader> CreateSnapshotReader() = 0;
   virtual std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() = 0;
-
-  // Gives up most of the state, so that a snapshot fits in memory. Nothing is applied or captured
-  // until the next Install(). The result owns the memory, and may be destroyed on any thread.
-  virtual std::shared_ptr<void> ReleaseState() { return nullptr; }
 };
 
 }  // namespace rackfs

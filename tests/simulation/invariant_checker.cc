@@ -155,7 +155,6 @@ const ClusterState* InvariantChecker::FindCurrentState() {
 absl::Status InvariantChecker::CheckDigests() {
   for (const ServerNode* node : cluster_.GetRunningMasters()) {
     const LogIndex index = GetAppliedIndex(node);
-    if (node->master->GetState()->IsReleased()) continue;
     if (std::exchange(digested_indexes_[node->GetName()], index) == index) continue;
     const uint32_t digest = ComputeStateDigest(*node->master->GetState());
     const uint32_t expected_digest = digests_.try_emplace(index, digest).first->second;

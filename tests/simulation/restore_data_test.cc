@@ -142,23 +142,6 @@ TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {
   EXPECT_FALSE(std::ranges::includes(ListReplicas(SelectNodes()), replicas));
 }
 
-TEST_F(RestoreDataTest, FollowerKeepsOnlyItsServersWhileItLoadsAFetchedSnapshot) {
-  options_.master.paxos.snapshot_log_bytes = 16 * kKiB;
-  StartCluster(1);
-  ServerNode& follower = StopFollower();
-  CreateDirectories("/", 500);
-  StartNodes({&follower});
-  ASSERT_TRUE(GetWorld().RunUntil(
-      [&] { return follower.master != nullptr && follower.master->GetState()->IsReleased(); },
-      1min));
-  const MetadataState& state = *follower.master->GetState();
-  EXPECT_EQ(state.GetClusterState().GetChunks().GetChunkCount(), 0);
-  EXPECT_EQ(state.GetClusterState().GetServers().GetServerCount(), SelectNodes().size());
-  EXPECT_TRUE(IsRetryable(state.Query({.is_server = true}, {}).status()));
-  GetWorld().RunFor(5s);
-  EXPECT_GT(state.GetClusterState().GetChunks().GetChunkCount(), 0);
-}
-
 TEST_F(RestoreDataTest, TwoRestoresWithOneEpochIssueDifferentKeys) {
   StartCluster(1);
   CreateBackup();

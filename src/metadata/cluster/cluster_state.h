@@ -147,9 +147,6 @@ class ClusterState {
   absl::Status LoadSnapshotRecord(std::string_view bytes);
   absl::Status FinishLoading();
 
-  // Gives this empty state the identity, the servers and the disks of `other`, but no chunk.
-  void CopyServersFrom(ClusterState& other);
-
  private:
   absl::Status StartEpoch(const proto::StartEpoch& command);
   absl::Status RegisterServer(const proto::RegisterServer& command);

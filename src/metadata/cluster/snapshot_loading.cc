@@ -1,7 +1,6 @@
 // Rebuilds ClusterState from snapshot records, and validates every index in them.
 #include <algorithm>
 
-#include "common/check.h"
 #include "common/status.h"
 #include "metadata/cluster/cluster_state.h"
 #include "proto/cluster_snapshot.pb.h"
@@ -150,16 +149,6 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     member_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
   }
   return absl::OkStatus();
-}
-
-void ClusterState::CopyServersFrom(ClusterState& other) {
-  const std::unique_ptr<SnapshotReader> reader = other.CreateSnapshotReader();
-  // The header, the servers and the disks precede all other records.
-  do {
-    RACKFS_CHECK(LoadSnapshotRecord(reader->ReadRecord().value_or("")).ok());
-  } while (servers_.GetServerCount() < other.servers_.GetServerCount() ||
-           servers_.GetDiskCount() < other.servers_.GetDiskCount());
-  RACKFS_CHECK(FinishLoading().ok());
 }
 
 absl::Status ClusterState::FinishLoading() {

@@ -38,8 +38,6 @@ class HistoryStateMachine::Loader : public SnapshotLoader {
   explicit Loader(HistoryStateMachine& state_machine) : state_machine_(state_machine) {}
 
   absl::Status AddRecord(std::string_view record) override {
-    state_machine_.has_held_two_states_ |=
-        !state_machine_.is_released_ && state_machine_.summary_.command_count > 0;
     if (!record.starts_with('x')) {
       std::istringstream(std::string(record)) >> summary_.command_count >> summary_.hash;
     }
@@ -51,7 +49,6 @@ class HistoryStateMachine::Loader : public SnapshotLoader {
   void Install() override {
     state_machine_.summary_ = summary_;
     state_machine_.is_diverged_ = false;
-    state_machine_.is_released_ = false;
     state_machine_.CompareWithSharedHistory();
   }
 
@@ -61,7 +58,6 @@ class HistoryStateMachine::Loader : public SnapshotLoader {
 };
 
 std::string HistoryStateMachine::Apply(LogIndex log_index, std::string_view command) {
-  EXPECT_FALSE(is_released_);
   ++summary_.command_count;
   summary_.hash = summary_.hash * 0x9e3779b97f4a7c15 + (log_index << 32) + ComputeCrc32c(command);
   CompareWithSharedHistory();
@@ -69,17 +65,11 @@ std::string HistoryStateMachine::Apply(LogIndex log_index, std::string_view comm
 }
 
 std::unique_ptr<SnapshotReader> HistoryStateMachine::CreateSnapshotReader() {
-  EXPECT_FALSE(is_released_);
   return std::make_unique<Reader>(summary_, padding_bytes_);
 }
 
 std::unique_ptr<SnapshotLoader> HistoryStateMachine::CreateSnapshotLoader() {
   return std::make_unique<Loader>(*this);
-}
-
-std::shared_ptr<void> HistoryStateMachine::ReleaseState() {
-  is_released_ = true;
-  return nullptr;
 }
 
 void HistoryStateMachine::Diverge() {

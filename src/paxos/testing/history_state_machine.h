@@ -31,10 +31,6 @@ class HistoryStateMachine : public StateMachine {
   std::string Apply(LogIndex log_index, std::string_view command) override;
   std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
   std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;
-  std::shared_ptr<void> ReleaseState() override;
-
-  // True if a snapshot was loaded beside a state with commands.
-  bool HasHeldTwoStates() const { return has_held_two_states_; }
 
   const HistorySummary& GetSummary() const { return summary_; }
 
@@ -50,8 +46,6 @@ class HistoryStateMachine : public StateMachine {
   size_t padding_bytes_;
   HistorySummary summary_;
   bool is_diverged_ = false;
-  bool is_released_ = false;
-  bool has_held_two_states_ = false;
 };
 
 }  // namespace rackfs::paxos
