@@ -26,6 +26,8 @@ constexpr Duration kLockReleaseRetryDelay = 1s;
 // a page or the holder of the inode's lock can wait. It must therefore not wait for those
 // indefinitely.
 constexpr Duration kKernelUpdateTimeout = 1s;
+// The same for the size after an extending write, which load alone must not reach.
+constexpr Duration kWriteSizeTimeout = 10s;
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
@@ -316,7 +318,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
         [request, size, locked_request](const absl::Status& /*status*/) {
           fuse_reply_write(request, size);
         },
-        /*skipped_inode=*/0, TimePoint::clock::now() + kKernelUpdateTimeout);
+        /*skipped_inode=*/0, TimePoint::clock::now() + kWriteSizeTimeout);
   };
   // The kernel drops the cached pages of `inode` only, not those of the file's other names.
   if (!descriptor.file->has_cached_pages || sizes_.ListOpenNodes(file_id).size() == 1) {

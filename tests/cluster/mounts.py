@@ -57,6 +57,8 @@ def run_abortable_mount(cluster, mount_point, *options):
 def pause_process(process):
     os.kill(process.pid, signal.SIGSTOP)
     try:
+        # On a loaded machine, the other threads can run long after kill() has returned.
+        wait_until(lambda: ") T " in Path(f"/proc/{process.pid}/stat").read_text())
         yield
     finally:
         os.kill(process.pid, signal.SIGCONT)
@@ -72,7 +74,9 @@ def open_descriptor(path, flags):
 
 
 def is_waiting_for_reply(thread_id):
-    return "request" in Path(f"/proc/self/task/{thread_id}/wchan").read_text()
+    """An uninterruptible wait is one for a lock whose holder waits for a reply."""
+    thread = Path(f"/proc/self/task/{thread_id}")
+    return "request" in (thread / "wchan").read_text() or ") D " in (thread / "stat").read_text()
 
 
 def start_blocking_call(executor, function, *arguments):
