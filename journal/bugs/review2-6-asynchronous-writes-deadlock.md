@@ -12,4 +12,4 @@ whose read-ahead needed a slot.
 
 **Failed attempts.** The fix of the parallel executions had bounded only the wait for pages in this cycle. The first test stopped after 15
 batches and passed without the fix; it now runs until 50 appends have completed. With a limit of 1 s, `FIONREAD` missed an append once in
-six test runs at a load average of 170; that limit is the suspected cause.
+six test runs at a load average of 170; that limit was suspected and raised, but the cause was the cycle of two mapped writers.

@@ -14,3 +14,7 @@ lock. If one of them blocks on the page, another follows.
 **Cost and limits.** In that state, `sendfile` can return an old page of the mapping until the mount's own write has completed.
 `mapped_writers_stall_each_other.py` made about 660 writes in 15 s on a loaded machine, the slowest in 1.2 s; its control made 4,202, the
 slowest in 0.8 s.
+
+**Failed attempts.** The test still failed in 3 of 48 runs, after a first write of 1.8 s. Giving each probe a name of its own changed
+nothing, because a blocked first lookup holds up all others in its directory. The mount now looks up the hidden name when a file is mapped.
+Doing that only once it was also writable still left 7 slow runs of 112. The stall can return if the kernel evicts that name.

@@ -245,11 +245,20 @@ absl::Status FileSystem::FlushForRead(const Descriptor& descriptor, fuse_ino_t i
   return file.writes.Flush(descriptor.initial_failure_count);
 }
 
+// The kernel serializes the first lookups of names in a directory. If that of a probe changed the
+// size, it would block all other probes while a page waits for a write.
+void FileSystem::CacheProbeNames(const SharedFile& file) {
+  for (const uint64_t node_id : sizes_.ListOpenNodes(file.file_id)) {
+    probe_.StartLookup(KernelProbe::GetNodePath(node_id));
+  }
+}
+
 bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) {
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
   if (!descriptor.is_mapped && IsReadingMapping(thread_id, descriptor.identity)) {
     descriptor.is_mapped = descriptor.file->has_cached_pages = true;
+    CacheProbeNames(*descriptor.file);
   }
   return descriptor.is_mapped;
 }

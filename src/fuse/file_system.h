@@ -195,7 +195,8 @@ class FileSystem {
                                        const fuse_file_info& file, uint64_t size);
 
   // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
-  static bool VerifyMapping(Descriptor& descriptor, pid_t thread_id);
+  bool VerifyMapping(Descriptor& descriptor, pid_t thread_id);
+  void CacheProbeNames(const SharedFile& file);
 
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
                bool may_block);
