@@ -177,13 +177,15 @@ uint64_t NodeTable::RemoveLink(const Link& link) {
   return node->node_id;
 }
 
-uint64_t NodeTable::MoveLink(const Link& source, const Link& destination, std::optional<uint64_t> replaced_file_id) {
+uint64_t NodeTable::MoveLink(const Link& source, const Link& destination,
+                             std::optional<uint64_t> replaced_file_id) {
   const MutexLock lock(mutex_);
   Node* node = FindAttachedNode(source);
   if (node == nullptr) return 0;
   // Any other directory at `destination` has been moved or removed by another client.
-  if (Node* replaced = FindAttachedNode(destination);
-      replaced != nullptr && replaced->file_id == replaced_file_id && replaced->file_id != node->file_id) {
+  if (Node* replaced = FindAttachedNode(destination); replaced != nullptr &&
+                                                      replaced->file_id == replaced_file_id &&
+                                                      replaced->file_id != node->file_id) {
     replaced->state = State::kRemoved;
   }
   AttachNode(*node, destination);

@@ -85,7 +85,8 @@ class NodeTable {
 
   // The changes of this mount. These return the node id, or zero for an unknown link.
   uint64_t RemoveLink(const Link& link);
-  uint64_t MoveLink(const Link& source, const Link& destination, std::optional<uint64_t> replaced_file_id = std::nullopt);
+  uint64_t MoveLink(const Link& source, const Link& destination,
+                    std::optional<uint64_t> replaced_file_id = std::nullopt);
 
   // Attaches the node at `destination`. Returns false, without a change, unless it is at `source`.
   bool MoveNode(uint64_t node_id, const Link& source, const Link& destination);
