@@ -209,12 +209,6 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
   if (kind == kSlowDisk) {
     conditions.slowdown_factor = random_.ChooseValue({10, 1000});
     conditions.is_stalled = random_.DrawBernoulli(0.2);
-    if (!node.is_master) {
-      // The jitter multiplies a latency by at most 1.5.
-      const Duration max_sync_time = conditions.sync_latency * conditions.slowdown_factor * 3 / 2;
-      record_.slowed_sync_end_time =
-          std::max(record_.slowed_sync_end_time, world_.GetTime() + duration_ + max_sync_time);
-    }
   } else if (kind == kFillDisk) {
     conditions.is_full = true;
     record_.has_filled_chunkserver_disk |= !node.is_master;

@@ -245,12 +245,18 @@ class Simulation {
     }
   }
 
-  // A cluster without a spare disk must refuse writes while one disk is in a slowed sync.
-  TimePoint GetRequiredSyncEndTime() const {
-    const SimulatedClusterOptions& options = scenario_.cluster;
-    const size_t disk_count =
-        options.rack_count * options.chunkservers_per_rack * options.disks_per_chunkserver;
-    return disk_count == kReplicaCount ? fault_record_.slowed_sync_end_time : TimePoint::min();
+  // A cluster without a spare disk must refuse writes while one disk is in a slowed operation, and
+  // until the masters have heard of its end.
+  TimePoint GetRequiredSyncEndTime() {
+    constexpr Duration kHealthReportDelay = 5s;
+    std::vector<TimePoint> end_times;
+    for (const ServerNode& node : cluster_.GetNodes()) {
+      if (node.is_master) continue;
+      for (const SimulatedDisk* disk : node.disks)
+        end_times.push_back(disk->GetSlowedOperationEndTime());
+    }
+    if (end_times.size() != kReplicaCount) return TimePoint::min();
+    return std::ranges::max(end_times) + kHealthReportDelay;
   }
 
   // The directory of a team cannot be removed.

@@ -326,8 +326,9 @@ Task<absl::Status> SimulatedDisk::PerformOperation(SimulatedRuntime& runtime,
     events_.ScheduleAfter(events_.GetRandom().GetDuration(0s, 2 * latency),
                           std::exchange(trigger_, nullptr));
   }
-  co_await runtime.SleepUntil(busy_until_ +
-                              runtime.AddJitter(latency * conditions_.slowdown_factor));
+  const TimePoint end_time = busy_until_ + runtime.AddJitter(latency * conditions_.slowdown_factor);
+  if (conditions_.slowdown_factor > 1) slowed_until_ = std::max(slowed_until_, end_time);
+  co_await runtime.SleepUntil(end_time);
   while (conditions_.is_stalled) co_await runtime.Sleep(kStallPollInterval);
   events_.AddToTrace(byte_count);
   if (events_.GetRandom().DrawBernoulli(conditions_.error_probability)) {

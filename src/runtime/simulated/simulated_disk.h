@@ -68,6 +68,9 @@ class SimulatedDisk {
       : events_(events), file_system_(events.GetRandom().GetBits()) {}
 
   DiskConditions& GetConditions() { return conditions_; }
+
+  // The end of the last operation that DiskConditions::slowdown_factor has lengthened.
+  TimePoint GetSlowedOperationEndTime() const { return slowed_until_; }
   const DiskCounters& GetCounters() const { return counters_; }
   uint64_t GetUsedBytes() const { return file_system_.GetUsedBytes(); }
   // The space reserved beyond the ends of files, which GetUsedBytes() does not include.
@@ -123,6 +126,7 @@ class SimulatedDisk {
   DiskConditions conditions_;
   DiskCounters counters_;
   TimePoint busy_until_;
+  TimePoint slowed_until_;
   const void* head_file_ = nullptr;
   uint64_t head_offset_ = 0;
   uint64_t operations_until_trigger_ = 0;
