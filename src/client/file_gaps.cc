@@ -51,8 +51,7 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
 bool IsExtentLost(const proto::LocatedExtent& extent) {
   return extent.extent().chunk_id() != 0 &&
          std::ranges::none_of(extent.replicas(), [](const proto::ReplicaLocation& replica) {
-           return replica.state() == "good" || replica.state() == "suspect" ||
-                  replica.state() == "unhealthy";
+           return replica.state() == "good" || replica.state() == "suspect";
          });
 }
 

@@ -110,9 +110,8 @@ Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPar
     const proto::ReplicaLocation& replica = part.extent->replicas(index);
     if (verify_data) {
       verifications.push_back(VerifyReplica(context, part, index));
-    } else if (replica.state() != "good") {
-      problems.push_back({part.range, part.extent->extent().chunk_id(), DecodeReplicaInfo(replica),
-                          replica.state()});
+    } else if (const ReplicaInfo info = DecodeReplicaInfo(replica); info.state != "good") {
+      problems.push_back({part.range, part.extent->extent().chunk_id(), info, info.state});
     }
   }
   for (const auto& found : co_await WaitForAll(context.runtime, std::move(verifications))) {
@@ -141,7 +140,7 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       };
       if (std::ranges::any_of(problems, covers_range)) continue;
       is_readable = true;
-      if (replica.state() != "unhealthy") racks.insert(replica.rack());
+      if (!replica.is_disk_unhealthy()) racks.insert(replica.rack());
     }
     if (racks.size() < kReplicaCount) {
       AppendRange({start, end - start},

@@ -61,7 +61,7 @@ ReplicaInfo DecodeReplicaInfo(const proto::ReplicaLocation& replica) {
           .address = replica.address(),
           .rack = replica.rack(),
           .disk_path = replica.disk_path(),
-          .state = replica.state()};
+          .state = replica.is_disk_unhealthy() ? "unhealthy" : replica.state()};
 }
 
 AccessKey DecodeAccessKey(const proto::AccessKey& key) {

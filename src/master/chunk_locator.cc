@@ -53,12 +53,17 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
     proto::ReplicaLocation& location = *extent.add_replicas();
     FillLocation(replica.disk_index, location);
     const char* state = DescribeReplica(replica);
-    location.set_is_suspect(state != kGoodState);
+    const bool is_disk_unhealthy =
+        state == kGoodState &&
+        liveness_.IsDiskUnhealthy(GetServers().GetDisk(replica.disk_index).server_index,
+                                  location.disk_id());
+    location.set_is_suspect(state != kGoodState || is_disk_unhealthy);
     location.set_is_dead(!GetServers().IsDiskAvailable(replica.disk_index));
     if (!include_details) continue;
     location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
     location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
     location.set_state(state);
+    location.set_is_disk_unhealthy(is_disk_unhealthy);
   }
 
   proto::ChunkGrant grant;
@@ -140,9 +145,7 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   if (replica.state == ReplicaState::kMissing) return "missing";
   if (replica.state == ReplicaState::kDamaged) return "damaged";
   // A disk that has restarted may be an old one until its inventory has been compared.
-  if (!disk.is_reconciled || IsServerSilent(disk.server_index)) return "suspect";
-  return liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id) ? "unhealthy"
-                                                                    : kGoodState.data();
+  return !disk.is_reconciled || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
 }
 
 bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
