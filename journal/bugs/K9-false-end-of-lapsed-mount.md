@@ -17,3 +17,6 @@ is not raised, because an append would take its offset and its file position fro
 
 **Failed attempts.** The first version added one byte, which made `FIONREAD` wrong for unchanged files. Marking the inode as bad was
 rejected, because every failover would end all descriptors. A heartbeat was rejected as the watchdog's trigger, because load would fire it.
+
+**Regression.** A model that reviewed the change stopped the mount just before its reply to `lseek`, which then returned the extended size
+(review6-1). The watchdog now skips a file during such a reply. Only the reviewer's script covers that.

@@ -47,7 +47,8 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
         open_file && open_file->delegation) {
       open_file->delegation->ObserveState(GetContentState(info));
     }
-    const auto send_reply = [this, request, inode, info,
+    const std::shared_ptr<void> seek = is_seek ? sizes_.BeginSeek(info.file_id) : nullptr;
+    const auto send_reply = [this, request, inode, info, seek,
                              locked_request](const absl::Status& status) {
       if (!status.ok()) {
         ReplyWithError(request, status);

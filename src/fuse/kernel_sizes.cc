@@ -50,6 +50,21 @@ void KernelSizes::ChangeWriterCount(uint64_t file_id, int difference) {
   UpdateWatchdog(files_.at(file_id));
 }
 
+std::shared_ptr<void> KernelSizes::BeginSeek(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const auto file = files_.find(file_id);
+  if (file == files_.end()) return nullptr;
+  std::shared_ptr<void> seek = file->second.seek;
+  UpdateWatchdog(file->second);
+  return {nullptr, [this, file_id, seek = std::move(seek)](void* /*unused*/) mutable {
+            const MutexLock end_lock(mutex_);
+            seek.reset();
+            if (const auto entry = files_.find(file_id); entry != files_.end()) {
+              UpdateWatchdog(entry->second);
+            }
+          }};
+}
+
 void KernelSizes::RemoveDescriptor(uint64_t file_id, uint64_t node_id) {
   const MutexLock lock(mutex_);
   ApplyWatchdogExtensions();
@@ -264,7 +279,9 @@ void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> ch
 
 void KernelSizes::UpdateWatchdog(const File& file) {
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    watchdog_.SetNode(node_id, file.writer_count > 0 ? 0 : file.state.size + kExtensionBytes);
+    watchdog_.SetNode(node_id, file.writer_count > 0 || file.seek.use_count() > 1
+                                   ? 0
+                                   : file.state.size + kExtensionBytes);
   }
 }
 

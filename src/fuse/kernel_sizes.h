@@ -55,6 +55,9 @@ class KernelSizes {
   // An append would take its offset from an extended size, so a file with a writable descriptor
   // gets none.
   void ChangeWriterCount(uint64_t file_id, int difference);
+  // Keep the result until the reply to an lseek(), which returns the size that the kernel has then.
+  // The watchdog does not extend the file meanwhile.
+  std::shared_ptr<void> BeginSeek(uint64_t file_id);
   void ForgetNode(uint64_t node_id);
   std::vector<uint64_t> ListOpenNodes(uint64_t file_id);
 
@@ -124,6 +127,8 @@ class KernelSizes {
     ContentState state;
     uint64_t rollback_count = 0;
     int writer_count = 0;
+    // Each result of BeginSeek() holds a copy.
+    std::shared_ptr<void> seek = std::make_shared<int>();
     bool is_extended = false;
     // The kernel can be about to use the exact size until shortly after this time, and while a call
     // of Synchronize() holds a copy of the pointer.
