@@ -1,0 +1,261 @@
+"""Limits of the backup, restore and replacement of masters.
+
+A test is not strict if its bug depends on the timing of an election or of a background task.
+"""
+
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine, wait_until
+
+pytestmark = pytest.mark.known_bug
+
+RELEASE_DIRECTORY = os.environ.get("RACKFS_RELEASE_DIRECTORY", REPOSITORY / "build/releases")
+LEVEL_2_BINARY = f"{RELEASE_DIRECTORY}/rackfs-0.2.0"
+TOPOLOGY = ("--racks=3", "--chunkservers-per-rack=1")
+RECORDS = [b"%02d" % index for index in range(40)]
+
+
+def start_level_2_cluster(cluster):
+    cluster.program = [LEVEL_2_BINARY]
+    cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "100ms",
+                                             "compaction.interval": "200ms"})
+    cluster.program = [BINARY]
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    assert cluster.get_report("status")["feature_level"] == 2
+
+
+def start_nodes_except(cluster, excluded_nodes=()):
+    """Does not require the cluster to become healthy."""
+    config_files = [Path(node.config_file) for node in excluded_nodes]
+    for config_file in config_files:
+        config_file.rename(cluster.directory / config_file.name)
+    try:
+        cluster.try_command("cluster", "up", cluster.directory, "--timeout=1s")
+    finally:
+        for config_file in config_files:
+            (cluster.directory / config_file.name).rename(config_file)
+
+
+def kill_nodes(cluster, **fields):
+    cluster.signal_nodes(**fields)
+    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes(**fields)))
+
+
+def save_disks(nodes):
+    for node in nodes:
+        shutil.copytree(node.data_directory, f"{node.data_directory}.saved")
+
+
+def roll_back_disks(nodes):
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+        os.rename(f"{node.data_directory}.saved", node.data_directory)
+
+
+def empty_disks(nodes):
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+        os.mkdir(node.data_directory)
+
+
+def get_backup_command(cluster):
+    return ("master-state", "backup", cluster.directory / "backup",
+            "--config", cluster.get_nodes(role="master")[0].config_file)
+
+
+def restore_backup(cluster, excluded_nodes=()):
+    masters = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    empty_disks(masters)
+    cluster.run_command("master-state", "restore", cluster.directory / "backup",
+                        "--config", masters[0].config_file)
+    start_nodes_except(cluster, excluded_nodes)
+    cluster.run_command("accept-restore")
+
+
+def recover_from_survivor(cluster, survivor):
+    cluster.stop_nodes()
+    empty_disks(node for node in cluster.get_nodes(role="master") if node.name != survivor.name)
+    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    start_nodes_except(cluster)
+    cluster.run_command("accept-restore")
+
+
+def get_log_chunk_ids(cluster):
+    return {extent["chunk_id"] for extent in cluster.get_report("locate", "/log")}
+
+
+def write_fragmented_log(cluster):
+    """Pauses compaction, and returns the chunk ids of /log."""
+    cluster.run_command("background", "--set", "rebalance=0%")
+    for record in RECORDS:
+        cluster.run_command("append", "--record", "-", "/log", stdin=record)
+    return get_log_chunk_ids(cluster)
+
+
+def compact_log(cluster, chunk_ids):
+    cluster.run_command("background", "--set", "rebalance=100%")
+    wait_until(lambda: get_log_chunk_ids(cluster) != chunk_ids)
+
+
+def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
+    """Also returns after `timeout_seconds`, because a correct cluster keeps the chunks."""
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline and chunk_ids <= {
+            replica["chunk_id"] for _, replica in cluster.audit_disks()}:
+        time.sleep(0.2)
+
+
+def check_log_content(cluster):
+    result = cluster.try_command("cat", "/log", "--timeout=5s")
+    check_promise(result.stdout == b"".join(RECORDS), f"/log is lost: {result.stderr.decode()}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_old_disk_loses_no_commit_while_the_third_master_is_down(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    leader = cluster.get_leader()
+    absent, faulty = [node for node in cluster.get_nodes(role="master") if node.name != leader.name]
+    with cluster.pause_nodes(name=faulty.name):
+        save_disks([faulty])
+    kill_nodes(cluster, name=absent.name)
+    cluster.run_command("mkdir", "/acknowledged")
+    kill_nodes(cluster)
+    roll_back_disks([faulty])
+
+    start_nodes_except(cluster, [leader])
+
+    # A frozen or unavailable cluster keeps the promise.
+    if cluster.try_command("mkdir", "/later", "--timeout=15s").returncode == 0:
+        check_promise("acknowledged" in cluster.list_names("/"),
+                      "the cluster accepts changes, but has lost /acknowledged")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    survivor, *superseded_masters = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    save_disks(superseded_masters)
+    recover_from_survivor(cluster, survivor)
+    cluster.stop_nodes()
+    roll_back_disks(superseded_masters)
+
+    start_nodes_except(cluster, [survivor, *cluster.get_nodes(role="chunkserver")])
+
+    result = cluster.try_command("mkdir", "/directory", "--timeout=15s")
+    check_promise(result.returncode != 0, "the superseded group acknowledged a mkdir")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_backup_outlasts_a_failed_backup_and_a_recovery_at_level_2(cluster):
+    start_level_2_cluster(cluster)
+    chunk_ids = write_fragmented_log(cluster)
+    cluster.run_command(*get_backup_command(cluster))
+    compact_log(cluster, chunk_ids)
+    limited_client = CommandLine(cluster.config_file)
+    limited_client.program = ["prlimit", "--fsize=1", "--core=0", BINARY]
+    assert limited_client.try_command(*get_backup_command(cluster)).returncode != 0
+    recover_from_survivor(cluster, cluster.get_leader())
+    wait_for_deletion(cluster, chunk_ids)
+
+    restore_backup(cluster)
+
+    check_log_content(cluster)
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_recovery_from_a_stopped_master_keeps_a_compacted_file_at_level_2(cluster):
+    start_level_2_cluster(cluster)
+    chunk_ids = write_fragmented_log(cluster)
+    survivor = cluster.get_leader()
+    kill_nodes(cluster, name=survivor.name)
+    compact_log(cluster, chunk_ids)
+    wait_for_deletion(cluster, chunk_ids)
+
+    recover_from_survivor(cluster, survivor)
+
+    check_log_content(cluster)
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_restores_with_disjoint_chunkservers_issue_different_keys_at_level_2(cluster, tmp_path):
+    start_level_2_cluster(cluster)
+    cluster.run_command(*get_backup_command(cluster))
+    chunkservers = cluster.get_nodes(role="chunkserver")
+
+    for team, excluded_nodes in ("first", chunkservers[1:]), ("second", chunkservers[:1]):
+        restore_backup(cluster, excluded_nodes)
+        cluster.run_command("team", "add", team, "--client-config", tmp_path / team)
+
+    result = CommandLine(tmp_path / "first").try_command("mkdir", "/second/directory")
+    check_promise(result.returncode != 0, "the key of team first changes /second")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_restore_fails_a_writer_of_an_earlier_release(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.write_file("/file", b"")
+    old_client = CommandLine(cluster.config_file)
+    old_client.program = [LEVEL_2_BINARY]
+    parts = [character * MIB for character in (b"1", b"2", b"3")]
+
+    with old_client.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
+                                  "--timeout=2m", stdin=subprocess.PIPE) as writer:
+        def commit_part(index):
+            writer.stdin.write(parts[index])
+            writer.stdin.flush()
+            wait_until(lambda: cluster.get_report("stat", "/file")["size"] == (index + 1) * MIB)
+
+        commit_part(0)
+        cluster.run_command(*get_backup_command(cluster))
+        commit_part(1)
+        restore_backup(cluster)
+        writer.communicate(parts[2], timeout=COMMAND_TIMEOUT_SECONDS)
+
+    check_promise(writer.returncode != 0 or cluster.read_file("/file") == b"".join(parts),
+                  "write exited with status 0, but /file differs from its input")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_backup_replaces_an_older_one_after_an_accepted_rollback(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    masters = cluster.get_nodes(role="master")
+    cluster.run_command(*get_backup_command(cluster))
+    cluster.run_command("mkdir", "/after-backup")
+    cluster.stop_nodes()
+    save_disks(masters)
+    cluster.start_nodes()
+    # The seals tell the chunkservers a log index that the saved disks lack.
+    for index in range(5):
+        cluster.write_file(f"/file{index}", bytes(2 * MIB))
+    cluster.wait_for_sealed_replicas("/file4", 0)
+    cluster.stop_nodes()
+    roll_back_disks(masters)
+    cluster.try_command("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore")
+    assert "after-backup" in cluster.list_names("/")
+
+    result = cluster.try_command(*get_backup_command(cluster))
+
+    check_promise(result.returncode == 0, f"the backup failed: {result.stderr.decode()}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_replace_master_refuses_an_unknown_old_name(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    member = cluster.get_nodes(role="master")[0]
+
+    result = cluster.try_command("replace-master", "misspelt", member.name,
+                                 "--address", member.address, "--rack", member.rack)
+
+    assert result.returncode in (0, 1), result.stderr
+    check_promise(result.returncode != 0, "replace-master succeeded for an unknown master")
