@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include <cerrno>
+#include <csignal>
 #include <filesystem>
 
 #include <absl/cleanup/cleanup.h>
@@ -93,7 +94,11 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
                         const MountOptions& options) {
   if (fuse_set_signal_handlers(session) != 0)
     return absl::InternalError("cannot set signal handlers");
-  const absl::Cleanup remove_handlers = [&] { fuse_remove_signal_handlers(session); };
+  const absl::Cleanup remove_handlers = [&] {
+    // The process is ending, and must still close its session. libfuse keeps this disposition.
+    std::signal(SIGTERM, SIG_IGN);
+    fuse_remove_signal_handlers(session);
+  };
   std::error_code ignored_error;
   const std::string mount_path = std::filesystem::canonical(options.mount_point, ignored_error);
   if (fuse_session_mount(session, options.mount_point.c_str()) != 0) {
