@@ -4,6 +4,8 @@ Each entry records one design decision or series of measurements: the problem, t
 An entry describes the code as it was at the time, and a later one may replace its design. The manual in `docs/` describes the
 current product.
 
+[`bugs/`](bugs/) has one file for each bug that was fixed or attempted after release 0.2.0: who found it, its cause, the fix and its test.
+
 ## Measurements and reviews
 
 - [The benchmark of the main job](main-job-benchmark.md)

@@ -28,12 +28,13 @@ DETERMINISTIC_SCRIPTS = [
     "frozen_cluster_reports_deleted_replicas.py",
     "status_overstates_with_released_leader.py",
     "failed_disk_is_hidden_by_moved_disk.py",
-    "replacement_of_hung_disk_is_not_used.py",
-    "last_replica_waits_in_three_racks.py",
-    "idle_descriptors_exceed_memory_budget.py",
     "overlay_on_mount_crashes_programs.py",
-    "gateway_aborts_at_thread_limit.py",
-    "truncated_segment_lists_exceed_budget.py",
+    "known_k2_released_put_overwrites_repetition.py",
+    "abandoned_put_recreates_deleted_key.py",
+    "multipart_upload_is_overcharged.py",
+    "truncated_replica_is_not_salvaged.py",
+    "concatenation_refuses_long_paths.py",
+    "get_without_locks_leaks_partial_files.py",
     "slowed_drain_blocks_repair.py",
     "leader_unreachable_for_some_clients.py",
 ]
@@ -41,7 +42,6 @@ DETERMINISTIC_SCRIPTS = [
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
     "session_expiry_stalls_masters.py",
-    "deep_mkdir_stalls_other_teams.py",
     "repeated_handovers_exceed_failover_bound.py",
     "writer_stays_on_slow_link.py",
     "uploads_starve_repair.py",
@@ -49,7 +49,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "repair_exceeds_link_cap.py",
     "scrub_exceeds_period.py",
     "snapshot_fetch_exceeds_memory.py",
-    "status_counts_master_with_full_disk.py",
+    "failed_write_truncates_without_ptrace.py",
 ]
 
 

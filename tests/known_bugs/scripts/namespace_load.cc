@@ -24,7 +24,7 @@ void CountResult(const absl::Status& status) {
   if (status.ok()) {
     ++success_count;
   } else if (failure_count++ == 0) {
-    std::cerr << status << std::endl;
+    std::cerr << status << '\n' << std::flush;
   }
 }
 
@@ -59,8 +59,8 @@ void CreatePaths(Client& client, const std::string& root, int depth, Clock::time
   for (int level = 3; level < depth; ++level) suffix += "/d";
   while (Clock::now() < end_time) {
     RunOperations(256, [&](int index) {
-      return client.CreateDirectory(root + "/tree/" + std::to_string(index) + suffix,
-                                    {.create_parents = true});
+      std::string path = root + "/tree/" + std::to_string(index);
+      return client.CreateDirectory(path.append(suffix), {.create_parents = true});
     });
     CountResult(client.Remove(root + "/tree", {.recursive = true, .purge = true}).Get());
   }
@@ -90,7 +90,8 @@ int main(int argument_count, char** arguments) {
     }
   }
   threads.clear();
-  std::cout << "success_count=" << success_count << " failure_count=" << failure_count << std::endl;
+  std::cout << "success_count=" << success_count << " failure_count=" << failure_count << '\n'
+            << std::flush;
   // The sessions stay open until the end of standard input.
   if (mode == "staging") std::cin.get();
 }
