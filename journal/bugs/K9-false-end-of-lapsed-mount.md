@@ -19,4 +19,6 @@ is not raised, because an append would take its offset and its file position fro
 rejected, because every failover would end all descriptors. A heartbeat was rejected as the watchdog's trigger, because load would fire it.
 
 **Regression.** A model that reviewed the change stopped the mount just before its reply to `lseek`, which then returned the extended size
-(review6-1). The watchdog now skips a file during such a reply. Only the reviewer's script covers that.
+(review6-1). The watchdog now skips a file during such a reply. That only reduced it: the same model then saw it in 1 of 4 runs, and at once with `--metadata-cache`.
+It also showed a false end of file just after the mount resumes, as in 0.2.0. Both are open, with expected failures. The watchdog stays, because the
+false end of a stopped mount silently truncated copies.

@@ -7,7 +7,7 @@ from local_cluster import REPOSITORY
 
 def test_readme_names_exactly_the_expected_failures():
     directory = REPOSITORY / "tests/known_bugs"
-    test_names = set(re.findall(r'"(\w+)\.py"', (directory / "test_known_bugs.py").read_text()))
+    test_names = set(re.findall(r'"(\w+)\.py', (directory / "test_known_bugs.py").read_text()))
     for path in set(directory.glob("test_*.py")) - {directory / "test_known_bugs.py"}:
         test_names.update(re.findall(r"^def test_(\w+)", path.read_text(), re.MULTILINE))
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]

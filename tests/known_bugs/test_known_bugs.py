@@ -1,7 +1,7 @@
 """One expected failure for each of the README's known issues: `make test-known-bugs`.
 
 A script starts its own cluster. It exits with 1 while its bug exists, with 0 if the promise holds,
-and with 2 after an error of its own, which fails the test. The argument `control` omits its trigger.
+and with 2 after its own error, which fails the test. The argument `control` omits its trigger.
 """
 
 import os
@@ -49,6 +49,8 @@ TIMING_DEPENDENT_SCRIPTS = [
     "repair_exceeds_link_cap.py",
     "scrub_exceeds_period.py",
     "snapshot_fetch_exceeds_memory.py",
+    "seek_after_stop_returns_extended_size.py cache",
+    "false_end_after_mount_resumes.py",
     "failed_write_truncates_without_ptrace.py",
 ]
 
