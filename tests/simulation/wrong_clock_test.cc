@@ -106,8 +106,8 @@ TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) 
   ASSERT_OK(WriteFile("/data/other"));
 
   const FileInfo file = client_.RunTask(client_.core->GetFileInfo("/data/other")).value();
-  EXPECT_NEAR(file.modification_time_unix_ns / 1'000'000, masters[1]->host->GetUnixTimeMs(),
-              60'000);
+  const int64_t time_unix_ms = file.modification_time_unix_ns / 1'000'000;
+  EXPECT_NEAR(time_unix_ms, masters[1]->host->GetUnixTimeMs(), 60'000);
 }
 
 TEST_F(WrongClockTest, SlowClockAtTheStartDoesNotReviveExpiredTokens) {
