@@ -43,9 +43,9 @@ std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_
       ChunkFrame{.data = std::move(data), .offset = length_, .may_defer_sync = may_defer_sync}));
   length_ = frames_.back()->GetEnd();
   // A refusal comes too late to keep a frame off the link, so a credit is skipped only on evidence.
-  needs_credit_ |=
-      GetPendingBytes() >= context_.write_tuning.burst_bytes ||
-      (GetPendingBytes() > kMaxUnpacedBytes && !context_.send_window.IsKnownUncongested());
+  // Less than a full frame needs one only after a refusal, which stops a flood sooner than a queue.
+  needs_credit_ |= GetPendingBytes() >= context_.write_tuning.burst_bytes ||
+                   (GetPendingBytes() >= kFrameBytes && !context_.send_window.IsKnownUncongested());
   if (!std::exchange(is_sender_running_, true)) {
     context_.runtime.Spawn(RunSender(shared_from_this()));
   }
