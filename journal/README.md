@@ -11,6 +11,7 @@ current product.
 - [The benchmark of the main job](main-job-benchmark.md)
 - [The main job on 100 machines](hundred-machines.md)
 - [Hardware that nobody tuned for](untuned-hardware.md)
+- [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [Baseline](baseline.md)
 - [Performance runs of 0.1.0](performance-0.1.0.md)
 - [What limits each missed speed target](speed-limits.md)
