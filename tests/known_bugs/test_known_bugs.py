@@ -35,7 +35,6 @@ DETERMINISTIC_SCRIPTS = [
     "truncated_replica_is_not_salvaged.py",
     "concatenation_refuses_long_paths.py",
     "get_without_locks_leaks_partial_files.py",
-    "slowed_drain_blocks_repair.py",
     "leader_unreachable_for_some_clients.py",
 ]
 

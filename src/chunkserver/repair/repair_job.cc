@@ -198,6 +198,11 @@ void RepairJob::Resume(const proto::LeaderStamp& stamp) {
   state_change_.NotifyAll();
 }
 
+void RepairJob::Cancel() {
+  is_cancelled_ = true;
+  state_change_.NotifyAll();
+}
+
 void RepairJob::SetOutcomes(proto::ReplicaOutcomes outcomes) {
   for (const proto::ChunkSummary& chunk : request_.chunks()) {
     if (partial_chunk_ids_.contains(chunk.chunk_id())) {
@@ -232,11 +237,13 @@ Task<absl::Status> RepairJob::WaitUntilActive() {
       resume_deadline_.value_or(server_.runtime.GetTime() + server_.options.settings.stall_timeout);
   const TimePoint deadline = std::min(deadline_, *resume_deadline_);
   state_change_.NotifyAll();
-  co_await state_change_.WaitUntil([this] { return CheckActive().ok(); }, deadline);
+  co_await state_change_.WaitUntil([this] { return is_cancelled_ || CheckActive().ok(); },
+                                   deadline);
   co_return CheckActive();
 }
 
 absl::Status RepairJob::CheckActive() const {
+  if (is_cancelled_) return absl::UnavailableError("the leader has cancelled the repair request");
   if (server_.runtime.GetTime() >= deadline_) {
     return absl::DeadlineExceededError("repair request has expired");
   }

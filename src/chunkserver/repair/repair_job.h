@@ -33,6 +33,9 @@ class RepairJob {
   // Continues the job under `stamp`, which must be durable on the disk.
   void Resume(const proto::LeaderStamp& stamp);
 
+  // Makes the running and the later calls of RepairChunk() fail before their next fetch.
+  void Cancel();
+
   // Ends the job, with one outcome for each chunk of the request.
   void SetOutcomes(proto::ReplicaOutcomes outcomes);
 
@@ -99,6 +102,7 @@ class RepairJob {
   absl::btree_set<ChunkId> partial_chunk_ids_;
   // Set while the job is paused.
   std::optional<TimePoint> resume_deadline_;
+  bool is_cancelled_ = false;
   std::optional<proto::ReplicaOutcomes> outcomes_;
   ConditionVariable state_change_;
 };

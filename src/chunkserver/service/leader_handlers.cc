@@ -279,6 +279,7 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> job
     job = jobs->FindJob(header);
     if (job == nullptr) co_return Message<proto::ReplicaOutcomes>();
     job->Resume(header.stamp());
+    if (header.cancels_job()) job->Cancel();
   } else {
     job = std::make_shared<RepairJob>(server, *disk, header, context.deadline);
     jobs->StartJob(job, RepairChunks(server, *job, context.deadline));

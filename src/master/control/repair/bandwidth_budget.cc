@@ -6,6 +6,10 @@
 
 namespace rackfs {
 
+double GetMinCapacity(const ResourceList& resources) {
+  return static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
+}
+
 uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double fraction) const {
   uint64_t available_rate = std::numeric_limits<uint64_t>::max();
   for (const Resource& resource : resources) {

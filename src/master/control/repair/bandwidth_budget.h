@@ -22,6 +22,9 @@ struct Resource {
 
 using ResourceList = absl::InlinedVector<Resource, 6>;
 
+// Returns the capacity of the narrowest of `resources`, which must not be empty.
+double GetMinCapacity(const ResourceList& resources);
+
 // The sum of a set of reservations on each resource.
 class RateLedger {
  public:

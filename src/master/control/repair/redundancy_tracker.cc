@@ -164,6 +164,12 @@ void RedundancyTracker::RequestVerification(ChunkId chunk_id) {
   if (verification_requests_.insert(chunk_id).second) NoteChunkChange(chunk_id);
 }
 
+std::optional<RepairPriority> RedundancyTracker::FindPriority(ChunkId chunk_id) const {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return std::nullopt;
+  const std::optional<RepairRequest> request = ComputeAssessment(chunk_id).request;
+  return request ? std::optional(request->priority) : std::nullopt;
+}
+
 bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
   const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   return !moves_.contains(chunk_id) && !busy_chunk_ids_.contains(chunk_id) &&
@@ -293,16 +299,8 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
 
   if (!busy_chunk_ids_.contains(chunk_id)) ReviseBackoff(chunk_id, std::nullopt);
   const auto backoff = backoffs_.find(chunk_id);
-  const auto move = moves_.find(chunk_id);
-  ChunkAssessment assessment =
-      AssessChunk(chunks.GetReplicas(chunk_id), assessed_disks_,
-                  backoff == backoffs_.end() ? RepairHistory() : backoff->second.history,
-                  move == moves_.end() ? std::nullopt : std::optional(move->second),
-                  context_.GetState().FindUnlistedReplicas(chunk_id));
+  ChunkAssessment assessment = ComputeAssessment(chunk_id);
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
-  if (!assessment.request && verification_requests_.contains(chunk_id)) {
-    assessment.request = PlanVerification(chunks.GetReplicas(chunk_id), assessed_disks_);
-  }
   if (!record->is_sealed) assessment.request.reset();
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
     assessment.request->preferred_destination.reset();
@@ -310,6 +308,21 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   const bool is_waiting =
       backoff != backoffs_.end() && backoff->second.end_time > context_.GetTime();
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
+}
+
+ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
+  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  const auto backoff = backoffs_.find(chunk_id);
+  const auto move = moves_.find(chunk_id);
+  ChunkAssessment assessment =
+      AssessChunk(replicas, assessed_disks_,
+                  backoff == backoffs_.end() ? RepairHistory() : backoff->second.history,
+                  move == moves_.end() ? std::nullopt : std::optional(move->second),
+                  context_.GetState().FindUnlistedReplicas(chunk_id));
+  if (!assessment.request && verification_requests_.contains(chunk_id)) {
+    assessment.request = PlanVerification(replicas, assessed_disks_);
+  }
+  return assessment;
 }
 
 bool RedundancyTracker::IsSlowInPlace(const RepairRequest& request) const {

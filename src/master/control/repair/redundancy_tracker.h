@@ -55,6 +55,9 @@ class RedundancyTracker {
   // request is forgotten if there are no such replicas.
   void RequestVerification(ChunkId chunk_id);
 
+  // Returns the priority that the chunk would have in the queue, or nullopt if it needs no task.
+  std::optional<RepairPriority> FindPriority(ChunkId chunk_id) const;
+
   // True if `chunk_id` has three good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
 
@@ -103,6 +106,8 @@ class RedundancyTracker {
   size_t ContinueWalk(size_t max_count);
   size_t ContinueDeletionWalk(size_t max_count);
   void RefreshChunk(ChunkId chunk_id);
+  // Requires that the chunk exists.
+  ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);

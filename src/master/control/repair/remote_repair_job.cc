@@ -9,6 +9,7 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kResumeRetryInterval = 100ms;
+constexpr Duration kCancellationTimeout = 1s;
 
 }  // namespace
 
@@ -42,6 +43,16 @@ Task<OutcomesByChunk> RemoteRepairJob::ResumeJob() {
   google::protobuf::RepeatedPtrField<proto::ChunkSummary> chunks;
   for (const ChunkId chunk_id : reply->chunk_ids()) chunks.Add()->set_chunk_id(chunk_id);
   co_return MatchOutcomes(chunks, *reply);
+}
+
+Task<> RemoteRepairJob::CancelJob() {
+  proto::RepairReplicasRequest request = BuildRequest(std::nullopt);
+  request.set_cancels_job(true);
+  // Makes the reply due at once.
+  request.set_max_remaining_bytes(UINT64_MAX);
+  (co_await context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination, std::move(request),
+                                      kCancellationTimeout))
+      .IgnoreError();
 }
 
 proto::RepairReplicasRequest RemoteRepairJob::BuildRequest(

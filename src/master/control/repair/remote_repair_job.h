@@ -28,6 +28,10 @@ class RemoteRepairJob {
   // Continues a job of an earlier leader. Returns no outcomes if the destination has no such job.
   Task<OutcomesByChunk> ResumeJob();
 
+  // Asks the destination to end the job that one of those calls is waiting for. The request has no
+  // effect if it overtakes the start of the job, so the caller repeats it.
+  Task<> CancelJob();
+
  private:
   using Reply = absl::StatusOr<proto::ReplicaOutcomes>;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "master/control/repair/remote_repair_job.h"
 
 namespace rackfs {
 namespace {
@@ -12,6 +11,10 @@ constexpr size_t kSearchesPerSlice = 32;
 constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kSupervisionInterval = 500ms;
+
+// A restart discards the progress of a task, and its successor may have to wait for bandwidth.
+constexpr double kMinRestartSpeedup = 2;
 
 // Lets a copy from a source that is slow, but keeps delivering, reach its end.
 constexpr uint32_t kMaxTimeoutDoublingCount = 4;
@@ -103,6 +106,41 @@ void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& ou
   }
 }
 
+bool RepairDispatcher::IsRestartFaster(const RepairTask& task, TimePoint end_time) const {
+  if (!context_.IsActive()) return false;
+  const double min_seconds =
+      kMinRestartSpeedup * static_cast<double>(task.byte_count) / GetMinCapacity(task.resources);
+  const double remaining_seconds = ToSeconds(end_time - context_.GetTime());
+  if (remaining_seconds <= min_seconds) return false;
+  const RepairScheduler::RateFractions fractions = GetRateFractions();
+  return std::ranges::any_of(task.chunk_ids, [&](ChunkId chunk_id) {
+    const std::optional<RepairPriority> priority = dependencies_.tracker.FindPriority(chunk_id);
+    if (!priority) return false;
+    const double fraction = fractions[static_cast<size_t>(*priority)];
+    const bool has_lost_rack =
+        *priority <= RepairPriority::kRepair && task.request.priority > RepairPriority::kRepair;
+    return (has_lost_rack || fraction > task.rate_fraction) &&
+           fraction * remaining_seconds > min_seconds;
+  });
+}
+
+Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(const RepairTask& task, RemoteRepairJob& job,
+                                                     Task<OutcomesByChunk> execution) {
+  const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
+  const Promise<OutcomesByChunk> promise = StartTask(context_.runtime, std::move(execution));
+  for (bool is_cancelled = false;;) {
+    if (auto outcomes = co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval)) {
+      absl::erase_if(*outcomes, [&](const auto& entry) {
+        return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
+      });
+      co_return *std::move(outcomes);
+    }
+    if (!IsRestartFaster(task, end_time)) continue;
+    is_cancelled = true;
+    co_await job.CancelJob();
+  }
+}
+
 Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   const absl::StatusOr<LogIndex> task_id = co_await context_.Propose(BuildStartCommand(task));
   if (!task_id.ok()) {
@@ -117,7 +155,7 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
     RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
     // The destination stops early enough for its reply to arrive in time.
     const TimePoint expiry_time = context_.GetTime() + GetTaskTimeout(task) * 7 / 8;
-    outcomes = co_await job.StartJob();
+    outcomes = co_await SuperviseJob(task, job, job.StartJob());
     task.has_expired = context_.GetTime() >= expiry_time;
   }
   co_await FinishCopies(task, *task_id, std::move(outcomes));
@@ -169,13 +207,24 @@ Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
     verifications.push_back(
         dependencies_.checker.VerifyReplicas(disk, task.chunk_ids, task.bytes_per_second));
   }
-  const auto results = co_await WaitForAll(context_.runtime, std::move(verifications));
+  const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
+  const auto promise =
+      StartTask(context_.runtime, WaitForAll(context_.runtime, std::move(verifications)));
+  std::optional<std::vector<absl::StatusOr<OutcomesByChunk>>> results;
+  while (!(results = co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval))) {
+    if (!IsRestartFaster(task, end_time)) continue;
+    // A verification changes nothing, so its chunks need not wait for its end.
+    EndTask(task, {});
+    co_await promise.TakeValue();
+    handover_.ReleaseRates(task);
+    co_return;
+  }
   handover_.ReleaseRates(task);
 
   OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
   proto::ClusterCommand command;
   for (const ChunkId chunk_id : task.chunk_ids) {
-    const bool is_verified = std::ranges::all_of(results, [&](const auto& result) {
+    const bool is_verified = std::ranges::all_of(*results, [&](const auto& result) {
       return result.ok() && result->contains(chunk_id) &&
              result->at(chunk_id) == proto::REPLICA_OUTCOME_OK;
     });
@@ -207,6 +256,11 @@ void RepairDispatcher::AdoptLoggedTasks() {
       if (const auto source = servers.FindDisk(disk_id)) task.sources.push_back(*source);
     }
     task.resources = dependencies_.budget.ListResources(task.sources, task.destination);
+    for (const ChunkId chunk_id : task.chunk_ids) {
+      const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+      task.byte_count += record == nullptr ? 0 : record->length;
+    }
+    task.rate_fraction = RepairScheduler::EstimateRateFraction(task, GetRateFractions());
     dependencies_.budget.ReserveRate(task.resources, task.bytes_per_second);
     BeginTask(task);
     context_.Spawn(ResumeCopies(task_id, std::move(task),
@@ -219,7 +273,7 @@ Task<> RepairDispatcher::ResumeCopies(LogIndex task_id, RepairTask task, Duratio
   RemoteRepairJob job(context_, handover_, task, task_id, timeout);
   // Spreads the requests of a new leader that inherits thousands of tasks.
   co_await context_.Sleep(Duration(context_.runtime.GetRandomBelow(running_task_count_) * 100us));
-  co_await FinishCopies(task, task_id, co_await job.ResumeJob());
+  co_await FinishCopies(task, task_id, co_await SuperviseJob(task, job, job.ResumeJob()));
 }
 
 }  // namespace rackfs

@@ -6,6 +6,7 @@
 #include "master/control/liveness/server_monitor.h"
 #include "master/control/repair/rate_handover.h"
 #include "master/control/repair/redundancy_tracker.h"
+#include "master/control/repair/remote_repair_job.h"
 #include "master/control/repair/repair_scheduler.h"
 
 namespace rackfs {
@@ -40,6 +41,15 @@ class RepairDispatcher {
   RepairScheduler::RateFractions GetRateFractions() const;
   void BeginTask(const RepairTask& task);
   void EndTask(const RepairTask& task, const OutcomesByChunk& outcomes);
+
+  // True if a chunk of `task` is now entitled to a higher rate, at which a new task would end much
+  // earlier. `end_time` is the nominal end of `task`.
+  bool IsRestartFaster(const RepairTask& task, TimePoint end_time) const;
+
+  // Returns the result of `execution`, which must wait for `job`. Cancels the job once a restart is
+  // faster, and then omits the outcomes that the cancellation causes.
+  Task<OutcomesByChunk> SuperviseJob(const RepairTask& task, RemoteRepairJob& job,
+                                     Task<OutcomesByChunk> execution);
 
   Task<> CopyReplicas(RepairTask task);
   proto::ClusterCommand BuildStartCommand(const RepairTask& task) const;

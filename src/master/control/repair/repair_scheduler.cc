@@ -34,11 +34,18 @@ DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return sources;
 }
 
-double GetMinCapacity(const ResourceList& resources) {
-  return static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
-}
-
 }  // namespace
+
+double RepairScheduler::EstimateRateFraction(const RepairTask& task,
+                                             const RateFractions& rate_fractions) {
+  // No task is slower than this, relative to the fraction at its creation.
+  double estimate = std::min(1.0, static_cast<double>(task.bytes_per_second) /
+                                      GetMinCapacity(task.resources) / kLowMinRateFraction);
+  for (const double fraction : rate_fractions) {
+    if (fraction > 0) estimate = std::min(estimate, fraction);
+  }
+  return estimate;
+}
 
 std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
                                                   const RateFractions& rate_fractions) {

@@ -57,6 +57,9 @@ class RepairScheduler {
     return static_cast<int64_t>(rack_count) * 100us;
   }
 
+  // Estimates RepairTask::rate_fraction, which is not logged, for the task of an earlier leader.
+  static double EstimateRateFraction(const RepairTask& task, const RateFractions& rate_fractions);
+
   // Returns the racks that have waiting sources, the most urgent first.
   std::vector<RackIndex> StartPass(TimePoint now, const RateFractions& rate_fractions);
 
