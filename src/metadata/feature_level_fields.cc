@@ -33,6 +33,7 @@ constexpr std::array kLevel2FieldNames = {
 
 const std::initializer_list<const char*> kLevel3FieldNames = {
     // One name for each line, in alphabetical order.
+    "rackfs.proto.AdvanceScrub.history",
     "rackfs.proto.ChunkSummary.keeps_later_bytes",
     "rackfs.proto.ClusterCommand.record_restore",
     "rackfs.proto.Commit.receipts",
