@@ -10,6 +10,7 @@
 #include "master/control/leader_handover.h"
 #include "master/control/liveness/liveness.h"
 #include "master/expiry_manager.h"
+#include "master/request_relay.h"
 #include "master/team_load_tracker.h"
 #include "paxos/paxos_node.h"
 #include "rpc/rpc_client.h"
@@ -84,7 +85,8 @@ struct Master::Components {
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
                        expiry_manager, team_load, options.GetMemoryLimits()),
-        administration_service(runtime, rpc_server, log, controller, liveness, team_load) {}
+        administration_service(runtime, rpc_server, log, controller, liveness, team_load),
+        request_relay(rpc_server, master_client, log) {}
 
   MetadataState state;
   RpcClient master_client;
@@ -102,6 +104,7 @@ struct Master::Components {
   TeamLoadTracker team_load;
   ClientService client_service;
   AdministrationService administration_service;
+  RequestRelay request_relay;
 };
 
 Master::Master(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKeys keys,

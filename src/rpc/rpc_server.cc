@@ -144,6 +144,16 @@ RpcServer::~RpcServer() = default;
 
 absl::Status RpcServer::Start() { return connections_->StartListening(); }
 
+Task<absl::StatusOr<std::string>> RpcServer::InvokeHandler(uint16_t method_id,
+                                                           RequestContext context,
+                                                           std::string request) {
+  const MethodHandler& method = *methods_.at(method_id);
+  const std::unique_ptr<Invocation> invocation = method.CreateInvocation();
+  CO_RETURN_IF_ERROR(ParseRequest(context.principal, method, request, *invocation));
+  CO_RETURN_IF_ERROR((co_await invocation->RunHandler(context, {})).status());
+  co_return invocation->GetResponse().SerializeAsString();
+}
+
 void RpcServer::AddMethod(uint16_t method_id, std::unique_ptr<MethodHandler> handler) {
   RACKFS_CHECK(methods_.emplace(method_id, std::move(handler)).second);
 }

@@ -65,6 +65,11 @@ class RpcServer {
                              std::move(select_pool)));
   }
 
+  // Runs the handler of a registered method without payloads, on behalf of a request that this
+  // server has admitted. Takes and returns serialized headers. The caller checks the MethodAccess.
+  Task<absl::StatusOr<std::string>> InvokeHandler(uint16_t method_id, RequestContext context,
+                                                  std::string request);
+
   // The requests that wait for memory of `pool`.
   uint64_t GetWaitingCount(uint16_t method_id, const AdmissionPool& pool) {
     return admission_.GetController(method_id, pool).GetWaitingCount();

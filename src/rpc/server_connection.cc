@@ -129,7 +129,9 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
 
   CO_ASSIGN_OR_RETURN(const std::string_view header, co_await reader_.ReadHeader(prefix));
   call->invocation = call->method->CreateInvocation();
-  if (const absl::Status refusal = ParseRequest(header, *call); !refusal.ok()) {
+  if (const absl::Status refusal =
+          ParseRequest(principal_, *call->method, header, *call->invocation);
+      !refusal.ok()) {
     QueueReply(std::move(call), refusal);
     co_return co_await reader_.SkipBytes(prefix.payload_bytes);
   }
@@ -174,14 +176,15 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
                       call.method->GetName(), principal_.team_id));
 }
 
-absl::Status ServerConnection::ParseRequest(std::string_view header, Call& call) const {
-  google::protobuf::Message& request = call.invocation->GetRequest();
-  if (!principal_.is_server)
+absl::Status ParseRequest(const Principal& principal, const MethodHandler& method,
+                          std::string_view header, Invocation& invocation) {
+  google::protobuf::Message& request = invocation.GetRequest();
+  if (!principal.is_server)
     RETURN_IF_ERROR(CheckFieldCount(*request.GetDescriptor(), {&header, 1}));
   if (request.ParseFromArray(header.data(), static_cast<int>(header.size())))
     return absl::OkStatus();
   return absl::InvalidArgumentError(
-      absl::StrFormat("malformed request: method=%s", call.method->GetName()));
+      absl::StrFormat("malformed request: method=%s", method.GetName()));
 }
 
 absl::Status ServerConnection::ReserveMemory(const FramePrefix& prefix, Call& call) {

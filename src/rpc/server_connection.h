@@ -11,6 +11,11 @@
 
 namespace rackfs {
 
+// Sets the request of `invocation`. Returns InvalidArgument if `header` is malformed, or has more
+// fields than `principal` may send.
+absl::Status ParseRequest(const Principal& principal, const MethodHandler& method,
+                          std::string_view header, Invocation& invocation);
+
 // The server side of one authenticated connection.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: its coroutines hold a shared_ptr to it.
@@ -41,7 +46,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   Task<absl::Status> ReceiveRequest();
   absl::Status AdmitCall(const FramePrefix& prefix, Call& call);
-  absl::Status ParseRequest(std::string_view header, Call& call) const;
   absl::Status ReserveMemory(const FramePrefix& prefix, Call& call);
   void ScheduleCall(std::unique_ptr<Call> call);
   void QueueReply(std::unique_ptr<Call> call, absl::StatusOr<Buffer> result);

@@ -35,13 +35,11 @@ DETERMINISTIC_SCRIPTS = [
     "truncated_replica_is_not_salvaged.py",
     "concatenation_refuses_long_paths.py",
     "get_without_locks_leaks_partial_files.py",
-    "leader_unreachable_for_some_clients.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
     "session_expiry_stalls_masters.py",
-    "repeated_handovers_exceed_failover_bound.py",
     "writer_stays_on_slow_link.py",
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",

@@ -327,8 +327,7 @@ Task<absl::StatusOr<proto::DelegationResponse>> DelegationHolder::SendRequest(
   // MasterClient would take a waiting poll for a slow master, and would queue a confirmation
   // behind mutations that wait for other holders.
   const TimePoint leader_deadline = std::min(deadline, context_.runtime.GetTime() + kLeaderTimeout);
-  auto reply = co_await context_.rpc.Call(kDelegateMethod, context_.masters.GetLeaderAddress(),
-                                          request, {leader_deadline});
+  auto reply = co_await context_.masters.CallKnownLeader(kDelegateMethod, request, leader_deadline);
   proto::DelegationResponse response;
   if (reply.ok()) {
     response = std::move(reply->header);

@@ -12,6 +12,7 @@
 #include "client/backlog_limiter.h"
 #include "client/masters/attempt_set.h"
 #include "client/masters/credit_window.h"
+#include "client/masters/relay_client.h"
 #include "client/masters/request_batcher.h"
 #include "client/retry.h"
 #include "common/mutex.h"
@@ -48,8 +49,12 @@ class MasterClient {
     return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
   }
 
-  // The master that answered the latest call for the leader.
-  Address GetLeaderAddress() const { return masters_[leader_index_].address; }
+  // Makes one attempt, on the master that answered the latest call for the leader.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Message<Response>>> CallKnownLeader(Method<Request, Response> method,
+                                                          Request request, TimePoint deadline) {
+    return relay_.Call(method, masters_[leader_index_].address, std::move(request), deadline);
+  }
 
   BacklogLimiter& GetQueryLimiter() { return query_limiter_; }
   BacklogLimiter& GetMutationLimiter() { return mutation_limiter_; }
@@ -214,9 +219,11 @@ class MasterClient {
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> SendAttempt(Method<Request, Response> method, size_t index,
                                              Request request, TimePoint deadline) {
-    absl::StatusOr<Message<Response>> reply =
-        co_await rpc_.Call(method, masters_[index].address, std::move(request), {deadline});
     const bool is_query = method.id == kQueryMethod.id || method.id == kQueryBatchMethod.id;
+    const Address& address = masters_[index].address;
+    auto attempt = is_query ? rpc_.Call(method, address, std::move(request), {deadline})
+                            : relay_.Call(method, address, std::move(request), deadline);
+    absl::StatusOr<Message<Response>> reply = co_await attempt;
     RecordCompletion(index, reply.status(), is_query);
     if (!reply.ok()) co_return reply.status();
     if constexpr (requires { &Response::history_version; }) {
@@ -244,6 +251,7 @@ class MasterClient {
 
   Runtime& runtime_;
   RpcClient& rpc_;
+  RelayClient relay_{runtime_, rpc_};
   RequestBudget& retry_budget_;
   Duration timeout_;
   std::vector<Master> masters_;
