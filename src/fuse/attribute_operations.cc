@@ -10,8 +10,7 @@
 namespace rackfs {
 namespace {
 
-// Within ftruncate(), the truncation follows the query for security.capability at once.
-constexpr Duration kMaxCapabilityQueryAge = 500ms;
+constexpr std::string_view kCapabilityAttribute = "security.capability";
 
 FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
   FileUpdate update;
@@ -70,31 +69,16 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
   return absl::OkStatus();
 }
 
-// After a failed asynchronous write the kernel truncates the file to its cached size, which would
-// discard the appends of other clients. Its request equals that of ftruncate().
-absl::StatusOr<bool> FileSystem::CheckTruncation(fuse_req_t request, fuse_ino_t inode,
-                                                 const fuse_file_info& file, uint64_t size) {
-  // ftruncate() always asks for security.capability first, but so can the program.
-  const std::optional<TimePoint> query_time = TakeCapabilityQuery(request, inode);
-  if (!query_time) return absl::PermissionDeniedError("truncation by the kernel");
-  const bool is_query_recent = TimePoint::clock::now() < *query_time + kMaxCapabilityQueryAge;
-  const bool may_be_cached_size = sizes_.MatchSize(inode, size) != SizeMatch::kNone;
-  const Descriptor& descriptor = descriptors_.GetHandle(file);
-  RETURN_IF_ERROR(FlushWrites(descriptor));
-  return may_be_cached_size && !IsInTruncateCall(fuse_req_ctx(request)->pid, descriptor.identity)
-                                    .value_or(is_query_recent);
-}
-
 absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values,
                                        int field_mask, fuse_file_info* file) {
+  const bool is_from_program = TakeCapabilityRemoval(inode, fuse_req_ctx(request)->pid);
   RETURN_IF_ERROR(CheckNode(request, inode));
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
-  bool may_be_kernel = false;
   if (is_truncation && file != nullptr) {
-    ASSIGN_OR_RETURN(may_be_kernel, CheckTruncation(request, inode, *file, values->st_size));
+    if (!is_from_program) return absl::PermissionDeniedError("truncation by the kernel");
+    RETURN_IF_ERROR(FlushWrites(descriptors_.GetHandle(*file)));
   } else {
-    TakeCapabilityQuery(request, inode);
     DrainWrites(inode);
   }
   const FileReference reference = GetReference(inode);
@@ -105,12 +89,6 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     changes_size = info.size != static_cast<uint64_t>(values->st_size);
     // The kernel leaves the time of a truncation to the file system.
     if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
-  }
-  if (changes_size && may_be_kernel) {
-    return WithReason(absl::AbortedError(absl::StrFormat(
-                          "the size has changed during a truncation: cached_size=%d size=%d",
-                          values->st_size, info.size)),
-                      ErrorReason::kFileChanged);
   }
   // The kernel adds a mode to a truncation to clear the set-user-ID bit. That comes first, so that
   // no refusal follows the removal of data.
@@ -134,25 +112,38 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   return absl::OkStatus();
 }
 
+// After ENOSYS the kernel would stop sending these two requests, which TruncationGuard needs.
 absl::Status FileSystem::GetExtendedAttribute(fuse_req_t request, fuse_ino_t inode,
                                               const char* name, size_t size) {
-  const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
-  if (file && size == 0 && std::string_view(name) == "security.capability") {
-    const MutexLock lock(file->mutex);
-    file->capability_query_times[fuse_req_ctx(request)->pid] = TimePoint::clock::now();
+  if (name != kCapabilityAttribute) {
+    fuse_reply_err(request, EOPNOTSUPP);
+    return absl::OkStatus();
   }
-  // After ENOSYS the kernel would stop sending this request.
+  const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
+  if (file && size == 0) {
+    file->truncations.RecordLengthQuery(inode, fuse_req_ctx(request)->pid);
+    fuse_reply_xattr(request, /*count=*/1);
+    return absl::OkStatus();
+  }
+  if (file) file->truncations.RecordValueQuery(inode, fuse_req_ctx(request)->pid);
+  // After EOPNOTSUPP, getxattr() would ask for the length again and return it.
+  fuse_reply_err(request, ENODATA);
+  return absl::OkStatus();
+}
+
+absl::Status FileSystem::RemoveExtendedAttribute(fuse_req_t request, fuse_ino_t inode,
+                                                 const char* name) {
+  const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
+  if (file && name == kCapabilityAttribute) {
+    file->truncations.RecordRemoval(inode, fuse_req_ctx(request)->pid);
+  }
   fuse_reply_err(request, EOPNOTSUPP);
   return absl::OkStatus();
 }
 
-std::optional<TimePoint> FileSystem::TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode) {
+bool FileSystem::TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id) {
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
-  if (!file) return std::nullopt;
-  const pid_t thread_id = fuse_req_ctx(request)->pid;
-  const MutexLock lock(file->mutex);
-  const auto entry = file->capability_query_times.extract(thread_id);
-  return entry.empty() ? std::nullopt : std::optional(entry.mapped());
+  return file && file->truncations.TakeRemoval(inode, thread_id);
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

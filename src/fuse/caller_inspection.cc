@@ -280,15 +280,6 @@ bool MayHoldDirectory(pid_t thread_id, dev_t device, std::set<uint64_t> inodes) 
   return RunInspection(inspect).value_or(true);
 }
 
-std::optional<bool> IsInTruncateCall(pid_t thread_id, FileIdentity file) {
-  const auto inspect = [=]() -> std::optional<bool> {
-    if (FindCall(thread_id, file, {SYS_ftruncate})) return true;
-    if (GetSystemCall(thread_id).IsAnyOf({SYS_io_submit, SYS_io_uring_enter})) return false;
-    return std::nullopt;
-  };
-  return RunInspection(inspect).value_or(std::nullopt);
-}
-
 PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t offset,
                                    std::vector<int> descriptors) {
   const auto inspect = [=, descriptors = std::move(descriptors)] {

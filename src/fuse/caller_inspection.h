@@ -45,10 +45,6 @@ bool HasDescriptor(pid_t thread_id, FileIdentity file);
 // one of `inodes` on `device`.
 bool MayHoldDirectory(pid_t thread_id, dev_t device, std::set<uint64_t> inodes);
 
-// Returns true if the thread is blocked in ftruncate() of `file`, false if it is blocked in the
-// submission of asynchronous I/O, and otherwise nullopt.
-std::optional<bool> IsInTruncateCall(pid_t thread_id, FileIdentity file);
-
 enum class TransferCall {
   // This process may not attach to the thread with ptrace.
   kUnknown,

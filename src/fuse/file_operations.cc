@@ -291,7 +291,6 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  TakeCapabilityQuery(request, inode);
   const bool may_extend =
       (file->flags & O_APPEND) != 0 || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;

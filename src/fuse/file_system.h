@@ -61,6 +61,10 @@ class FileSystem {
             .on_failed_write =
                 [this](uint64_t handle_id) {
                   descriptors_.GetHandle({.fh = handle_id}).file->writes.RecordRefusal();
+                },
+            .on_failed_attribute_change =
+                [this](uint64_t node_id, pid_t thread_id) {
+                  TakeCapabilityRemoval(node_id, thread_id);
                 }};
   }
 
@@ -89,9 +93,7 @@ class FileSystem {
                              int field_mask, fuse_file_info* file);
   absl::Status GetExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name,
                                     size_t size);
-  // Returns, once, the time at which the sender of `request` asked for security.capability of
-  // `inode`.
-  std::optional<TimePoint> TakeCapabilityQuery(fuse_req_t request, fuse_ino_t inode);
+  absl::Status RemoveExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name);
 
   // Locks, in lock_operations.cc.
   absl::Status TestRecordLock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
@@ -189,10 +191,8 @@ class FileSystem {
                                                    int open_flags, uint64_t offset,
                                                    SizeMatch match) const;
 
-  // Returns true if a truncation through `file` may be the kernel's own, which must change no
-  // content.
-  absl::StatusOr<bool> CheckTruncation(fuse_req_t request, fuse_ino_t inode,
-                                       const fuse_file_info& file, uint64_t size);
+  // Calls TruncationGuard::TakeRemoval() if the file is open.
+  bool TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id);
 
   // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
   bool VerifyMapping(Descriptor& descriptor, pid_t thread_id);

@@ -34,16 +34,8 @@ void DispatchOperation(fuse_req_t request, Parameters... parameters) {
 // After ENOSYS or EOPNOTSUPP the kernel would copy from its page cache, which can be stale. EINVAL
 // selects the caller's read().
 template <typename... Parameters>
-void RefuseCopy(fuse_req_t request, fuse_ino_t /*source*/, off_t /*offset*/,
-                fuse_file_info* /*file*/, fuse_ino_t destination, Parameters... /*parameters*/) {
-  GetFileSystem(request)->TakeCapabilityQuery(request, destination);
+void RefuseCopy(fuse_req_t request, Parameters... /*parameters*/) {
   ReplyWithError(request, absl::InvalidArgumentError("copy_file_range is not supported"));
-}
-
-template <typename... Parameters>
-void RefuseAllocation(fuse_req_t request, fuse_ino_t inode, Parameters... /*parameters*/) {
-  GetFileSystem(request)->TakeCapabilityQuery(request, inode);
-  fuse_reply_err(request, ENOSYS);
 }
 
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
@@ -79,13 +71,13 @@ constexpr fuse_lowlevel_ops kOperations = {
     .releasedir = DispatchOperation<&FileSystem::ReleaseDirectory>,
     .statfs = DispatchOperation<&FileSystem::GetCapacity>,
     .getxattr = DispatchOperation<&FileSystem::GetExtendedAttribute>,
+    .removexattr = DispatchOperation<&FileSystem::RemoveExtendedAttribute>,
     .access = DispatchOperation<&FileSystem::CheckAccess>,
     .create = DispatchOperation<&FileSystem::CreateFile>,
     .getlk = DispatchOperation<&FileSystem::TestRecordLock>,
     .setlk = DispatchOperation<&FileSystem::SetRecordLock>,
     .poll = DispatchOperation<&FileSystem::PollFile>,
     .flock = DispatchOperation<&FileSystem::SetFileLock>,
-    .fallocate = RefuseAllocation,
     .copy_file_range = RefuseCopy,
     .lseek = DispatchOperation<&FileSystem::SeekDataOrHole>,
 };

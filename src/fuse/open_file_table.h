@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <unordered_map>
 #include <vector>
@@ -16,6 +15,7 @@
 #include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/replies.h"
+#include "fuse/truncation_guard.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
 
@@ -35,6 +35,7 @@ struct SharedFile {
   const std::shared_ptr<ReadDelegation> delegation;
   WriteQueue writes;
   AdvisoryLocks locks;
+  TruncationGuard truncations;
   // The recalls that no task has answered yet.
   std::atomic<uint64_t> recall_count = 0;
   // Set by the first writable descriptor.
@@ -47,10 +48,6 @@ struct SharedFile {
   std::atomic<int> blocked_page_read_count = 0;
   // Set while the file waits for a write-back, and during it.
   std::atomic<bool> has_write_back = false;
-
-  Mutex mutex;
-  // When each thread has asked for security.capability, until it sends the request that follows.
-  std::map<pid_t, TimePoint> capability_query_times ABSL_GUARDED_BY(mutex);
 };
 
 // The open files. Answers the recalls of their delegations, and writes back their idle buffers.

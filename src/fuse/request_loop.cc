@@ -171,6 +171,8 @@ class RequestLoop {
     spdlog::error("operation failed with EIO: {}: opcode={}", reason, header.opcode);
     if (header.opcode == FUSE_WRITE) {
       admission_.on_failed_write(reinterpret_cast<const fuse_write_in*>(&header + 1)->fh);
+    } else if (header.opcode == FUSE_SETATTR) {
+      admission_.on_failed_attribute_change(header.nodeid, static_cast<pid_t>(header.pid));
     }
     const fuse_out_header reply = {.len = sizeof(reply), .error = -EIO, .unique = header.unique};
     // An error means that the kernel has abandoned the request.

@@ -30,6 +30,8 @@ struct RequestAdmission {
   std::function<TimePoint()> get_failure_time;
   // Called with the handle of a write that fails without its operation. Must not block.
   std::function<void(uint64_t)> on_failed_write;
+  // The same with the node and the sender of a change of attributes.
+  std::function<void(uint64_t, pid_t)> on_failed_attribute_change;
 };
 
 // Serves `session` until it is unmounted or fuse_session_exit() is called from a signal handler.

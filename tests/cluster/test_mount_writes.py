@@ -150,12 +150,41 @@ def test_truncation_beside_appends_needs_no_ptrace_permission(shared_cluster, di
           run_mount(client, tmp_path / "rotator", "--path", directory) as rotator,
           open_descriptor(rotator / "log", os.O_WRONLY) as descriptor,
           repeat_call(lambda: append_sizes.append(os.write(log, b"line\n")))):
-        refusal_count = 0
         while len(append_sizes) < 100:
-            try:
-                os.ftruncate(descriptor, 0)
-            except OSError as error:
-                # Only a stall of half a second inside the call permits this.
-                assert error.errno == errno.ESTALE
-                refusal_count += 1
-    assert refusal_count <= 3
+            os.ftruncate(descriptor, 0)
+
+
+def fail_write_after_capability_calls(descriptor, call_names):
+    """Makes the kernel truncate the file to its cached size."""
+    for name in call_names:
+        assert getattr(ctypes.CDLL(None), name)(descriptor, b"security.capability", None, 0) == -1
+    invalid_buffer = (ctypes.c_char * 100).from_address(4096)
+    assert native_aio.submit_writes(descriptor, invalid_buffer, [1 << 20])() == [-errno.EFAULT]
+
+
+@pytest.mark.parametrize("call_names",
+                         [["fgetxattr"], ["fremovexattr"], ["fgetxattr", "fremovexattr"]],
+                         ids="-".join)
+def test_truncation_by_the_kernel_changes_nothing(mount, call_names):
+    (mount / "file").write_bytes(b"content")
+    with open_descriptor(mount / "file", os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.ftruncate(descriptor, 3)
+        os.utime(descriptor, (1, 1))
+        fail_write_after_capability_calls(descriptor, call_names)
+    assert (mount / "file").stat().st_mtime == 1
+    assert (mount / "file").read_bytes() == b"con"
+
+
+@pytest.mark.root
+def test_failed_write_keeps_appends_without_ptrace_permission(shared_cluster, directory, mount,
+                                                              tmp_path):
+    append_sizes = []
+    client = CommandLine(shared_cluster.config_file)
+    client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
+    with (open_descriptor(mount / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log,
+          run_mount(client, tmp_path / "writer", "--path", directory) as writer,
+          open_descriptor(writer / "log", os.O_WRONLY | os.O_DIRECT) as descriptor,
+          repeat_call(lambda: append_sizes.append(os.write(log, b"line\n")))):
+        while len(append_sizes) < 300:
+            fail_write_after_capability_calls(descriptor, ["fgetxattr"])
+    assert (mount / "log").stat().st_size == sum(append_sizes)

@@ -48,7 +48,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "snapshot_fetch_exceeds_memory.py",
     "seek_after_stop_returns_extended_size.py cache",
     "false_end_after_mount_resumes.py",
-    "failed_write_truncates_without_ptrace.py",
 ]
 
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <set>
+#include <utility>
+
+#include "common/mutex.h"
+
+namespace rackfs {
+
+// After a failed asynchronous write the kernel truncates the file to its cached size, which would
+// discard the appends of other clients. That request equals the one of ftruncate(), so this class
+// tells them apart by the requests that precede them.
+//
+// The mount answers each query for the length of security.capability with a positive one. Within
+// ftruncate() the kernel then removes the attribute, after all of its checks and under the lock of
+// the inode that it keeps until the truncation. Its own truncation does neither. Within getxattr()
+// it goes on to read the value, and removexattr() sends no query.
+//
+// Thread ownership: thread-safe.
+class TruncationGuard {
+ public:
+  void RecordLengthQuery(uint64_t node_id, pid_t thread_id) {
+    const MutexLock lock(mutex_);
+    queries_.emplace(node_id, thread_id);
+  }
+
+  void RecordValueQuery(uint64_t node_id, pid_t thread_id) {
+    const MutexLock lock(mutex_);
+    queries_.erase({node_id, thread_id});
+  }
+
+  void RecordRemoval(uint64_t node_id, pid_t thread_id) {
+    const MutexLock lock(mutex_);
+    if (queries_.erase({node_id, thread_id}) > 0) removals_.emplace(node_id, thread_id);
+  }
+
+  // Call this for every change of attributes. Returns false for the kernel's own truncation.
+  bool TakeRemoval(uint64_t node_id, pid_t thread_id) {
+    const MutexLock lock(mutex_);
+    return removals_.erase({node_id, thread_id}) > 0;
+  }
+
+ private:
+  Mutex mutex_;
+  std::set<std::pair<uint64_t, pid_t>> queries_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::pair<uint64_t, pid_t>> removals_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs
