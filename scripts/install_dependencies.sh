@@ -13,13 +13,13 @@ packages=(
 for group; do
   case $group in
     test)
-      packages+=(e2fsprogs iproute2 liburing2 openssl procps time
+      packages+=(e2fsprogs iproute2 liburing2 openssl procps strace time
         python3-boto3 python3-pytest python3-pytest-xdist) ;;
     testbed) packages+=(nftables python3-nftables) ;;
     programs)
       packages+=(awscli ffmpeg fio rclone restic rsync samtools)
       command -v npm >/dev/null || packages+=(npm) ;;
-    known-bugs) packages+=(g++ python3-crc32c python3-protobuf strace xfsprogs) ;;
+    known-bugs) packages+=(g++ python3-crc32c python3-protobuf xfsprogs) ;;
     browser) packages+=(chromium chromium-driver python3-selenium) ;;
     package) packages+=(dpkg-dev file) ;;
     package-test) packages+=(g++ git systemd) ;;

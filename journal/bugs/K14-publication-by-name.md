@@ -8,7 +8,11 @@ was deleted, and a repetition created another. The first one renamed that, and e
 **Fix.** The download links its partial file to a second name that contains its inode number, checks that this names its own file, and
 renames that. Renaming the partial file away first was rejected, because it releases the name that excludes a repetition.
 
-**Test.** `get_publishes_other_partial_file.py` passes. The window needs a tracer, so the suite has only the older test that replaces the
-partial file earlier.
+Without hard links, the download moves its file to a second name that all downloads share but none writes to, and checks it there. A
+repetition replaces the file under that name, which fences a suspended download.
 
-**Cost and limits.** One `link` and one `unlink` for each file. A file system without hard links keeps the window.
+**Test.** `test_suspended_download_does_not_publish_the_partial_file_of_another` and
+`test_suspended_download_without_links_does_not_replace_its_repetition` hold the rename with strace.
+
+**Cost and limits.** One `link` and one `unlink` for each file. Without hard links, one more rename and sync, and a download that is killed
+just after its last rename leaves the sticky bit on the complete file.

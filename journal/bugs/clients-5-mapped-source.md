@@ -11,5 +11,4 @@ second time and compares checksums. Always reading twice was rejected, because i
 
 **Test.** `test_store_to_a_dirty_mapped_page_fails_the_upload`, on a disk and on `tmpfs`.
 
-**Cost and limits.** The upload of a newly written file waits for its write-back. The cost was not measured. A single `write()` that began
-before the upload and is overtaken by it is still not detected.
+**Cost and limits.** The upload of a newly written file waits for its write-back. The cost was not measured.

@@ -4,10 +4,15 @@
 
 **Cause.** All files of one size with such a trailer have the same CRC32C.
 
-**Fix.** Both commands also compare the checksum without the last four bytes. `-r` trusts checksums only if the modification times are equal
-too, and otherwise compares the bytes.
+**First version.** It also compared the checksum without the last four bytes, and the bytes if the modification times differed. That missed
+a change of an inner block with its own CRC32C, as database pages have. No choice of ranges covers all such blocks.
 
-**Test.** `test_changed_file_with_its_own_checksum_is_not_skipped`.
+**Fix.** `checksum PATH LOCAL` and `-r` compare the bytes.
 
-**Cost and limits.** `-r` reads an existing stored file whose time differs. `checksum` transfers nothing, so it still misses a change inside
-a block in the middle of a file that contains its own CRC32C.
+The second pass over a `tmpfs` source had the same mistake. It now compares a 64-bit hash of each buffer that it has uploaded, and reads
+the ranges that it has resumed back from the staging file.
+
+**Test.** `test_changed_file_with_its_own_checksum_is_not_skipped` and `SourceVerificationTest`.
+
+**Cost.** `checksum PATH LOCAL` transfers the file, and `-r` every existing file of equal size. So continuing a tree copy reads what was
+already copied. The time was not measured.

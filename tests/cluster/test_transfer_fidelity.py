@@ -93,13 +93,17 @@ def test_printed_continuation_keeps_the_options(shared_cluster, directory, tree,
 
 @pytest.mark.parametrize("suffix", [b"", b"footer"])
 def test_changed_file_with_its_own_checksum_is_not_skipped(shared_cluster, directory, tree, suffix):
-    (tree / "file").write_bytes(append_crc32c(b"old content") + suffix)
+    def write_payload(payload):
+        (tree / "file").write_bytes(append_crc32c(payload) + suffix)
+        os.utime(tree / "file", ns=(0, OLD_TIME_NS))
+
+    write_payload(b"old content")
     shared_cluster.run_command("put", "-r", f"{tree}/.", directory)
-    (tree / "file").write_bytes(append_crc32c(b"new content") + suffix)
+    write_payload(b"new content")
 
     assert "--overwrite" in shared_cluster.get_error("put", "-r", f"{tree}/.", directory)
-    if not suffix:
-        assert "differs" in shared_cluster.get_error("checksum", f"{directory}/file", tree / "file")
+    assert "--overwrite" in shared_cluster.get_error("get", "-r", f"{directory}/.", tree)
+    assert "differs" in shared_cluster.get_error("checksum", f"{directory}/file", tree / "file")
 
 
 def test_resumed_download_fills_a_hole_that_has_the_right_checksum(shared_cluster, directory, tree):
@@ -127,6 +131,7 @@ def test_stored_file_with_the_name_of_a_partial_file_is_retrieved(shared_cluster
 def test_partial_file_that_is_linked_to_another_name_is_not_reused(shared_cluster, directory, tree):
     shared_cluster.write_file(f"{directory}/file", b"new")
     (tree / "published").write_bytes(b"old")
+    (tree / "published").chmod(0o644 | stat.S_ISVTX)
     os.link(tree / "published", tree / get_partial_name("file"))
 
     shared_cluster.run_command("get", f"{directory}/file", tree)
@@ -137,13 +142,13 @@ def test_partial_file_that_is_linked_to_another_name_is_not_reused(shared_cluste
 
 def test_read_only_partial_file_is_replaced(shared_cluster, directory, tree):
     shared_cluster.write_file(f"{directory}/file", CONTENT)
-    (tree / get_partial_name("file")).touch(mode=0o444)
+    (tree / get_partial_name("file")).touch(mode=0o444 | stat.S_ISVTX)
     prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
 
     subprocess.run([*prefix, BINARY, "get", f"{directory}/file", tree],
                    env=shared_cluster.environment, check=True)
 
-    assert (tree / "file").read_bytes() == CONTENT
+    assert {path.name: path.read_bytes() for path in tree.iterdir()} == {"file": CONTENT}
 
 
 def test_suspended_download_does_not_replace_a_newer_file(cluster, tree):

@@ -1,13 +1,20 @@
 """What uploads consume of their input, and what their exit status says about it."""
 
+import ctypes
+import fcntl
 import mmap
 import os
+import select
 import signal
+import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, RETRYABLE_EXIT_STATUS, wait_until
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, RETRYABLE_EXIT_STATUS, wait_until
+from traced_commands import TracedCommands
 
 INPUT_COMMANDS = [("put", "--overwrite"), ("append",), ("append", "--record"),
                   ("write", "--offset=0"), ("write", "--offset=0", "--non-atomic")]
@@ -65,6 +72,73 @@ def test_store_to_a_dirty_mapped_page_fails_the_upload(shared_cluster, directory
         assert len(set(shared_cluster.read_file(f"{directory}/file"))) == 1
     else:
         assert b"changed during the upload" in error
+
+
+def test_delayed_upload_from_a_pipe_keeps_a_newer_file(shared_cluster, directory):
+    path = f"{directory}/file"
+    shared_cluster.write_file(path, b"original")
+    with shared_cluster.start_command("put", "--overwrite", "-", path, stdin=subprocess.PIPE,
+                                      stderr=subprocess.PIPE) as upload:
+        # 2 MiB exceed the capacity of the pipe, so the upload has begun when this returns.
+        upload.stdin.write(bytes(2 * MIB))
+        shared_cluster.run_command("put", "--overwrite", "-", path, stdin=b"newer")
+        error = upload.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+
+    assert shared_cluster.read_file(path) == b"newer"
+    assert upload.returncode == 1 and b"nothing was stored" in error
+
+
+def test_delayed_upload_of_a_link_keeps_a_newer_file(shared_cluster, directory, tmp_path):
+    (tmp_path / "tree").mkdir()
+    (tmp_path / "tree/link").symlink_to("target")
+    with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("readlink,readlinkat", 1, [], "put", "-r", "--overwrite",
+                                      f"{tmp_path}/tree/.", directory,
+                                      traced_path=f"{tmp_path}/tree/./link") as upload:
+            shared_cluster.write_file(f"{directory}/link", b"newer")
+
+        assert upload.wait(COMMAND_TIMEOUT_SECONDS) == 1
+    assert shared_cluster.read_file(f"{directory}/link") == b"newer"
+
+
+def block_page_faults(mapping, offset):
+    """Returns a userfaultfd. Until it is closed, an access to `mapping` from `offset` on blocks."""
+    new_request, api_request, register_request = 0xAA00, 0xC018AA3F, 0xC020AA00
+    with open("/dev/userfaultfd", "rb") as device:
+        descriptor = fcntl.ioctl(device, new_request, os.O_CLOEXEC | os.O_NONBLOCK)
+    fcntl.ioctl(descriptor, api_request, struct.pack("3Q", 0xAA, 0, 0))
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset))
+    fcntl.ioctl(descriptor, register_request,
+                struct.pack("4Q", address, len(mapping) - offset, 1, 0))
+    return open(descriptor, "rb", buffering=0)
+
+
+def has_uninterruptible_thread(process):
+    try:
+        return any("State:\tD" in path.read_text()
+                   for path in Path(f"/proc/{process.pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@pytest.mark.root
+@pytest.mark.skipif(not os.path.exists("/dev/userfaultfd"), reason="needs /dev/userfaultfd")
+@pytest.mark.parametrize("source_directory", ["tmp_path", "memory_directory"])
+def test_upload_waits_for_a_write_that_began_earlier(shared_cluster, directory, request,
+                                                     source_directory):
+    source = request.getfixturevalue(source_directory) / "source"
+    source.write_bytes(b"1" * 8 * MIB)
+    data = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+    with open(source, "r+b", buffering=0) as file, ThreadPoolExecutor() as executor:
+        with block_page_faults(data, 4 * MIB) as faults:
+            data[:4 * MIB] = b"2" * 4 * MIB
+            executor.submit(file.write, data)
+            assert select.select([faults], [], [], COMMAND_TIMEOUT_SECONDS)[0]
+            upload = shared_cluster.start_command("put", source, f"{directory}/file")
+            wait_until(lambda: upload.poll() is not None or has_uninterruptible_thread(upload))
+
+    assert upload.wait() == 0
+    assert shared_cluster.read_file(f"{directory}/file") == source.read_bytes()
 
 
 def test_append_follows_changes_until_its_named_pipe_is_open(shared_cluster, directory, tmp_path):

@@ -34,7 +34,6 @@ DETERMINISTIC_SCRIPTS = [
     "multipart_upload_is_overcharged.py",
     "truncated_replica_is_not_salvaged.py",
     "concatenation_refuses_long_paths.py",
-    "get_without_locks_leaks_partial_files.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.

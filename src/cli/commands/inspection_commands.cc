@@ -13,7 +13,8 @@ void AddChecksumCommand(Command& root) {
   Command& command =
       root.AddCommand("checksum", "Show the CRC32C of a file without transferring it");
   const auto& path = command.AddArgument("PATH", "File");
-  const auto& local = command.AddArgument("LOCAL", "Fail unless this local file matches", "");
+  const auto& local = command.AddArgument(
+      "LOCAL", "Read the file, and fail unless this local file has the same bytes", "");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) -> absl::Status {
     ASSIGN_OR_RETURN(const FileChecksum checksum, client.ComputeChecksum(path).Get());
@@ -23,7 +24,8 @@ void AddChecksumCommand(Command& root) {
     } else {
       PrintLine(absl::StrFormat("%s  %s", crc32c, path));
     }
-    return local.empty() ? absl::OkStatus() : CompareWithLocalFile(client, checksum, local);
+    if (local.empty()) return absl::OkStatus();
+    return CompareWithLocalFile(client, FileReference::FromId(checksum.file.file_id), local);
   });
 }
 

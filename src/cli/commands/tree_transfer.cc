@@ -212,14 +212,7 @@ class TreeCopier {
   absl::Status UploadFile(const std::string& path, const fs::file_status& status) {
     PublishOptions target = {
         .path = GetRemotePath(path), .overwrite = transfer_.overwrite, .create_parents = true};
-    if (const auto link_target =
-            fs::is_symlink(status) ? FindLocalSymlinkTarget(GetLocalPath(path)) : std::nullopt) {
-      ASSIGN_OR_RETURN(const struct stat attributes,
-                       GetLocalAttributes(GetLocalPath(path), /*dereference=*/false));
-      target.attributes[kSymlinkAttribute] = *link_target;
-      target.modification_time_unix_ns = ToUnixTimeNs(attributes.st_mtim);
-      return AcceptIdenticalFile(client_.WriteFile(target, {}).Get().status(), path);
-    }
+    if (fs::is_symlink(status)) return AcceptIdenticalFile(UploadSymlink(path, target), path);
     if (!fs::is_regular_file(status)) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is not a regular file or a link to one, and was not copied", GetLocalPath(path)));
@@ -230,6 +223,25 @@ class TreeCopier {
     return absl::IsDataLoss(result)
                ? AddHint(result, "`rackfs put --overwrite` restores " + target.path)
                : result;
+  }
+
+  // Like a regular file, a link replaces only what `target` named before it was read.
+  absl::Status UploadSymlink(const std::string& path, PublishOptions target) {
+    if (target.overwrite) {
+      const absl::StatusOr<FileInfo> existing = client_.GetFileInfo(target.path).Get();
+      if (!absl::IsNotFound(existing.status())) RETURN_IF_ERROR(existing.status());
+      target.expected_file_id = existing.ok() ? existing->file_id : 0;
+    }
+    const std::optional<std::string> link_target = FindLocalSymlinkTarget(GetLocalPath(path));
+    if (!link_target) {
+      return absl::AbortedError(
+          absl::StrFormat("%s is no longer a symbolic link", GetLocalPath(path)));
+    }
+    ASSIGN_OR_RETURN(const struct stat attributes,
+                     GetLocalAttributes(GetLocalPath(path), /*dereference=*/false));
+    target.attributes[kSymlinkAttribute] = *link_target;
+    target.modification_time_unix_ns = ToUnixTimeNs(attributes.st_mtim);
+    return client_.WriteFile(target, {}).Get().status();
   }
 
   absl::Status DownloadFile(const std::string& path) {
@@ -264,14 +276,8 @@ class TreeCopier {
     if (!S_ISREG(attributes.st_mode) || std::cmp_not_equal(attributes.st_size, file.size)) {
       return difference;
     }
-    const FileReference reference = FileReference::FromId(file.file_id);
-    const std::stop_token stop_token = InterceptTerminationSignals();
-    // A transfer preserves the time, so equal checksums alone do not show that this is its copy.
-    if (ToUnixTimeNs(attributes.st_mtim) != file.modification_time_unix_ns) {
-      return CompareBytesWithLocalFile(client_, reference, local_path, stop_token);
-    }
-    ASSIGN_OR_RETURN(const FileChecksum checksum, client_.ComputeChecksum(reference).Get());
-    return CompareWithLocalFile(client_, checksum, local_path, stop_token);
+    return CompareWithLocalFile(client_, FileReference::FromId(file.file_id), local_path,
+                                InterceptTerminationSignals());
   }
 
   Client& client_;

@@ -13,18 +13,6 @@
 namespace rackfs {
 namespace {
 
-// The partial file of a resumable download ends with a trailer of this size, beyond the end of the
-// data, that identifies the source. The number in the prefix is the version of its format.
-constexpr size_t kTrailerBytes = 128;
-constexpr std::string_view kTrailerPrefix = "rackfs-partial 1 ";
-
-std::string MakeTrailer(const FileInfo& file) {
-  std::string trailer = absl::StrFormat("%sfile_id=%d version=%d size=%d", kTrailerPrefix,
-                                        file.file_id, file.version, file.size);
-  trailer.resize(kTrailerBytes, '\n');
-  return trailer;
-}
-
 // A range that was never written, or not synced, reads as zeros in at least one such block.
 constexpr uint64_t kLocalBlockBytes = 4 * kKiB;
 
@@ -207,6 +195,13 @@ Task<absl::StatusOr<FileInfo>> DownloadSymlink(TransferContext context, FileRefe
 }
 
 }  // namespace
+
+std::string MakeTrailer(const FileInfo& file) {
+  std::string trailer = absl::StrFormat("%sfile_id=%d version=%d size=%d", kTrailerPrefix,
+                                        file.file_id, file.version, file.size);
+  trailer.resize(kTrailerBytes, '\n');
+  return trailer;
+}
 
 Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileReference source,
                                               PartialFile& output) {

@@ -3,11 +3,19 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "client/transfer/transfer_state.h"
 
 namespace rackfs {
+
+// The partial file of a resumable download ends with a trailer of this size, beyond the end of the
+// data, that identifies the source. The number in the prefix is the version of its format.
+inline constexpr size_t kTrailerBytes = 128;
+inline constexpr std::string_view kTrailerPrefix = "rackfs-partial 1 ";
+
+std::string MakeTrailer(const FileInfo& file);
 
 // The hidden local file that receives a download, and from which a later one resumes. The workers
 // of a download read and write it concurrently.

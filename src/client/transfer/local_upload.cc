@@ -47,14 +47,24 @@ void WaitForNextTimestamp(const timespec& change_time) {
   if (age > -tick && age < tick) std::this_thread::sleep_for(tick - age);
 }
 
+// A write() updates the times only when it begins. It holds the lock of the inode until it ends,
+// and a search for data takes that lock on the file systems whose reads do not.
+void WaitForPendingWrite(const LocalFile& file) {
+  const off_t position = lseek(file.GetDescriptor(), 0, SEEK_CUR);
+  if (lseek(file.GetDescriptor(), position, SEEK_DATA) > position) {
+    lseek(file.GetDescriptor(), position, SEEK_SET);
+  }
+}
+
 // Makes every later change of the regular `file` update its times, or returns false. A store
 // through a shared mapping updates them only if the page is clean, which it never is in memory.
 bool EnableChangeDetection(const LocalFile& file, const struct stat& attributes) {
   struct statfs file_system = {};
   if (fstatfs(file.GetDescriptor(), &file_system) != 0) return false;
   const auto type = static_cast<uint32_t>(file_system.f_type);
-  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) return false;
   WaitForNextTimestamp(attributes.st_ctim);
+  WaitForPendingWrite(file);
+  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) return false;
   // An overlay passes only a full sync on to the file that has the pages.
   if (type == OVERLAYFS_SUPER_MAGIC) return fdatasync(file.GetDescriptor()) == 0;
   return sync_file_range(

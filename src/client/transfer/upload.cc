@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/hash/hash.h>
 #include <absl/strings/escaping.h>
 #include <openssl/sha.h>
 
@@ -60,17 +61,21 @@ Task<absl::StatusOr<FileId>> FindFileId(TransferExecutor& executor, std::string 
   co_return file->file_id;
 }
 
+// The hash is not a CRC32C, which misses every change of a block that contains its own CRC32C.
+struct UploadedRange {
+  FileRange range;
+  size_t hash = 0;
+};
+
 class Upload {
  public:
   Upload(const TransferContext& context, UploadSource& source)
       : context_(context), source_(source) {}
 
   Task<absl::StatusOr<FileInfo>> WriteInOneCall(PublishOptions target) {
-    CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadSource(0, size_));
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadForUpload(0, size_));
     CO_RETURN_IF_ERROR(state_.RecordProgress(size_));
-    if (description_.needs_verification) {
-      CO_RETURN_IF_ERROR(co_await VerifySourceContent(ComputeCrc32c(data.GetView())));
-    }
+    if (description_.needs_verification) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
     co_return co_await executor_.StartOperation(
         core_.WriteFile(std::move(target), std::move(data), context_.options.stop_token));
@@ -80,8 +85,13 @@ class Upload {
     CO_RETURN_IF_ERROR(state_.RecordProgress(0));
     absl::StatusOr<FileInfo> file =
         co_await WriteRange({0, size_}, std::move(writer), description_.needs_verification);
-    if (file.ok() || description_.size) co_return file;
-    co_return MarkInputConsumed(file.status(), description_.name);
+    if (file.ok()) co_return file;
+    co_return DescribeInputState(file.status());
+  }
+
+  // A source of unknown size cannot be read again.
+  absl::Status DescribeInputState(const absl::Status& error) const {
+    return description_.size ? error : MarkInputConsumed(error, description_.name);
   }
 
   // `staging_key` is empty unless the upload is resumable.
@@ -119,7 +129,7 @@ class Upload {
       const auto checksum = co_await executor_.StartOperation(core_.ComputeChecksum(staging_file));
       if (absl::IsCancelled(checksum.status())) co_return checksum.status();
       if (!checksum.ok()) co_return MakeInterruptedUploadError(checksum.status());
-      CO_RETURN_IF_ERROR(co_await VerifySourceContent(checksum->crc32c));
+      CO_RETURN_IF_ERROR(co_await VerifySourceContent(*checksum));
     }
     // Every byte of that version, whichever upload has staged it, was read before this check.
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
@@ -180,19 +190,17 @@ class Upload {
   // Reads each buffer while the writer takes the previous one, and closes the writer.
   Task<absl::StatusOr<FileInfo>> CopyRange(FileRange range, std::shared_ptr<StreamWriter> writer,
                                            bool verifies_source) {
-    uint32_t crc32c = 0;
     std::optional<Task<absl::Status>> pending_write;
     for (uint64_t offset = 0; offset < range.length;) {
       const uint64_t length = std::min(context_.tuning.buffer_bytes, range.length - offset);
-      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(range.offset + offset, length));
+      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadForUpload(range.offset + offset, length));
       if (pending_write) CO_RETURN_IF_ERROR(co_await *pending_write);
       pending_write = executor_.StartOperation(writer->Write(data), writer);
       CO_RETURN_IF_ERROR(state_.RecordProgress(data.size()));
-      if (verifies_source) crc32c = ExtendCrc32c(crc32c, data.GetView());
       if (data.size() < length) break;
       offset += length;
     }
-    if (verifies_source) CO_RETURN_IF_ERROR(co_await VerifySourceContent(crc32c));
+    if (verifies_source) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
     // Also returns the error of the last write.
     co_return co_await executor_.StartOperation(writer->Close({}), writer);
@@ -207,18 +215,52 @@ class Upload {
     co_return data;
   }
 
-  // If two passes have read the same bytes, the source had that content between them.
-  Task<absl::Status> VerifySourceContent(uint32_t uploaded_crc32c) {
-    const uint64_t buffer_bytes = context_.tuning.buffer_bytes;
+  Task<absl::StatusOr<Buffer>> ReadForUpload(uint64_t offset, uint64_t length) {
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadSource(offset, length));
+    if (description_.needs_verification) {
+      const UploadedRange uploaded = {{offset, length}, absl::HashOf(data.GetView())};
+      const MutexLock lock(mutex_);
+      uploaded_ranges_.push_back(uploaded);
+    }
+    co_return data;
+  }
+
+  std::vector<UploadedRange> TakeUploadedRanges() {
+    const MutexLock lock(mutex_);
+    std::ranges::sort(uploaded_ranges_, {}, [](const auto& entry) { return entry.range.offset; });
+    return std::exchange(uploaded_ranges_, {});
+  }
+
+  // If two passes have read the same bytes, the source had that content between them. `staged`
+  // describes a staging file, to which other uploads may have written too.
+  Task<absl::Status> VerifySourceContent(std::optional<FileChecksum> staged = std::nullopt) {
+    const absl::Status difference = MakeSourceChangedError("changed during the upload");
+    std::vector<UploadedRange> ranges = TakeUploadedRanges();
+    ranges.push_back({{size_, 0}, absl::HashOf(std::string_view())});
+    uint64_t offset = 0;
     uint32_t crc32c = 0;
-    for (uint64_t offset = 0; offset < size_; offset += buffer_bytes) {
-      CO_ASSIGN_OR_RETURN(const Buffer data,
-                          co_await ReadSource(offset, std::min(buffer_bytes, size_ - offset)));
-      crc32c = ExtendCrc32c(crc32c, data.GetView());
+    for (const auto& [range, hash] : ranges) {
+      while (offset < range.offset) {
+        const uint64_t length = std::min(context_.tuning.comparison_bytes, range.offset - offset);
+        const absl::StatusOr<Buffer> resumed = co_await executor_.StartOperation(
+            core_.ReadFile(FileReference::FromId(staged->file.file_id), {offset, length}));
+        if (absl::IsCancelled(resumed.status())) co_return resumed.status();
+        if (!resumed.ok()) co_return MakeInterruptedUploadError(resumed.status());
+        CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(offset, length));
+        if (data.GetView() != resumed->GetView()) co_return difference;
+        crc32c = ExtendCrc32c(crc32c, data.GetView());
+        offset += length;
+      }
+      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(range.offset, range.length));
+      if (absl::HashOf(data.GetView()) != hash) co_return difference;
+      // A range that was lost and uploaded again overlaps others.
+      const std::string_view rest =
+          data.GetView().substr(std::min(offset - range.offset, range.length));
+      crc32c = ExtendCrc32c(crc32c, rest);
+      offset += rest.size();
       CO_RETURN_IF_ERROR(state_.RecordProgress(0));
     }
-    if (crc32c == uploaded_crc32c) co_return absl::OkStatus();
-    co_return MakeSourceChangedError("changed during the upload");
+    co_return !staged || staged->crc32c == crc32c ? absl::OkStatus() : difference;
   }
 
   absl::Status CheckSourceUnchanged() const {
@@ -241,6 +283,9 @@ class Upload {
   const UploadSource::Description description_ = source_.GetDescription();
   const uint64_t size_ = description_.size.value_or(kToEndOfFile);
   TransferState state_{context_, description_.size};
+  Mutex mutex_;
+  // Empty unless the source needs verification.
+  std::vector<UploadedRange> uploaded_ranges_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -248,13 +293,13 @@ class Upload {
 Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSource& source,
                                                PublishOptions target, std::string source_identity) {
   Upload upload(context, source);
+  // The upload may be suspended and repeated.
+  if (target.overwrite && !target.expected_file_id) {
+    const absl::StatusOr<FileId> file_id = co_await FindFileId(context.executor, target.path);
+    if (!file_id.ok()) co_return upload.DescribeInputState(file_id.status());
+    target.expected_file_id = *file_id;
+  }
   if (const std::optional<uint64_t> size = source.GetDescription().size) {
-    // The upload may be suspended and repeated. A pipe has no such condition: its data would be
-    // lost, whereas the file that it replaces moves to the trash.
-    if (target.overwrite && !target.expected_file_id) {
-      CO_ASSIGN_OR_RETURN(target.expected_file_id,
-                          co_await FindFileId(context.executor, target.path));
-    }
     if (!source_identity.empty() && *size >= context.options.min_resumable_bytes) {
       co_return co_await upload.WriteInSegments(target,
                                                 GetStagingKey(source_identity, target.path));
@@ -266,8 +311,12 @@ Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSo
     }
   }
   TransferExecutor& executor = context.executor;
-  co_return co_await upload.WriteSequentially(
+  absl::StatusOr<FileInfo> file = co_await upload.WriteSequentially(
       executor.BindToRuntime(executor.GetCore().CreateFile(std::move(target))));
+  if (GetReason(file.status()) != ErrorReason::kFileChanged) co_return file;
+  co_return WithReason(absl::Status(file.status().code(), absl::StrFormat("%s; nothing was stored",
+                                                                          file.status().message())),
+                       ErrorReason::kFileChanged);
 }
 
 Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSource& source,

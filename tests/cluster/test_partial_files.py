@@ -1,0 +1,109 @@
+"""A download uses and publishes only its own partial file, on any local file system."""
+
+import stat
+
+import pytest
+
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, generate_bytes, wait_until
+from test_transfer_fidelity import get_partial_name
+from traced_commands import TracedCommands
+
+CONTENT = generate_bytes(2 * MIB)
+NO_LINKS = "link,linkat:error=EPERM"
+NO_LOCKS = "flock:error=ENOLCK"
+RENAME_CALLS = "rename,renameat,renameat2"
+# A download of CONTENT at this rate outlasts every timeout of a test.
+SLOW_RATE = "--bwlimit=1kB/s"
+
+
+class TracedDownloads(TracedCommands):
+    def __init__(self, cluster, source, tmp_path):
+        super().__init__(cluster, tmp_path / "trace")
+        self.source = source
+        self.output_directory = tmp_path / "output"
+        self.output_directory.mkdir()
+        self.arguments = ["get", source, self.output_directory]
+
+    def start_download(self, injections, *options):
+        return self.start_command(injections, *self.arguments, *options)
+
+    def run_download(self, injections, *options):
+        return self.start_download(injections, *options).wait(COMMAND_TIMEOUT_SECONDS)
+
+    def suspend_download(self, calls, call_number, injections, *options):
+        return self.suspend_command(calls, call_number, injections, *self.arguments, *options)
+
+    def list_files(self):
+        return list(self.output_directory.iterdir())
+
+    def read_files(self):
+        return {path.name: path.read_bytes() for path in self.list_files()}
+
+
+@pytest.fixture
+def downloads(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", CONTENT)
+    with TracedDownloads(shared_cluster, f"{directory}/file", tmp_path) as result:
+        yield result
+
+
+@pytest.mark.parametrize("content", [b"", b"unrelated" * 100], ids=["empty", "text"])
+def test_download_keeps_a_local_file_with_its_partial_name(downloads, content):
+    (downloads.output_directory / get_partial_name("file")).write_bytes(content)
+
+    assert downloads.run_download([]) == 0
+
+    assert downloads.read_files() == {"file": CONTENT, get_partial_name("file"): content}
+
+
+@pytest.mark.parametrize("injections", [[], [NO_LINKS], [NO_LINKS, NO_LOCKS]],
+                         ids=["links", "no_links", "no_links_or_locks"])
+@pytest.mark.parametrize("calls", ["ftruncate", "fsync", RENAME_CALLS])
+def test_repetition_removes_the_files_of_a_killed_download(downloads, calls, injections):
+    with downloads.suspend_download(calls, 1, injections) as process:
+        process.kill()
+    process.wait()
+
+    assert downloads.run_download(injections) == 0
+
+    assert downloads.read_files() == {"file": CONTENT}
+    assert not downloads.list_files()[0].stat().st_mode & stat.S_ISVTX
+
+
+def test_download_without_locks_is_resumed_in_another_file(shared_cluster, downloads):
+    with downloads.suspend_download("ftruncate", 1, [NO_LOCKS]) as process:
+        process.kill()
+    process.wait()
+    [partial_file] = downloads.list_files()
+    file = shared_cluster.get_report("stat", downloads.source)
+    trailer = (f"rackfs-partial 1 file_id={file['file_id']} version={file['version']} "
+               f"size={file['size']}")
+
+    with open(partial_file, "ab", buffering=0) as suspended_writer:
+        suspended_writer.write(trailer.encode().ljust(128, b"\n"))
+        assert downloads.run_download([NO_LOCKS], SLOW_RATE) == 0
+        suspended_writer.write(b"late")
+
+    assert downloads.read_files() == {"file": CONTENT}
+
+
+@pytest.mark.parametrize("injections", [[], [NO_LINKS]], ids=["links", "no_links"])
+def test_suspended_download_does_not_publish_the_partial_file_of_another(downloads, injections):
+    with downloads.suspend_download(RENAME_CALLS, 1, injections) as process:
+        for path in downloads.list_files():
+            path.unlink()
+        downloads.start_download([], SLOW_RATE)
+        [partial_file] = wait_until(downloads.list_files)
+
+    assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+    assert downloads.list_files() == [partial_file]
+
+
+def test_suspended_download_without_links_does_not_replace_its_repetition(shared_cluster,
+                                                                          downloads):
+    with downloads.suspend_download(RENAME_CALLS, 2, [NO_LINKS], "--overwrite") as process:
+        shared_cluster.run_command("put", "--overwrite", "-", downloads.source, stdin=b"newer")
+        assert downloads.run_download([NO_LINKS], "--overwrite") == 0
+
+    assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+    assert downloads.read_files() == {"file": b"newer"}
