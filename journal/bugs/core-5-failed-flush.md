@@ -10,10 +10,13 @@ hole.
 **Fix.** The device counts failed syncs. A writer or copy that began before one fails at its next sync, and the seal of such a
 replica reads it back.
 
-**What remains.** A sync that overlaps the failing one can report its success first. Its bytes are then acknowledged with two
-intact replicas, until the seal finds the damage and repair follows. Making every sync wait for all overlapping ones would close
-that, but would put small appends behind bulk syncs; it was not built.
+**A second case.** That fix left a race: a sync that overlapped the failing one could report its success first, and its bytes were
+acknowledged with two intact replicas. A successful sync now counts only after every flush that was running at its end has ended
+without an error. The writer waits without its slot of the disk queue, so its next writes and syncs continue. The syncs of the
+identity file and of the disk's root directory were not counted as flushes, and now are.
 
-**Cost.** One failed sync ends every open chunk and running copy on its disk.
+**Cost.** One failed sync ends every open chunk and running copy on its disk. An acknowledgement waits for the slowest overlapping
+sync of its disk.
 
-**Tests.** The three `FailedFlushTest` cases failed before the fix. The script passes with four failed flushes.
+**Tests.** Three `FailedFlushTest` cases failed before the first fix, and `SyncThatOverlapsAFailingOneIsNotAcknowledged` before the
+second. The script passes with four failed flushes.

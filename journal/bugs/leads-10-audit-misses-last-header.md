@@ -12,10 +12,19 @@ it.
 index. `audit` reports anything else. `fsck --deep` names a replica with a damaged header or index. It does not count the bytes as
 lost, since they are still readable.
 
-**What remains.** Without the committed length, `audit` cannot tell a zeroed last header from an append that a power cut
-interrupted.
+**A second fix.** `audit` still accepted a zeroed last header, and `fsck --deep` exited 0 with the headers of all three replicas
+damaged, although a restart would have made the record unreadable.
 
-**Cost.** One more sector read for each open replica in an audit.
+- A deep check now counts the bytes of a record as damaged if its header is damaged and the file has no stored index. That is what
+  the next process would find.
+- `audit` reports any data that follows a zero sector after the last record. It reads three times, because a running server may be
+  appending. An append that a power cut has interrupted can leave the same bytes. The file alone cannot distinguish the two, and a
+  replica that cannot be verified must not count as good.
+- A zeroed record of under 4 KiB leaves only zeros, exactly like a truncation or the zeros that a writer puts ahead of small appends.
+  No check without the committed length can find that, so `audit` says that it has not checked the length of open replicas.
 
-**Tests.** `OpenReplicaTest.DeepCheckAndAuditReportADamagedLastHeader` failed before the fix, and two further cases check that
-there is no false alarm. The script passes.
+**Cost.** `audit` reads up to one more frame for each open replica, and can fail on a disk after a power cut until its replicas are sealed.
+
+**Tests.** In `OpenReplicaTest`, `DeepCheckAndAuditReportADamagedLastHeader` failed before the first fix, and
+`DeepCheckCountsARecordWithoutAHeaderAsDamaged` and `AuditReportsDataAfterAZeroedLastHeader` before the second. Two further cases check
+that there is no false alarm.

@@ -69,7 +69,7 @@ Task<absl::Status> ServedDisk::RenewId(std::string cluster_id) {
   }
   const proto::DiskIdentity new_identity =
       MakeDiskIdentity(device.GetRuntime(), std::move(cluster_id));
-  const absl::Status status = co_await device.Run(WriteDiskIdentity(*disk, new_identity));
+  const absl::Status status = co_await device.RunFlush(WriteDiskIdentity(*disk, new_identity));
   is_writing_identity = false;
   spdlog::warn("disk {} is a copy of another one: old_disk_id={:016x} new_disk_id={:016x}", path,
                id, new_identity.disk_id());
@@ -92,7 +92,7 @@ Task<absl::Status> ServedDisk::VerifyIdentity() {
   if (is_identity_stored) status = (co_await device.Run(ReadDiskIdentity(*disk))).status();
   if (!absl::IsDataLoss(status) || std::exchange(is_writing_identity, true)) co_return status;
   if (is_identity_stored) spdlog::warn("rewriting the damaged identity file of disk {}", path);
-  status = co_await device.Run(WriteDiskIdentity(*disk, identity));
+  status = co_await device.RunFlush(WriteDiskIdentity(*disk, identity));
   is_writing_identity = false;
   is_identity_stored |= status.ok();
   co_return status;

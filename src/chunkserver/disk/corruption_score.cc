@@ -29,7 +29,7 @@ Task<absl::Status> CorruptionScore::WriteScore(uint64_t score) {
     CO_RETURN_IF_ERROR(co_await device_.Run(file->Truncate(score)));
     CO_RETURN_IF_ERROR(co_await device_.SyncFile(*file));
   }
-  co_return co_await device_.Run(device_.GetDisk().SyncDirectory("."));
+  co_return co_await device_.RunFlush(device_.GetDisk().SyncDirectory("."));
 }
 
 }  // namespace rackfs

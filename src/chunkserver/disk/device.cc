@@ -139,7 +139,9 @@ bool Device::IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const 
 }
 
 Task<absl::Status> Device::SyncFile(File& file) {
-  return RunSync(file.Sync(), /*is_directory=*/false);
+  CO_RETURN_IF_ERROR(co_await RunSync(file.Sync(), /*is_directory=*/false));
+  co_await WaitForRunningFlushes();
+  co_return CheckNotReplaced();
 }
 
 Task<absl::Status> Device::RunSync(Task<absl::Status> sync, bool is_directory) {
@@ -149,9 +151,21 @@ Task<absl::Status> Device::RunSync(Task<absl::Status> sync, bool is_directory) {
 }
 
 Task<absl::Status> Device::RunFlush(Task<absl::Status> operation) {
+  const uint64_t flush_index = started_flush_count_++;
+  running_flushes_.insert(flush_index);
   const absl::Status status = co_await Run(std::move(operation));
   if (absl::IsInternal(status)) ++failed_flush_count_;
+  running_flushes_.erase(flush_index);
+  // The waiters depend only on the oldest running flush.
+  if (running_flushes_.empty() || *running_flushes_.begin() > flush_index) flush_ended_.NotifyAll();
   co_return status;
+}
+
+Task<> Device::WaitForRunningFlushes() {
+  const uint64_t end_index = started_flush_count_;
+  while (!running_flushes_.empty() && *running_flushes_.begin() < end_index) {
+    co_await flush_ended_.Wait();
+  }
 }
 
 absl::Status Device::CheckFlushesSince(uint64_t initial_count) const {

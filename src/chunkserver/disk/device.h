@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk/io_queue.h"
@@ -72,6 +73,10 @@ class Device {
   absl::Status CheckFlushesSince(uint64_t initial_count) const;
   uint64_t GetFailedFlushCount() const { return failed_flush_count_; }
 
+  // A running flush may have failed in the drive already. A successful sync has therefore made its
+  // data durable only if CheckFlushesSince() succeeds after this call.
+  Task<> WaitForRunningFlushes();
+
   IoQueue& GetQueue() { return queue_; }
   const DiskCostModel& GetCostModel() const { return queue_.GetScheduler().GetCostModel(); }
 
@@ -97,6 +102,7 @@ class Device {
                                            IoContext context, BadSectorMap* bad_sectors = nullptr);
 
   // Syncs `file`, which must outlive the call, together with the waiting syncs of other files.
+  // Includes WaitForRunningFlushes().
   Task<absl::Status> SyncFile(File& file);
 
   // Makes earlier changes of the replica directory durable. Concurrent callers share one sync.
@@ -145,6 +151,10 @@ class Device {
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
   uint64_t failed_flush_count_ = 0;
+  uint64_t started_flush_count_ = 0;
+  // For each running flush, the number of flushes that started before it.
+  absl::btree_set<uint64_t> running_flushes_;
+  ConditionVariable flush_ended_{runtime_};
   bool is_replaced_ = false;
   IoQueue queue_;
   Semaphore directory_sync_mutex_;

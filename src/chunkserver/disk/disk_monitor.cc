@@ -111,7 +111,7 @@ Task<absl::Status> DiskMonitor::PersistQuarantine() {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                       co_await device_.OpenFile(kQuarantinePath, OpenMode::kCreateOrTruncate));
   CO_RETURN_IF_ERROR(co_await device_.SyncFile(*file));
-  co_return co_await device_.Run(device_.GetDisk().SyncDirectory("."));
+  co_return co_await device_.RunFlush(device_.GetDisk().SyncDirectory("."));
 }
 
 absl::Status DiskMonitor::CheckResponsive() const {

@@ -47,5 +47,26 @@ TEST_F(FailedFlushTest, RunningCopyFails) {
   EXPECT_EQ(Await(reply.TakeValue())->value().header.outcomes(0), kRetry);
 }
 
+TEST_F(FailedFlushTest, SyncThatOverlapsAFailingOneIsNotAcknowledged) {
+  const TestChunk slow_chunk = WriteChunk({&first_}, MakeChunk(1000));
+  const TestChunk chunk = MakeChunk(2000);
+  WriteChunk({&first_}, chunk.GetPrefix(1000));
+  const TestChunk extended_chunk{slow_chunk.id, slow_chunk.data + chunk.data};
+  DiskConditions& conditions = first_.disk->GetConditions();
+  conditions.sync_latency = 400ms;
+  const auto slow_write = StartTask(runtime_, WriteFrame({&first_}, extended_chunk, 1000, 1000));
+  world_.RunFor(20ms);
+  conditions.sync_latency = 1ms;
+  const uint64_t sync_count = first_.disk->GetCounters().sync_count;
+  const auto write = StartTask(runtime_, WriteFrame({&first_}, chunk, 1000, 1000));
+  world_.RunFor(20ms);
+  ASSERT_GT(first_.disk->GetCounters().sync_count, sync_count);
+
+  conditions.failing_sync_count = 1;
+
+  EXPECT_FALSE(Await(slow_write.TakeValue())->ok());
+  EXPECT_FALSE(Await(write.TakeValue())->ok());
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -112,7 +112,7 @@ Task<absl::Status> FenceFile::WriteState() {
     next_sector_index_ = (next_sector_index_ + 1) % kSectorCount;
   }
   if (!is_initialized_)
-    CO_RETURN_IF_ERROR(co_await device_.Run(device_.GetDisk().SyncDirectory(".")));
+    CO_RETURN_IF_ERROR(co_await device_.RunFlush(device_.GetDisk().SyncDirectory(".")));
   is_initialized_ = true;
   stored_state_ = state;
   co_return absl::OkStatus();

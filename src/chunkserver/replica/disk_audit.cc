@@ -14,6 +14,10 @@ namespace {
 // A seal and a repair each rename a replica once.
 constexpr int kMaxOpenAttemptCount = 3;
 
+// The sectors of a running server's append reach the device in any order.
+constexpr int kTailReadCount = 3;
+constexpr Duration kTailReadInterval = 100ms;
+
 // The duplicates of a chunk follow its replica.
 Task<absl::StatusOr<std::vector<ReplicaName>>> ListReplicaNames(Disk& disk) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await disk.ListDirectory(kReplicaDirectory));
@@ -31,6 +35,27 @@ Task<absl::StatusOr<ReplicaName>> FindReplicaName(Disk& disk, ChunkId chunk_id) 
   co_return absl::NotFoundError(absl::StrFormat("no such replica: chunk_id=%016x", chunk_id));
 }
 
+// The scan of an unsealed file takes a destroyed last header for the end of the file. Returns true
+// if the last record is followed by anything but zeros, an index, or a record that is newer than
+// the scan. An append that a power cut has interrupted can leave the same bytes.
+Task<absl::StatusOr<bool>> HasHeaderlessData(const ReplicaFile& replica) {
+  Device& device = replica.device;
+  const uint64_t offset = replica.index.GetFileEnd();
+  for (int attempt = 1;; ++attempt) {
+    CO_ASSIGN_OR_RETURN(
+        const Buffer sectors,
+        co_await device.ReadSectors(*replica.file, offset, kSectorBytes + kMaxFrameBytes,
+                                    IoPriority::kBackground));
+    const std::string_view bytes = sectors.GetView();
+    if (bytes.find_first_not_of('\0') == std::string_view::npos ||
+        StartsRecordOrIndex(replica.chunk_id, offset, bytes.substr(0, kSectorBytes))) {
+      co_return false;
+    }
+    if (attempt == kTailReadCount) co_return true;
+    co_await device.GetRuntime().Sleep(kTailReadInterval);
+  }
+}
+
 // Audits the first `length` bytes, by default all. Follows the file if a server renames it.
 Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
                                              std::optional<uint64_t> length) {
@@ -45,13 +70,8 @@ Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
   CO_ASSIGN_OR_RETURN(Inspection inspection,
                       co_await InspectReplica(**replica, 0, length.value_or(replica_length), {}));
   if (!name.is_sealed && !length) {
-    // The scan takes a damaged last header for the end of the file.
-    const uint64_t file_end = (*replica)->index.GetFileEnd();
-    CO_ASSIGN_OR_RETURN(const Buffer sector,
-                        co_await device.ReadSectors(*(*replica)->file, file_end, kSectorBytes,
-                                                    IoPriority::kBackground));
-    inspection.has_damaged_metadata |=
-        !CanFollowLastRecord(name.chunk_id, file_end, sector.GetView());
+    CO_ASSIGN_OR_RETURN(const bool has_headerless_data, co_await HasHeaderlessData(**replica));
+    inspection.has_damaged_metadata |= has_headerless_data;
   }
   co_return ReplicaAudit{.chunk_id = name.chunk_id,
                          .path = name.FormatPath(),

@@ -30,7 +30,8 @@ struct ReplicaAudit {
   // The CRC32C of the bytes before the first damaged range, or of all `length` bytes.
   uint32_t crc32c = 0;
   std::vector<DamagedRange> damaged_ranges;
-  // True if a record header or the index of a sealed replica is damaged. The data can be intact.
+  // True if a record header or the index of a sealed replica is damaged, or if data without a
+  // header follows the last record of an unsealed one. The committed data can be intact.
   bool has_damaged_metadata = false;
 };
 

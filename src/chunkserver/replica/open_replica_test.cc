@@ -16,6 +16,12 @@ class OpenReplicaTest : public ChunkserverTest {
     process.Kill();
     return audit.replicas.at(0).has_damaged_metadata;
   }
+
+  absl::Status WriteWithGrant(const proto::ChunkGrant& grant, const TestChunk& chunk) {
+    auto request = MakeWriteRequest({&first_}, grant.chunk_id(), 0, chunk.data);
+    request.set_write_token(SignGrant(grant));
+    return Await(Call(kWriteChunkMethod, first_, request, Buffer::CopyFrom(chunk.data))).status();
+  }
 };
 
 TEST_F(OpenReplicaTest, SealSucceedsIfItsRenameFindsNoSpace) {
@@ -78,6 +84,55 @@ TEST_F(OpenReplicaTest, ReplicaThatALateWriteHasCreatedIsNotServed) {
     request.set_read_token(SignGrant(grant));
     EXPECT_TRUE(absl::IsDataLoss(Await(Call(kReadChunkMethod, first_, request)).status()));
   }
+}
+
+TEST_F(OpenReplicaTest, DeepCheckCountsARecordWithoutAHeaderAsDamaged) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2 * kBlockBytes), kBlockBytes);
+  ASSERT_OK(first_.disk->FlipBit(first_.FindReplicaPath(chunk), 4096 + kBlockBytes + 12));
+  auto request = MakeReadRequest<proto::CheckRangeRequest>(first_, chunk.id, 0, chunk.data.size());
+  request.set_verify_data(true);
+  const auto reply = Await(Call(kCheckRangeMethod, first_, request)).value().header;
+  ASSERT_EQ(reply.damaged_ranges_size(), 1);
+  EXPECT_EQ(reply.damaged_ranges(0).offset(), kBlockBytes);
+  EXPECT_EQ(reply.damaged_ranges(0).length(), kBlockBytes);
+  EXPECT_TRUE(HasContent(first_, chunk));
+
+  // The seal stores the index, which replaces the header.
+  ASSERT_EQ(Await(Seal(first_, chunk)), kOk);
+  EXPECT_THAT(Await(Call(kCheckRangeMethod, first_, request))->header.damaged_ranges(), IsEmpty());
+}
+
+TEST_F(OpenReplicaTest, AuditReportsDataAfterAZeroedLastHeader) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2 * kBlockBytes), kBlockBytes);
+  ASSERT_OK(first_.disk->OverwriteBytes(first_.FindReplicaPath(chunk), 4096 + kBlockBytes,
+                                        std::string(4096, '\0')));
+  EXPECT_TRUE(HasDamagedMetadataInAudit());
+}
+
+TEST_F(OpenReplicaTest, TokenOfAnEarlierBootCreatesNoReplica) {
+  const TestChunk chunk = MakeChunk(1000);
+  proto::ChunkGrant grant = MakeGrant(chunk.id, {&first_});
+  grant.add_boot_ids(GetRegistration(first_).boot_id());
+  ASSERT_OK(WriteWithGrant(grant, chunk));
+  ASSERT_EQ(Await(Delete(first_, chunk)), kOk);
+  RestartNode(first_);
+
+  EXPECT_EQ(GetReason(WriteWithGrant(grant, chunk)), ErrorReason::kChunkSealed);
+  EXPECT_EQ(first_.FindReplicaPath(chunk), "");
+}
+
+TEST_F(OpenReplicaTest, TokenThatOutlivesATombstoneCreatesNoReplica) {
+  constexpr LogIndex kDeletionIndex = 15;
+  const TestChunk chunk = WriteSealedChunk({&first_}, 1000);
+  ASSERT_EQ(Await(Delete(first_, chunk, kDeletionIndex)), kOk);
+  world_.RunFor(11min);
+  proto::ChunkGrant grant = MakeGrant(chunk.id, {&first_});
+  grant.set_open_log_index(kDeletionIndex - 1);
+  EXPECT_EQ(GetReason(WriteWithGrant(grant, chunk)), ErrorReason::kChunkSealed);
+
+  grant.set_chunk_id(MakeChunk(0).id);
+  grant.set_open_log_index(kDeletionIndex);
+  EXPECT_OK(WriteWithGrant(grant, chunk));
 }
 
 }  // namespace

@@ -105,10 +105,9 @@ std::optional<RecordHeader> DecodeRecordHeader(ChunkId chunk_id, uint64_t file_o
   return RecordHeader{record, {body->begin() + 2, body->end()}};
 }
 
-bool CanFollowLastRecord(ChunkId chunk_id, uint64_t file_offset, std::string_view sector) {
-  if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+bool StartsRecordOrIndex(ChunkId chunk_id, uint64_t file_offset, std::string_view sector) {
   Preamble preamble{};
-  std::memcpy(&preamble, sector.data(), std::min(sizeof(preamble), sector.size()));
+  sector.copy(reinterpret_cast<char*>(&preamble), sizeof(preamble));
   return preamble.magic == kIndexMagic || DecodeRecordHeader(chunk_id, file_offset, sector);
 }
 

@@ -46,9 +46,8 @@ std::vector<Buffer> EncodeRecord(ChunkId chunk_id, const Record& record,
 std::optional<RecordHeader> DecodeRecordHeader(ChunkId chunk_id, uint64_t file_offset,
                                                std::string_view sector);
 
-// Returns true if `sector` can follow the last record of an unsealed file. A power cut leaves each
-// sector old or new, so only damage makes it anything but zeros, a header or the start of an index.
-bool CanFollowLastRecord(ChunkId chunk_id, uint64_t file_offset, std::string_view sector);
+// Returns true if `sector` starts an index, or a record of this chunk at `file_offset`.
+bool StartsRecordOrIndex(ChunkId chunk_id, uint64_t file_offset, std::string_view sector);
 
 // Returns the sectors to store at index.GetFileEnd(). `index` must have no gap.
 Buffer EncodeIndex(ChunkId chunk_id, const ReplicaIndex& index);

@@ -106,6 +106,14 @@ class Inspector {
     }
   }
 
+  bool HasHeader(const Batch& batch, std::string_view sectors, uint64_t chunk_offset) const {
+    const Record& record = replica_.index.GetRecords()[replica_.index.FindRecord(chunk_offset)];
+    return DecodeRecordHeader(
+               replica_.chunk_id, record.file_offset,
+               GetFileRange(batch, sectors, record.file_offset, record.GetDataFileOffset()))
+        .has_value();
+  }
+
   void VerifyBlocks(const Batch& batch, std::string_view sectors) {
     while (verified_offset_ < batch.chunk_end) {
       const std::optional<Block> block = replica_.index.FindBlock(verified_offset_);
@@ -115,7 +123,8 @@ class Inspector {
       const uint64_t used_end = std::min(batch.chunk_end, block->GetChunkEnd());
       const std::string_view stored =
           GetFileRange(batch, sectors, block->file_offset, block->GetFileEnd());
-      if (stored.size() != block->length || ComputeCrc32c(stored) != block->crc32c) {
+      if (stored.size() != block->length || ComputeCrc32c(stored) != block->crc32c ||
+          (options_.requires_headers && !HasHeader(batch, sectors, block->chunk_offset))) {
         MarkDamagedUpTo(used_end);
       } else if (inspection_.damaged_ranges.empty()) {
         const std::string_view used =

@@ -35,6 +35,9 @@ struct InspectionOptions {
   TimePoint deadline = kNoDeadline;
   // The size of a disk read, which covers whole records.
   uint64_t transfer_bytes = kMaxFrameBytes;
+  // A record with a damaged header counts as damaged. Without a stored index, its checksums exist
+  // only in memory, so the next process cannot read it.
+  bool requires_headers = false;
 };
 
 // Reads every record that overlaps [offset, offset + length) from the device and verifies it. An

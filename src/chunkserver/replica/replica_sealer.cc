@@ -73,7 +73,7 @@ Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& repli
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {
   Device& device = replica.device;
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
-  // The sync of an acknowledged write may have overlapped a flush that failed.
+  // After a failed flush, only what the device returns counts.
   const bool is_synced =
       replica.is_synced && device.CheckFlushesSince(replica.initial_failed_flush_count).ok();
   // The index was written together with the last record, which is durable if it is committed.

@@ -56,13 +56,15 @@ Task<absl::Status> ReplicaStore::LoadInventory() {
 }
 
 absl::StatusOr<std::shared_ptr<ReplicaWriter>> ReplicaStore::GetWriter(ChunkId chunk_id,
-                                                                       uint64_t offset) {
+                                                                       uint64_t offset,
+                                                                       LogIndex open_log_index) {
   if (auto writer = writable_replicas_.Find(chunk_id).writer) return writer;
   if (inventory_.contains(chunk_id)) {
     return MakeNotWritableError(chunk_id, "sealed, or opened before a restart");
   }
   if (locked_chunks_.contains(chunk_id) ||
-      tombstones_.FindTombstone(chunk_id, runtime_.GetTime())) {
+      tombstones_.FindTombstone(chunk_id, runtime_.GetTime()) ||
+      open_log_index < tombstones_.GetExpiredDeletionIndex(runtime_.GetTime())) {
     return MakeNotWritableError(chunk_id, "sealed or deleted");
   }
   if (offset != 0) {

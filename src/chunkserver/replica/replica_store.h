@@ -58,8 +58,10 @@ class ReplicaStore {
   // Builds the inventory from the directory. Replicas found unsealed are readable but not writable.
   Task<absl::Status> LoadInventory();
 
-  // Returns the writer for an append at `offset`. Offset zero creates the replica.
-  absl::StatusOr<std::shared_ptr<ReplicaWriter>> GetWriter(ChunkId chunk_id, uint64_t offset);
+  // Returns the writer for an append at `offset`. Offset zero creates the replica, unless a
+  // deletion after `open_log_index`, at which the chunk was open, may have removed it.
+  absl::StatusOr<std::shared_ptr<ReplicaWriter>> GetWriter(ChunkId chunk_id, uint64_t offset,
+                                                           LogIndex open_log_index = UINT64_MAX);
 
   Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> GetReplica(ChunkId chunk_id);
 

@@ -166,14 +166,30 @@ void ReplicaWriter::StartSyncing() {
   device_.GetRuntime().Spawn(RunSyncs(shared_from_this()));
 }
 
-Task<absl::Status> ReplicaWriter::RunFlush(Task<absl::Status> operation) {
-  CO_RETURN_IF_ERROR(co_await device_.RunFlush(std::move(operation)));
-  co_return device_.CheckFlushesSince(replica_->initial_failed_flush_count);
+void ReplicaWriter::RecordSync(uint64_t length) {
+  synced_length_ = length;
+  sync_requests_.erase(sync_requests_.begin(), sync_requests_.upper_bound(length));
+  ++unconfirmed_sync_count_;
+  device_.GetRuntime().Spawn(ConfirmSync(shared_from_this(), length));
+}
+
+Task<> ReplicaWriter::ConfirmSync([[maybe_unused]] std::shared_ptr<ReplicaWriter> self,
+                                  uint64_t length) {
+  co_await device_.WaitForRunningFlushes();
+  absl::Status status = device_.CheckNotReplaced();
+  status.Update(device_.CheckFlushesSince(replica_->initial_failed_flush_count));
+  --unconfirmed_sync_count_;
+  if (status.ok()) {
+    confirmed_length_ = std::max(confirmed_length_, length);
+    PublishDurableLength();
+  } else {
+    spdlog::warn("sync of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
+    Stop(status);
+  }
 }
 
 void ReplicaWriter::PublishDurableLength() {
-  sync_requests_.erase(sync_requests_.begin(), sync_requests_.upper_bound(synced_length_));
-  if (is_directory_synced_) replica_->length = synced_length_;
+  if (is_directory_synced_) replica_->length = confirmed_length_;
   progress_.NotifyAll();
 }
 
@@ -197,9 +213,9 @@ Task<> ReplicaWriter::RunSyncs([[maybe_unused]] std::shared_ptr<ReplicaWriter> s
     const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(request);
     if (IsStopped()) break;
     const uint64_t length = written_length_;
-    if (const absl::Status status = co_await RunFlush(replica_->file->Sync()); status.ok()) {
-      synced_length_ = length;
-      PublishDurableLength();
+    if (const absl::Status status = co_await device_.RunFlush(replica_->file->Sync());
+        status.ok()) {
+      RecordSync(length);
     } else {
       spdlog::warn("sync of chunk {:016x} failed: {}", replica_->chunk_id, status.ToString());
       Stop(status);
@@ -297,18 +313,15 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
                            queue_.empty() &&
                            last_record.GetFileEnd() - file_offset <= kMaxSyncedBatchBytes;
   File& file = *replica_->file;
-  Task<absl::Status> write = should_sync
-                                 ? RunFlush(file.WriteAndSync(file_offset, std::move(parts)))
-                                 : device_.Run(file.Write(file_offset, std::move(parts)));
+  Task<absl::Status> write =
+      should_sync ? device_.RunFlush(file.WriteAndSync(file_offset, std::move(parts)))
+                  : device_.Run(file.Write(file_offset, std::move(parts)));
   if (should_sync) is_syncing_ = true;
   const absl::Status status = co_await write;
   if (should_sync) is_syncing_ = false;
   CO_RETURN_IF_ERROR(status);
   written_length_ = last_record.GetChunkEnd();
-  if (should_sync) {
-    synced_length_ = written_length_;
-    PublishDurableLength();
-  }
+  if (should_sync) RecordSync(written_length_);
   // Precedes the release of `slot`, so that the sync joins those that wait for this write.
   StartSyncing();
   co_return absl::OkStatus();

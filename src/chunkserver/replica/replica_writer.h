@@ -63,7 +63,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void Stop(absl::Status reason);
 
   bool IsStopped() const { return !status_.ok(); }
-  bool IsIdle() const { return !is_writing_ && !is_syncing_ && !is_syncing_directory_; }
+  bool IsIdle() const {
+    return !is_writing_ && !is_syncing_ && !is_syncing_directory_ && unconfirmed_sync_count_ == 0;
+  }
   Task<> WaitUntilIdle();
 
  private:
@@ -80,8 +82,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
                                    TimePoint deadline);
   bool IsSyncDue() const;
   void StartSyncing();
-  // Runs an operation that syncs the file.
-  Task<absl::Status> RunFlush(Task<absl::Status> operation);
+  // Call when a sync of the first `length` bytes has succeeded.
+  void RecordSync(uint64_t length);
   void PublishDurableLength();
   // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
   Buffer PlanZeroFill(uint64_t file_offset, uint64_t file_end);
@@ -89,6 +91,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // `self` keeps the writer alive while these run.
   Task<> RunWrites(std::shared_ptr<ReplicaWriter> self);
   Task<> RunSyncs(std::shared_ptr<ReplicaWriter> self);
+  // Holds no slot of the disk queue, so writes and syncs continue meanwhile.
+  Task<> ConfirmSync(std::shared_ptr<ReplicaWriter> self, uint64_t length);
   Task<> SyncDirectory(std::shared_ptr<ReplicaWriter> self);
 
   Task<absl::Status> CreateFile();
@@ -106,6 +110,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   uint32_t appended_crc32c_ = 0;
   uint64_t written_length_ = 0;
   uint64_t synced_length_ = 0;
+  // The synced bytes that no failed flush of another file can have discarded.
+  uint64_t confirmed_length_ = 0;
+  size_t unconfirmed_sync_count_ = 0;
   // The arguments of WaitUntilDurable() that exceed `synced_length_`.
   std::set<uint64_t> sync_requests_;
   // The file offsets at which the current run of small batches starts and the zero fill ends.

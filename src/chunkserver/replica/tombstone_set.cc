@@ -27,10 +27,16 @@ std::optional<LogIndex> TombstoneSet::FindTombstone(ChunkId chunk_id, TimePoint 
   return entry->second;
 }
 
+LogIndex TombstoneSet::GetExpiredDeletionIndex(TimePoint now) {
+  RemoveExpired(now);
+  return expired_deletion_index_;
+}
+
 void TombstoneSet::RemoveExpired(TimePoint now) {
   while (!expiries_.empty() &&
          (expiries_.front().time <= now || expiries_.size() > kMaxTombstoneCount)) {
-    deletion_indexes_.erase(expiries_.front().chunk_id);
+    expired_deletion_index_ = std::max(
+        expired_deletion_index_, deletion_indexes_.extract(expiries_.front().chunk_id).mapped());
     expiries_.pop_front();
   }
 }

@@ -115,9 +115,11 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
     }
   }
   Semaphore buffers(server.runtime, kCheckBufferBytes);
-  const InspectionOptions options{.priority = IoContext(context.team_id, context.deadline),
-                                  .buffer_budget = &buffers,
-                                  .deadline = context.deadline};
+  const InspectionOptions options{
+      .priority = IoContext(context.team_id, context.deadline),
+      .buffer_budget = &buffers,
+      .deadline = context.deadline,
+      .requires_headers = header.verify_data() && !replica->has_sealed_name};
   CO_ASSIGN_OR_RETURN(
       const Inspection inspection,
       co_await store.InspectRange(*replica, header.offset(), header.length(), options));

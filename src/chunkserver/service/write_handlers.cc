@@ -70,6 +70,11 @@ absl::StatusOr<ChainPosition> FindChainPosition(ServerContext& server,
   const DiskId disk_id = grant.replicas(index).disk_id();
   const absl::StatusOr<ServedDisk*> disk = server.FindDisk(disk_id);
   if (!disk.ok()) return WithFailedDisk(disk.status(), disk_id);
+  // A restart discards the tombstones, and its registration seals the chunk.
+  if (index < grant.boot_ids_size() && grant.boot_ids(index) != server.boot_id) {
+    return WithFailedDisk(MakeNotWritableError(grant.chunk_id(), "allocated before a restart"),
+                          disk_id);
+  }
   const Duration timeout = context.deadline - server.runtime.GetTime();
   return ChainPosition{.grant = std::move(grant),
                        .index = index,
@@ -143,7 +148,9 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
   }
   RETURN_IF_ERROR(position.disk->monitor.ReserveSpace(request.payload.size() + kSectorBytes));
   ASSIGN_OR_RETURN(std::shared_ptr<ReplicaWriter> writer,
-                   position.disk->store.GetWriter(grant.chunk_id(), offset));
+                   position.disk->store.GetWriter(
+                       grant.chunk_id(), offset,
+                       grant.has_open_log_index() ? grant.open_log_index() : UINT64_MAX));
   writer->SetTeam(position.team_id);
   RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
   if (offset + request.payload.size() == grant.offset() + grant.length()) writer->AppendIndex();

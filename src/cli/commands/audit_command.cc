@@ -70,6 +70,10 @@ void PrintAudit(const std::string& directory, const DiskAudit& audit) {
   PrintLine(absl::StrFormat("%s: disk %016x, %s (%s), %d damaged", directory, audit.disk_id,
                             FormatCount(audit.replicas.size(), "replica"), FormatSize(total_bytes),
                             std::ranges::count_if(audit.replicas, IsDamaged)));
+  if (const auto count = std::ranges::count(audit.replicas, false, &ReplicaAudit::is_sealed)) {
+    PrintLine(absl::StrFormat("%s: only `rackfs fsck --deep` can check the length of %s", directory,
+                              FormatCount(count, "open replica")));
+  }
 }
 
 absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json) {
