@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -13,11 +14,30 @@
 #include "rpc/admission_controller.h"
 #include "rpc/credentials.h"
 #include "rpc/method.h"
+#include "runtime/network.h"
 #include "runtime/task.h"
 
 // The type erasure between RpcServer::RegisterHandler() and the connections of the server.
 
 namespace rackfs {
+
+// Attributes the retransmissions of a stream to its callers. `stream` must outlive it.
+class RetransmissionMeter {
+ public:
+  explicit RetransmissionMeter(const Stream& stream) : stream_(stream) {}
+
+  // Returns the bytes that the stream has retransmitted since the last call.
+  uint64_t TakeBytes() {
+    const uint64_t previous_bytes = taken_bytes_;
+    // A closed stream reports zero.
+    taken_bytes_ = std::max(taken_bytes_, stream_.GetTransportState().retransmitted_bytes);
+    return taken_bytes_ - previous_bytes;
+  }
+
+ private:
+  const Stream& stream_;
+  uint64_t taken_bytes_ = 0;
+};
 
 struct RequestContext {
   Principal principal;
@@ -26,6 +46,8 @@ struct RequestContext {
   TimePoint deadline;
   // Unique among the connections of one RpcServer.
   uint64_t connection_id = 0;
+  // That of the connection. It outlives the handler.
+  RetransmissionMeter* retransmission_meter = nullptr;
   // A pool that the method has selected holds the memory of the request.
   bool has_own_pool = false;
 };

@@ -121,7 +121,8 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
   call->context = {.principal = principal_,
                    .team_id = principal_.is_server ? prefix.team_id : principal_.team_id,
                    .deadline = now + std::chrono::milliseconds(prefix.timeout_ms),
-                   .connection_id = connection_id_};
+                   .connection_id = connection_id_,
+                   .retransmission_meter = &retransmission_meter_};
   if (const absl::Status refusal = AdmitCall(prefix, *call); !refusal.ok()) {
     QueueReply(std::move(call), refusal);
     co_return co_await reader_.SkipBytes(body_bytes);

@@ -62,6 +62,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Principal principal_;
   uint64_t connection_id_;
   FrameReader reader_;
+  RetransmissionMeter retransmission_meter_{*stream_};
 
   std::deque<std::unique_ptr<Call>> replies_;
   ConditionVariable writer_wakeup_;
