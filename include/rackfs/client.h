@@ -156,7 +156,10 @@ class Client {
   // been written other than in order, the published file has a new id.
   Future<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
                                                       PublishOptions target);
-  Future<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
+  // Ignores missing files. From feature level 3 on, fails with NotFound if `required_file_id` is
+  // neither zero nor a staging file.
+  Future<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids,
+                                           uint64_t required_file_id = 0);
 
   // Inspection.
 

@@ -78,6 +78,9 @@ struct FileInfo {
   int64_t change_time_unix_ns = 0;
   // The file is in the trash.
   bool is_deleted = false;
+  // When a directory above the file was last renamed, restored or created as a snapshot. Zero if
+  // none was at feature level 3.
+  int64_t ancestor_move_time_unix_ns = 0;
 };
 
 // The fields of FileInfo that identify the content.
@@ -150,6 +153,9 @@ struct PublishOptions {
   Attributes attributes;
   // Defaults to the time of publication.
   std::optional<int64_t> modification_time_unix_ns;
+  // For the S3 gateway: the namespace version at which a recent lookup found `path` absent. Fails
+  // with ErrorReason::kFileChanged if it may have been created and removed since.
+  std::optional<uint64_t> absent_since_version;
 };
 
 // Makes ListDirectory() descend, so that one page is one state of the whole tree. Names and sort
@@ -251,6 +257,11 @@ struct StagingOptions {
   // the team, it stays until it has been idle for the staging lifetime of the cluster.
   std::string key;
   Attributes attributes;
+  // The next two are ignored below feature level 3. A part of another file does not count against
+  // the quota of files.
+  bool is_part = false;
+  // Staging files that this one will replace. From now on their bytes are charged as trash.
+  std::vector<uint64_t> replaced_file_ids;
 };
 
 struct UploadEntry {

@@ -8,7 +8,13 @@
 **Fix.** An attempt that exceeds the quota discards unfinished earlier ones and returns `SlowDown`, so the SDK's retry fits. It first gives
 each a new id, so that none can finish during the discard.
 
-**Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`.
+From level 3, a part is a staging file whose bytes count but which is not a file for the quota. A new attempt names its finished predecessor,
+which must survive a failure of that attempt and is charged as trash from then on. Every publication checks the difference between the file
+and what its sources were charged, so neither rule lets a team publish beyond its quota. Exempting the new attempt instead was rejected
+without being built: each successful repetition would then need another command to end the exemption.
 
-**Cost and limits.** The second script still fails. A repeated part needs room beside its predecessor, which must survive a failed attempt,
-and each part counts as a file.
+**Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object`,
+`QuotaChargeTest.PartCountsAsAFileOnlyWhenItIsPublished` and `QuotaChargeTest.ReplacedPartIsChargedAsTrash`.
+
+**Cost and limits.** After a failed repetition, the predecessor stays charged as trash until the upload ends. Only the metadata budget
+bounds the number of parts.

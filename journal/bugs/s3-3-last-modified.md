@@ -10,4 +10,4 @@ missed both (`last_modified_moves_backward.py`).
 **Test.** `test_replacement_by_an_older_file_advances_last_modified`.
 
 **Cost and limits.** S3 tools no longer see the modification time that `put` preserved, and a rename or an attribute change advances the
-date. Level 1 has no change time. Renaming a parent directory into place does not advance it.
+date. Level 1 has no change time. The rename of a parent directory was [fixed later](s3-3-parent-rename.md).

@@ -7,7 +7,7 @@
 
 **Fix.** NotFound of an id counts as a change, and the request starts again from the path.
 
-**Test.** `test_copy_continues_after_its_source_is_replaced_and_purged`. The read path has no regression test of its own, because its window
-cannot be held open; the script covers it.
+**Test.** `test_copy_continues_after_its_source_is_replaced_and_purged`. `test_suffix_read_finds_a_key_that_is_replaced_and_purged`
+pauses a gateway at 40 points of a read, and got `NoSuchKey` from 0.2.0.
 
 **Cost and limits.** A read gives `SlowDown` after 16 such attempts.

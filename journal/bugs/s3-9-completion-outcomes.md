@@ -12,4 +12,5 @@ whether the upload has produced the object.
 **Test.** `test_completion_with_other_parts_is_not_a_repetition`, `test_only_one_of_abort_and_completion_succeeds` and
 `test_repeated_completion_does_not_fail_its_own_condition`.
 
-**Cost and limits.** One more query for each abort. It still reports 204 if the completed object is replaced before that query.
+**Cost and limits.** One more query for each abort. The replacement of the completed object before that query was
+[fixed later](s3-9-abort-after-replacement.md).

@@ -191,8 +191,10 @@ Future<absl::StatusOr<FileInfo>> Client::PublishStagingFile(uint64_t file_id,
       loop_->GetCore().PublishStagingFile(file_id, expected_size, std::move(target)));
 }
 
-Future<absl::Status> Client::DiscardStagingFiles(std::vector<uint64_t> file_ids) {
-  return loop_->StartOperation(loop_->GetCore().DiscardStagingFiles(std::move(file_ids)));
+Future<absl::Status> Client::DiscardStagingFiles(std::vector<uint64_t> file_ids,
+                                                 uint64_t required_file_id) {
+  return loop_->StartOperation(
+      loop_->GetCore().DiscardStagingFiles(std::move(file_ids), required_file_id));
 }
 
 Future<absl::StatusOr<FileChecksum>> Client::ComputeChecksum(FileReference file, FileRange range) {

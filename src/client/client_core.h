@@ -135,7 +135,8 @@ class ClientCore {
       std::vector<uint64_t> discarded_file_ids = {});
   Task<absl::StatusOr<FileInfo>> PublishStagingFile(uint64_t file_id, uint64_t expected_size,
                                                     PublishOptions target);
-  Task<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids);
+  Task<absl::Status> DiscardStagingFiles(std::vector<uint64_t> file_ids,
+                                         uint64_t required_file_id = 0);
 
   Task<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
   Task<absl::StatusOr<FileGaps>> FindFileGaps(uint64_t file_id);

@@ -350,6 +350,9 @@ Task<absl::StatusOr<FileInfo>> ClientCore::CreateStagingFile(StagingOptions opti
   proto::CreateStagingFile& operation = *request.mutable_create_staging_file();
   *operation.mutable_target() = EncodePublishOptions(options.target);
   operation.set_key(std::move(options.key));
+  operation.set_is_part(options.is_part);
+  operation.mutable_replaced_file_ids()->Add(options.replaced_file_ids.begin(),
+                                             options.replaced_file_ids.end());
   EncodeAttributes(options.attributes, *operation.mutable_attributes());
   return MutateForFile(*context_, std::move(request));
 }
@@ -394,10 +397,12 @@ Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
   co_return co_await MutateForFile(*context_, std::move(request));
 }
 
-Task<absl::Status> ClientCore::DiscardStagingFiles(std::vector<uint64_t> file_ids) {
+Task<absl::Status> ClientCore::DiscardStagingFiles(std::vector<uint64_t> file_ids,
+                                                   uint64_t required_file_id) {
   proto::MutationRequest request;
-  request.mutable_discard_staging_files()->mutable_file_ids()->Add(file_ids.begin(),
-                                                                   file_ids.end());
+  proto::DiscardStagingFiles& operation = *request.mutable_discard_staging_files();
+  operation.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
+  operation.set_required_file_id(required_file_id);
   return MutateForStatus(*context_, std::move(request));
 }
 

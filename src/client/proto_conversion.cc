@@ -29,6 +29,7 @@ proto::PublishOptions EncodePublishOptions(const PublishOptions& options) {
   encoded.set_create_parents(options.create_parents);
   if (options.expected_file_id) encoded.set_expected_file_id(*options.expected_file_id);
   if (options.expected_version) encoded.set_expected_version(*options.expected_version);
+  if (options.absent_since_version) encoded.set_absent_since_version(*options.absent_since_version);
   EncodeAttributes(options.attributes, *encoded.mutable_attributes());
   if (options.modification_time_unix_ns) {
     encoded.set_modification_time_unix_ns(*options.modification_time_unix_ns);
@@ -49,6 +50,7 @@ FileInfo DecodeFileInfo(const proto::FileInfo& file) {
                 .extent_count = file.extent_count()};
   info.change_time_unix_ns = file.change_time_unix_ns();
   info.is_deleted = file.is_deleted();
+  info.ancestor_move_time_unix_ns = file.ancestor_move_time_unix_ns();
   for (const proto::Attribute& attribute : file.attributes()) {
     info.attributes.emplace(attribute.key(), attribute.value());
   }

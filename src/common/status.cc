@@ -23,6 +23,8 @@ const char* GetPayloadKey(ErrorDetail detail) {
       return "rackfs/errno";
     case ErrorDetail::kProgressCount:
       return "rackfs/progress_count";
+    case ErrorDetail::kNamespaceVersion:
+      return "rackfs/namespace_version";
   }
   return "";
 }

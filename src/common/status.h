@@ -32,6 +32,8 @@ enum class ErrorDetail {
   kErrno,
   // Changes while the work that a refused request waits for advances.
   kProgressCount,
+  // The version of the namespace in which a lookup found no entry.
+  kNamespaceVersion,
 };
 
 absl::Status WithDetail(absl::Status status, ErrorDetail detail, uint64_t value);

@@ -127,10 +127,11 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
+  const TeamId caller = metadata::GetCaller(command);
   if (mutation.has_allocate_chunks()) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
+    CO_RETURN_IF_ERROR(log_.GetState().LimitAllocation(caller, mutation));
   }
-  const TeamId caller = metadata::GetCaller(command);
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
   CO_RETURN_IF_ERROR(
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
@@ -315,6 +316,9 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
 Task<absl::StatusOr<MutationGate::Reservation>> ClientService::AdmitBatch(
     MutationBatch& batch, proto::ClientCommand& command, TimePoint deadline) {
   const TeamId caller = metadata::GetCaller(command);
+  for (proto::MutationRequest& mutation : batch.GetMutations()) {
+    DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
+  }
   batch.RefuseMutations([&](const proto::MutationRequest& mutation) {
     RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
     return CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel());

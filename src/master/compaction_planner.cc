@@ -34,7 +34,8 @@ void CompactionPlanner::ListFiles() {
       state_.ScanFiles(inode_cursor_, kInodesPerSlice, [&](const proto::FileInfo& file) {
         highest_version_ = std::max(highest_version_, file.version());
         if (file.version() <= options_.max_version &&
-            file.retain_until_unix_ms() <= options_.time_unix_ms) {
+            (file.retain_until_unix_ms() <= options_.time_unix_ms ||
+             state_.GetClusterState().HasFeatureLevel(kFeatureLevel3))) {
           pending_file_ids_.push_back(file.file_id());
         }
       });

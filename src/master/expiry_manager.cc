@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -14,8 +13,10 @@ namespace {
 
 constexpr int kTicksPerTimeout = 4;
 
-// Bounds the time that one command holds the event loop.
+// These bound the time that one command holds the event loop. A command ends with the session that
+// reaches the second, and the limits of a session bound the excess.
 constexpr int kMaxIdsPerCommand = 256;
+constexpr size_t kMaxResourcesPerCommand = 4096;
 constexpr Duration kMaintenancePollInterval = 200ms;
 
 // Counts the consecutive ticks at which each id was observed with the same progress value.
@@ -77,11 +78,15 @@ Task<> ExpiryManager::ExpireIdleSessions() {
 }
 
 Task<> ExpiryManager::ExpireSessions(std::vector<SessionId> session_ids) {
-  for (std::span<const SessionId> remaining_ids = session_ids; !remaining_ids.empty();) {
-    const auto ids = remaining_ids.first(std::min<size_t>(remaining_ids.size(), kMaxIdsPerCommand));
-    remaining_ids = remaining_ids.subspan(ids.size());
+  for (size_t index = 0; index < session_ids.size();) {
     proto::Command command;
-    command.mutable_expire_sessions()->mutable_session_ids()->Add(ids.begin(), ids.end());
+    auto& ids = *command.mutable_expire_sessions()->mutable_session_ids();
+    for (size_t resource_count = 0; index < session_ids.size() && ids.size() < kMaxIdsPerCommand &&
+                                    resource_count < kMaxResourcesPerCommand;
+         ++index) {
+      ids.Add(session_ids[index]);
+      resource_count += log_.GetState().CountSessionResources(session_ids[index]);
+    }
     if (!(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
   }
 }

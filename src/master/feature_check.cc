@@ -10,6 +10,13 @@ namespace rackfs {
 void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
   if (level >= kFeatureLevel3) return;
   if (mutation.has_rename()) mutation.mutable_rename()->clear_expected_destination_id();
+  if (mutation.has_discard_staging_files()) {
+    mutation.mutable_discard_staging_files()->clear_required_file_id();
+  }
+  if (mutation.has_create_staging_file()) {
+    mutation.mutable_create_staging_file()->clear_is_part();
+    mutation.mutable_create_staging_file()->clear_replaced_file_ids();
+  }
   if (!mutation.has_remove()) return;
   mutation.mutable_remove()->clear_expected_file_id();
   mutation.mutable_remove()->clear_removes_empty_parents();

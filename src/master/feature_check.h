@@ -10,8 +10,8 @@
 
 namespace rackfs {
 
-// Below level 3, removes the fields that only narrow a race. A leader of an earlier release ignores
-// them, so a refusal could contradict an attempt that it has applied.
+// Below level 3, removes the fields that only narrow a race or lower a charge. A leader of an
+// earlier release ignores them, so a refusal could contradict an attempt that it has applied.
 void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level);
 
 // Each returns FailedPrecondition if a mutation, or one of a batch, has a field or operation that

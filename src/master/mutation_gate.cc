@@ -6,6 +6,13 @@
 #include "metadata/metadata_limits.h"
 
 namespace rackfs {
+namespace {
+
+// A larger session closes only while its team has no other mutation in the log, because the masters
+// would apply many such commands without a pause.
+constexpr size_t kMaxConcurrentlyClosedResources = 256;
+
+}  // namespace
 
 void MutationGate::Releaser::operator()(Team* team) const {
   team->reserved_bytes -= byte_count;
@@ -24,9 +31,13 @@ Task<absl::StatusOr<MutationGate::Reservation>> MutationGate::AdmitCommand(
     return Reservation(&team, {byte_count});
   };
   const int64_t max_bytes = metadata::GetMaxAddedBytes(command, request_count);
+  const bool must_wait = metadata::IsCopyCommand(command) ||
+                         (command.request().has_close_session() &&
+                          state_.CountSessionResources(command.request().session_id()) >
+                              kMaxConcurrentlyClosedResources);
 
   const Semaphore::Permit lock = co_await team.mutex.Acquire(1, deadline);
-  if (lock && team.reserved_bytes > 0 && !metadata::IsCopyCommand(command) &&
+  if (lock && team.reserved_bytes > 0 && !must_wait &&
       team.reserved_bytes + max_bytes <=
           state_.GetMemoryBudget(limits_).CheckCommand(command).value_or(0)) {
     co_return reserve_bytes(max_bytes);

@@ -106,7 +106,9 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
                                                kMaxSessionResultBytes),
                                kRetryDelay);
   }
-  return Mutation(tables, GetCaller(command), session_id, time_unix_ms, response).Execute(request);
+  return Mutation(tables, GetCaller(command), command.is_server(), session_id, time_unix_ms,
+                  response)
+      .Execute(request);
 }
 
 // Returns a serialized MutationResponse. Adds to `committed_bytes` if it applies a commit.

@@ -121,7 +121,10 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
   RETURN_IF_ERROR(CheckItemCount("expected_extents", compact.expected_extents_size()));
   ASSIGN_OR_RETURN(const ResolvedFile file,
                    ResolveFile(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
-  if (IsLocked(file.slot)) return MakeLockedError(file.slot, DescribeFile(request.file()));
+  // Equal CRCs do not prove that the administrator's bytes are a copy, but the leader made its own.
+  if (IsLocked(file.slot) && !(is_server_ && tables_.cluster.HasFeatureLevel(kFeatureLevel3))) {
+    return MakeLockedError(file.slot, DescribeFile(request.file()));
+  }
 
   const uint64_t length = GetTotalLength(extents);
   std::vector<Extent> old_extents;
@@ -203,19 +206,12 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
   ASSIGN_OR_RETURN(const std::vector<InodeSlot> discarded_slots,
                    ResolveDiscardedFiles(request.discarded_file_ids()));
   // Discarded parts offset the new file, so completing an upload needs no quota beyond them.
-  const auto get_added_usage = [&](TeamId team_id) {
-    Usage usage = MakeFileUsage(plan.size);
-    for (const InodeSlot slot : discarded_slots) {
-      const Inode& inode = tables_.inodes[slot];
-      if (inode.detachment->team_id == team_id) usage += -inode.GetUsage();
-    }
-    return usage;
-  };
-
   if (request.has_target()) {
     ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
     const Destination& destination = publication.destination;
-    RETURN_IF_ERROR(CheckQuota(destination, get_added_usage(destination.path.team_id)));
+    const StagingCharge discarded = SumStagingCharges(discarded_slots, destination.path.team_id);
+    RETURN_IF_ERROR(
+        CheckQuota(destination, MakeFileUsage(plan.size) - discarded.active, discarded.trashed));
     tables_.extents.SetOwner(destination.path.team_id);
     PublishFile(tree_.CreateFile(tables_.extents.BuildList(plan)), publication);
   } else {
@@ -224,8 +220,10 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
     if (std::ranges::binary_search(discarded_slots, file.slot)) {
       return absl::InvalidArgumentError("discarded_file_ids contains the destination");
     }
-    RETURN_IF_ERROR(tables_.teams.CheckQuota(
-        file.team_id, get_added_usage(file.team_id) - tables_.inodes[file.slot].GetUsage()));
+    const StagingCharge discarded = SumStagingCharges(discarded_slots, file.team_id);
+    const Usage growth = MakeFileUsage(plan.size) - tables_.inodes[file.slot].GetUsage();
+    RETURN_IF_ERROR(
+        tables_.teams.CheckQuota(file.team_id, growth - discarded.active, -discarded.trashed));
     tree_.ModifyContent(file.slot, /*is_rewrite=*/true, [&](ExtentList& list) {
       ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
       tables_.extents.ClearList(old_list);

@@ -20,6 +20,14 @@ void FillRootTotals(const Tables& tables, TeamId caller, proto::FileInfo& info) 
   });
 }
 
+int64_t GetAncestorMoveTimeUnixNs(const InodeTable& inodes, InodeSlot slot) {
+  int64_t time_unix_ns = 0;
+  while ((slot = inodes[slot].parent) != kRootSlot) {
+    time_unix_ns = std::max(time_unix_ns, inodes[slot].GetDirectory().move_time_unix_ns);
+  }
+  return time_unix_ns;
+}
+
 }  // namespace
 
 absl::StatusOr<EncodedAttributes> EncodeAttributes(
@@ -80,6 +88,7 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_file_id(tables.inodes.GetFileId(slot));
   info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
   info.set_change_time_unix_ns(inode.change_time_unix_ns);
+  info.set_ancestor_move_time_unix_ns(GetAncestorMoveTimeUnixNs(tables.inodes, slot));
   info.set_is_deleted(inode.state == InodeState::kTrashed &&
                       tables.cluster.HasFeatureLevel(kFeatureLevel2));
   if (inode.IsDirectory()) {

@@ -44,6 +44,9 @@ void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name)
   // Assignment would keep the buffer of a longer name or staging key.
   std::string(name).swap(inode.name);
   inode.link_sequence = tables_.IssueSequence();
+  if (inode.GetUsage().GetEntryCount() > 1 && tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    inode.GetDirectory().move_time_unix_ns = inode.change_time_unix_ns;
+  }
   AttachInode(slot, InodeState::kLinked);
 }
 
@@ -170,7 +173,7 @@ void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
   }
   const InodeLocation location = inodes.LocateInode(slot);
   if (location.state == InodeState::kDetached) return;
-  tables_.teams.AddUsage(location.team_id, location.state, change);
+  tables_.teams.AddUsage(location, change);
   tables_.inode_memory.AddBytes(location.team_id, change.memory_bytes);
 }
 

@@ -57,7 +57,18 @@ struct DirectoryContent {
   // Nonzero only for the top-level directory of a team.
   TeamId team_id = kAdministratorTeamId;
   PathBounds path_bounds;
+  // When the directory was last linked together with entries, at feature level 3 or above.
+  int64_t move_time_unix_ns = 0;
   std::shared_ptr<const PendingCopy> pending_copy;
+};
+
+// How a staging file is charged. Values are part of the snapshot format.
+enum class StagingRole : uint8_t {
+  kFile = 0,
+  // The next two need feature level 3. Only the bytes count.
+  kPart = 1,
+  // Only the bytes count, and as trash.
+  kReplacedPart = 2,
 };
 
 // What a staged or trashed inode has instead of a parent.
@@ -71,6 +82,7 @@ struct Detachment {
   TeamId creator_team_id = kAdministratorTeamId;
   // The owner of a staging file without a key.
   SessionId session_id = 0;
+  StagingRole staging_role = StagingRole::kFile;
 };
 
 struct Inode {

@@ -39,6 +39,7 @@ InodeLocation InodeTable::LocateInode(InodeSlot slot) const {
   location.state = inode->state;
   if (inode->detachment) {
     location.team_id = inode->detachment->team_id;
+    location.staging_role = inode->detachment->staging_role;
   } else if (inode->state == InodeState::kReleased) {
     location.team_id = inode->releasing_team_id;
   } else if (inode->IsDirectory()) {

@@ -50,6 +50,7 @@ struct InodeLocation {
   // The team to whose quota the inode is charged.
   TeamId team_id = kAdministratorTeamId;
   bool has_incomplete_ancestor = false;
+  StagingRole staging_role = StagingRole::kFile;
 };
 
 // All files and directories, with indexes by state. It does no accounting; FileTree does.

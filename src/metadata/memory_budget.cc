@@ -110,7 +110,10 @@ int64_t GetReceivedBytes(const Tables& tables, TeamId caller, TeamId owner,
 
 int64_t MemoryBudget::GetClusterBytes() const {
   const auto chunk_count = static_cast<int64_t>(tables_.cluster.GetChunks().GetChunkCount());
-  return tables_.inode_memory.GetTotalBytes() + tables_.extents.GetMemory().GetTotalBytes() +
+  const auto removed_team_count =
+      static_cast<int64_t>(tables_.teams.GetTeamCount() - tables_.teams.GetIdsByName().size());
+  return kRemovedTeamBytes * removed_team_count + tables_.inode_memory.GetTotalBytes() +
+         tables_.extents.GetMemory().GetTotalBytes() +
          tables_.sessions.GetMemory().GetTotalBytes() +
          kChunkBytes * (chunk_count + std::ssize(tables_.cluster.GetOpenChunks()));
 }

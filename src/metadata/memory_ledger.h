@@ -14,6 +14,7 @@ inline constexpr int64_t kChunkBytes = 56;
 inline constexpr int64_t kSessionBytes = 256;
 inline constexpr int64_t kSessionResultBytes = 64;
 inline constexpr int64_t kLockBytes = 128;
+inline constexpr int64_t kRemovedTeamBytes = 320;
 
 // The estimated bytes of one part of the state, by team. The amounts are not stored, and can differ
 // between masters, so the result of a command must never depend on them.

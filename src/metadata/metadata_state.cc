@@ -188,6 +188,10 @@ absl::Status MetadataState::CheckLoggable(TeamId caller,
   return metadata::CheckLoggable(*tables_, caller, request);
 }
 
+absl::Status MetadataState::LimitAllocation(TeamId caller, proto::MutationRequest& request) const {
+  return metadata::LimitAllocation(*tables_, caller, request);
+}
+
 void MetadataState::PrefetchFiles(std::span<const proto::FileReference* const> files) const {
   metadata::PrefetchFiles(*tables_, files);
 }
@@ -209,6 +213,15 @@ bool MetadataState::IsSessionOwner(const Principal& principal, SessionId session
   const metadata::Session* session = tables_->sessions.FindSession(session_id);
   return session != nullptr && session->team_id == principal.team_id &&
          session->is_read_only == IsReadOnlyKey(principal.key_id);
+}
+
+size_t MetadataState::CountSessionResources(SessionId session_id) const {
+  const metadata::Session* session = tables_->sessions.FindSession(session_id);
+  if (session == nullptr) return 0;
+  const auto& staging = tables_->inodes.GetIndexes().session_staging;
+  return (staging.contains(session_id) ? staging.at(session_id).size() : 0) +
+         tables_->cluster.CountSessionChunks(session_id) + session->locks.size() +
+         session->results.size();
 }
 
 std::vector<SessionId> MetadataState::ListSessionIds() const {

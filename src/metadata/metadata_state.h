@@ -69,6 +69,8 @@ class MetadataState : public StateMachine {
 
   // See metadata::CheckLoggable().
   absl::Status CheckLoggable(TeamId caller, const proto::MutationRequest& request) const;
+  // See metadata::LimitAllocation().
+  absl::Status LimitAllocation(TeamId caller, proto::MutationRequest& request) const;
 
   // Makes the following queries for `files` faster.
   void PrefetchFiles(std::span<const proto::FileReference* const> files) const;
@@ -87,6 +89,10 @@ class MetadataState : public StateMachine {
   std::optional<TeamId> FindSessionTeam(SessionId session_id) const;
   // True if the session exists and the key of `principal` can use it.
   bool IsSessionOwner(const Principal& principal, SessionId session_id) const;
+
+  // The number of staging files, open chunks, locked files and results that the end of the session
+  // would release.
+  size_t CountSessionResources(SessionId session_id) const;
 
   // In ascending order.
   std::vector<SessionId> ListSessionIds() const;

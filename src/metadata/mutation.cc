@@ -195,6 +195,13 @@ absl::StatusOr<Mutation::Publication> Mutation::PlanPublication(
                           options.expected_version(), version));
     }
   }
+  if (options.has_absent_since_version() &&
+      tables_.removal_history.MayHaveRemoval(path.team_id, path.components,
+                                             options.absent_since_version())) {
+    return MakeFileChangedError(
+        absl::StrFormat("%s may have been created and removed: absent_since_version=%d",
+                        options.path(), options.absent_since_version()));
+  }
   Publication publication;
   ASSIGN_OR_RETURN(publication.destination,
                    PlanDestination(std::move(path), std::nullopt, options.overwrite(),

@@ -21,11 +21,12 @@ namespace rackfs::metadata {
 // Lifetime: one command.
 class Mutation {
  public:
-  Mutation(Tables& tables, TeamId caller, SessionId session_id, int64_t time_unix_ms,
-           proto::MutationResponse& response)
+  Mutation(Tables& tables, TeamId caller, bool is_server, SessionId session_id,
+           int64_t time_unix_ms, proto::MutationResponse& response)
       : tables_(tables),
         tree_(tables, time_unix_ms),
         caller_(caller),
+        is_server_(is_server),
         session_id_(session_id),
         response_(response) {}
 
@@ -92,6 +93,8 @@ class Mutation {
   // Returns distinct slots, and ignores ids that are not staging files.
   absl::StatusOr<std::vector<InodeSlot>> ResolveDiscardedFiles(
       const google::protobuf::RepeatedField<uint64_t>& file_ids) const;
+  // Returns what `team_id` is charged for the staging files `slots`.
+  StagingCharge SumStagingCharges(const std::vector<InodeSlot>& slots, TeamId team_id) const;
 
   // namespace_mutations.cc
   absl::Status OpenOrCreateFile(const proto::OpenOrCreateFile& request);
@@ -101,8 +104,11 @@ class Mutation {
   // Returns the highest directory below the top level that holds nothing but the way to `path`,
   // where no directory on that way has attributes.
   std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
+  // Precedes the rename or removal of `path`.
+  void RecordRemoval(const ResolvedPath& path);
   absl::Status Undelete(const proto::Undelete& request);
   absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
+  absl::StatusOr<std::vector<TrashRange>> ResolveWritableTrash(std::string_view path) const;
   absl::Status PurgeTrash(const proto::PurgeTrash& request);
   absl::Status CreateSnapshot(const proto::CreateSnapshot& request);
 
@@ -124,6 +130,7 @@ class Mutation {
   Tables& tables_;
   FileTree tree_;
   TeamId caller_;
+  bool is_server_;
   SessionId session_id_;
   proto::MutationResponse& response_;
 };

@@ -1,6 +1,7 @@
 // The operations of Mutation that create, move, delete, restore and copy directory entries.
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
@@ -73,7 +74,7 @@ absl::Status Mutation::Rename(const proto::Rename& request) {
   if (destination.path.team_id != source.team_id) {
     RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
   }
-  RecordDirectoryChange(source);
+  RecordRemoval(source);
   RecordDirectoryChange(destination.path);
   LinkInode(source.slot, destination);
   return absl::OkStatus();
@@ -102,7 +103,7 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   RETURN_IF_ERROR(CheckRemovable(path));
   const std::optional<ResolvedPath> parent =
       request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
-  RecordDirectoryChange(path);
+  RecordRemoval(path);
   if (parent) RecordDirectoryChange(*parent);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
@@ -127,6 +128,13 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
   }
   if (path.slot == removed_slot) return std::nullopt;
   return path;
+}
+
+void Mutation::RecordRemoval(const ResolvedPath& path) {
+  RecordDirectoryChange(path);
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    tables_.removal_history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
+  }
 }
 
 absl::Status Mutation::Undelete(const proto::Undelete& request) {
@@ -158,32 +166,46 @@ absl::StatusOr<InodeSlot> Mutation::FindTrashEntry(const proto::Undelete& reques
     return absl::NotFoundError(
         absl::StrFormat("the trash has no entry with id %d", request.trash_id()));
   }
-  ASSIGN_OR_RETURN(TrashRange range,
-                   ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  ASSIGN_OR_RETURN(std::vector<TrashRange> ranges, ResolveWritableTrash(request.path()));
   const auto& trash = tables_.inodes.GetIndexes().trash;
-  const auto oldest = trash.lower_bound(range.start);
-  range.start.sequence = std::numeric_limits<uint64_t>::max();
-  const auto end = trash.upper_bound(range.start);
-  if (oldest == end) {
+  std::map<uint64_t, InodeSlot> slots_by_sequence;
+  for (TrashRange& range : ranges) {
+    const auto oldest = trash.lower_bound(range.start);
+    range.start.sequence = std::numeric_limits<uint64_t>::max();
+    if (const auto end = trash.upper_bound(range.start); oldest != end) {
+      slots_by_sequence[std::prev(end)->first.sequence] = std::prev(end)->second;
+    }
+  }
+  if (slots_by_sequence.empty()) {
     return absl::NotFoundError(
         absl::StrFormat("the trash has no entry that was deleted at %s", request.path()));
   }
-  return std::prev(end)->second;
+  return slots_by_sequence.rbegin()->second;
+}
+
+absl::StatusOr<std::vector<TrashRange>> Mutation::ResolveWritableTrash(
+    std::string_view path) const {
+  ASSIGN_OR_RETURN(std::vector<TrashRange> ranges,
+                   ResolveTrashRanges(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE));
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3))
+    ranges.erase(ranges.begin(), ranges.end() - 1);
+  return ranges;
 }
 
 absl::Status Mutation::PurgeTrash(const proto::PurgeTrash& request) {
-  ASSIGN_OR_RETURN(const TrashRange range,
-                   ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  ASSIGN_OR_RETURN(const std::vector<TrashRange> ranges, ResolveWritableTrash(request.path()));
   const auto& trash = tables_.inodes.GetIndexes().trash;
-  for (auto entry = trash.lower_bound(range.start);
-       entry != trash.end() && range.Contains(entry->first);
-       entry = trash.lower_bound(range.start)) {
-    if (response_.purged_count() == kMaxPurgedEntries) {
-      response_.set_has_more(true);
-      break;
+  for (const TrashRange& range : ranges) {
+    for (auto entry = trash.lower_bound(range.start);
+         entry != trash.end() && range.Contains(entry->first);
+         entry = trash.lower_bound(range.start)) {
+      if (response_.purged_count() == kMaxPurgedEntries) {
+        response_.set_has_more(true);
+        break;
+      }
+      tree_.ReleaseInode(entry->second);
+      response_.set_purged_count(response_.purged_count() + 1);
     }
-    tree_.ReleaseInode(entry->second);
-    response_.set_purged_count(response_.purged_count() + 1);
   }
   return absl::OkStatus();
 }

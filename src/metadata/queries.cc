@@ -31,10 +31,15 @@ class Query {
       : tables_(tables), caller_(caller), response_(response) {}
 
   absl::Status GetFileInfo(const proto::GetFileInfo& request) {
-    ASSIGN_OR_RETURN(const ResolvedFile file,
-                     ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ));
-    SetFile(file);
-    return absl::OkStatus();
+    const absl::StatusOr<ResolvedFile> file =
+        ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ);
+    const absl::Status& status = file.status();
+    if ((absl::IsNotFound(status) || GetReason(status) == ErrorReason::kNotDirectory) &&
+        tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+      return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
+    }
+    if (file.ok()) SetFile(*file);
+    return status;
   }
 
   absl::Status ListDirectory(const proto::ListDirectory& request) {
@@ -146,30 +151,15 @@ class Query {
   }
 
   absl::Status ListTrash(const proto::ListTrash& request) {
-    ASSIGN_OR_RETURN(const TrashRange range,
-                     ResolveTrashRange(tables_, caller_, request.path(), proto::ACCESS_LEVEL_READ));
+    ASSIGN_OR_RETURN(
+        const std::vector<TrashRange> ranges,
+        ResolveTrashRanges(tables_, caller_, request.path(), proto::ACCESS_LEVEL_READ));
     proto::TrashCursor cursor;
     if (!cursor.ParseFromString(request.page_token())) {
       return absl::InvalidArgumentError("page_token is malformed");
     }
-    const auto& trash = tables_.inodes.GetIndexes().trash;
-    const TrashKey token_key{cursor.team_id(), cursor.path(), cursor.sequence()};
-    for (auto entry = trash.lower_bound(std::max(range.start, token_key));
-         entry != trash.end() && range.Contains(entry->first); ++entry) {
-      const auto& [key, slot] = *entry;
-      const Inode& inode = tables_.inodes[slot];
-      if (!ReserveEntry(EstimateEntryBytes(inode))) {
-        cursor.set_team_id(key.team_id);
-        cursor.set_path(key.path);
-        cursor.set_sequence(key.sequence);
-        response_.set_next_page_token(cursor.SerializeAsString());
-        break;
-      }
-      proto::TrashEntry& output = *response_.add_trash_entries();
-      output.set_trash_id(tables_.inodes.GetFileId(slot));
-      output.set_path(inode.detachment->path);
-      output.set_deletion_time_unix_ms(inode.detachment->time_unix_ms);
-      FillFileInfo(tables_, caller_, slot, *output.mutable_file());
+    for (const TrashRange& range : ranges) {
+      if (!response_.has_more()) AddTrashEntries(range, cursor);
     }
     return absl::OkStatus();
   }
@@ -263,6 +253,28 @@ class Query {
     if (response_.entries().empty()) return 0;
     const auto end = std::ranges::mismatch(key, response_.entries().rbegin()->name()).in1;
     return std::count(key.begin(), end, '/');
+  }
+
+  void AddTrashEntries(const TrashRange& range, proto::TrashCursor cursor) {
+    const auto& trash = tables_.inodes.GetIndexes().trash;
+    const TrashKey token_key{cursor.team_id(), cursor.path(), cursor.sequence()};
+    for (auto entry = trash.lower_bound(std::max(range.start, token_key));
+         entry != trash.end() && range.Contains(entry->first); ++entry) {
+      const auto& [key, slot] = *entry;
+      const Inode& inode = tables_.inodes[slot];
+      if (!ReserveEntry(EstimateEntryBytes(inode))) {
+        cursor.set_team_id(key.team_id);
+        cursor.set_path(key.path);
+        cursor.set_sequence(key.sequence);
+        response_.set_next_page_token(cursor.SerializeAsString());
+        break;
+      }
+      proto::TrashEntry& output = *response_.add_trash_entries();
+      output.set_trash_id(tables_.inodes.GetFileId(slot));
+      output.set_path(inode.detachment->path);
+      output.set_deletion_time_unix_ms(inode.detachment->time_unix_ms);
+      FillFileInfo(tables_, caller_, slot, *output.mutable_file());
+    }
   }
 
   bool AddTeam(TeamId team_id) {

@@ -73,5 +73,73 @@ TEST_F(RemovalTest, EveryResultReportsAFileInARemovedDirectoryAsDeleted) {
           .is_deleted());
 }
 
+TEST_F(RemovalTest, OnlyTheAdministratorSelectsWhatWasDeletedBeforeATeamGotThePath) {
+  const FileId old_id = PutFile("/video/file", 1).value().file_id();
+  ASSERT_OK(Mutate("remove {path: '/video/file'}"));
+  ASSERT_OK(Mutate("remove {path: '/video'}"));
+  AddTeam("video");
+  const FileId new_id = PutFile("/video/file", 1).value().file_id();
+  ASSERT_OK(Mutate("remove {path: '/video/file'}"));
+
+  SelectClient("video");
+  EXPECT_THAT(ListTrashPaths("/video"), ElementsAre("/video/file"));
+  EXPECT_THAT(Mutate("undelete {path: '/video' destination: '/video/old'}"),
+              HasCode(StatusCode::kNotFound));
+
+  SelectClient("admin");
+  EXPECT_THAT(ListTrashPaths("/video"), ElementsAre("/video", "/video/file", "/video/file"));
+  for (const FileId file_id : {new_id, old_id}) {
+    ASSERT_OK_AND_ASSIGN(
+        const auto response,
+        Mutate(StrFormat("undelete {path: '/video/file' destination: '/%d'}", file_id)));
+    EXPECT_EQ(response.file().file_id(), file_id);
+  }
+  EXPECT_EQ(Mutate("purge_trash {path: '/video'}").value().purged_count(), 1U);
+}
+
+TEST_F(RemovalTest, TrashPagesContinueFromEarlierEntriesToThoseOfTheTeam) {
+  constexpr int kFileCount = kMaxPageEntries + 1;
+  const auto trash_files = [&] {
+    PutFiles("/video", kFileCount);
+    for (int index = 0; index < kFileCount; ++index) {
+      ASSERT_OK(Mutate(StrFormat("remove {path: '/video/f%05d'}", index)));
+    }
+  };
+  trash_files();
+  ASSERT_OK(Mutate("remove {path: '/video' purge: true}"));
+  AddTeam("video");
+  trash_files();
+
+  auto request = ParseText<proto::QueryRequest>("list_trash {path: '/video'}");
+  std::vector<int> page_sizes;
+  do {
+    ASSERT_OK_AND_ASSIGN(const auto page, GetState().Query(GetClient().principal, request));
+    page_sizes.push_back(page.trash_entries_size());
+    request.mutable_list_trash()->set_page_token(page.next_page_token());
+  } while (!request.list_trash().page_token().empty());
+  EXPECT_THAT(page_sizes, ElementsAre(kMaxPageEntries, kMaxPageEntries, 2));
+}
+
+TEST_F(RemovalTest, FileReportsTheLastMoveOfAnAncestor) {
+  ASSERT_OK(PutFile("/a/b/file", 1));
+  EXPECT_EQ(GetFileInfo("/a/b/file").value().ancestor_move_time_unix_ns(), 0);
+  ASSERT_OK(Mutate("remove {path: '/a' recursive: true}"));
+  for (const auto& [request, directory] :
+       {std::pair("undelete {path: '/a'}", "/a"),
+        std::pair("rename {source: '/a' destination: '/c'}", "/c"),
+        std::pair("create_snapshot {source: '/c' destination: '/d'}", "/d")}) {
+    AdvanceTime(1000);
+    ASSERT_OK(Mutate(request));
+    const int64_t time_unix_ms = GetTimeUnixMs();
+    AdvanceTime(1000);
+    ASSERT_OK(PutFile(StrFormat("%s/b/sibling", directory), 1));
+    ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+
+    ASSERT_OK_AND_ASSIGN(const auto file, GetFileInfo(StrFormat("%s/b/file", directory)));
+    // A change time is the end of its millisecond.
+    EXPECT_EQ(file.ancestor_move_time_unix_ns(), (time_unix_ms + 1) * 1'000'000) << request;
+  }
+}
+
 }  // namespace
 }  // namespace rackfs::metadata

@@ -70,6 +70,24 @@ absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
   return CheckNotSymlink(tables, slot, reference);
 }
 
+absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::MutationRequest& request) {
+  const int64_t deleted_bytes = tables.cluster.GetDeletionLedger().GetTeamBytes(caller);
+  if (deleted_bytes == 0 || HasRecordedResult(tables, request)) return absl::OkStatus();
+  ChunkOverhead overhead = tables.cluster.GetChunks().GetOverhead(caller);
+  overhead.unreferenced_bytes += deleted_bytes;
+  const absl::StatusOr<int64_t> max_count =
+      tables.teams.CountAllocatableChunks(caller, overhead, request.allocate_chunks());
+  if (!max_count.ok()) {
+    return AddContext(
+        max_count.status(),
+        absl::StrFormat("%d deleted bytes are charged until gc.deletion_delay has passed",
+                        deleted_bytes));
+  }
+  auto& placements = *request.mutable_allocate_chunks()->mutable_placements();
+  while (placements.size() > *max_count) placements.RemoveLast();
+  return absl::OkStatus();
+}
+
 absl::Status CheckLoggable(const Tables& tables, TeamId caller,
                            const proto::MutationRequest& request) {
   if (request.ByteSizeLong() > kMaxStringBytes) RETURN_IF_ERROR(CheckStringLengths(request));

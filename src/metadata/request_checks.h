@@ -23,4 +23,9 @@ absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
 absl::Status CheckLoggable(const Tables& tables, TeamId caller,
                            const proto::MutationRequest& request);
 
+// For the leader, before it logs the allocation `request`. Adds the chunks that await deletion to
+// the overhead of `caller`, and removes the placements that exceed its limit. Returns
+// ErrorReason::kQuotaExceeded if none would remain.
+absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::MutationRequest& request);
+
 }  // namespace rackfs::metadata

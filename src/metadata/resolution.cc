@@ -177,14 +177,21 @@ std::optional<InodeSlot> FindLiveInode(const Tables& tables, FileId file_id) {
   return slot;
 }
 
-absl::StatusOr<TrashRange> ResolveTrashRange(const Tables& tables, TeamId caller,
-                                             std::string_view path, proto::AccessLevel level) {
+absl::StatusOr<std::vector<TrashRange>> ResolveTrashRanges(const Tables& tables, TeamId caller,
+                                                           std::string_view path,
+                                                           proto::AccessLevel level) {
   ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
   if (components.empty()) {
-    return TrashRange{.start = {caller, "/"}, .is_whole_trash = caller == kAdministratorTeamId};
+    return std::vector{
+        TrashRange{.start = {caller, "/"}, .is_whole_trash = caller == kAdministratorTeamId}};
   }
   ASSIGN_OR_RETURN(const ResolvedPath owner, ResolveOwner(tables, caller, path, level));
-  return TrashRange{.start = {owner.team_id, owner.GetCanonicalPath() + "/"}};
+  const std::string prefix = owner.GetCanonicalPath() + "/";
+  std::vector<TrashRange> ranges;
+  if (caller == kAdministratorTeamId && owner.team_id != caller)
+    ranges.push_back({{caller, prefix}});
+  ranges.push_back({{owner.team_id, prefix}});
+  return ranges;
 }
 
 std::string DescribeFile(const proto::FileReference& reference) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
@@ -77,9 +78,12 @@ struct TrashRange {
   bool is_whole_trash = false;
 };
 
-// For a team, "/" stands for its own directory.
-absl::StatusOr<TrashRange> ResolveTrashRange(const Tables& tables, TeamId caller,
-                                             std::string_view path, proto::AccessLevel level);
+// Returns the ranges in key order, with that of the current owner of `path` last. The administrator
+// also gets its own entries from before `path` belonged to a team. For a team, "/" stands for its
+// own directory.
+absl::StatusOr<std::vector<TrashRange>> ResolveTrashRanges(const Tables& tables, TeamId caller,
+                                                           std::string_view path,
+                                                           proto::AccessLevel level);
 
 // Names a file in an error message as the caller did.
 std::string DescribeFile(const proto::FileReference& reference);

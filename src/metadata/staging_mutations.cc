@@ -6,6 +6,15 @@
 #include "metadata/mutation.h"
 
 namespace rackfs::metadata {
+namespace {
+
+// Checks no access.
+std::optional<InodeSlot> FindStagingFile(const Tables& tables, FileId file_id) {
+  const std::optional<InodeSlot> slot = tables.inodes.FindInode(file_id);
+  return slot && tables.inodes[*slot].state == InodeState::kStaged ? slot : std::nullopt;
+}
+
+}  // namespace
 
 absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request) {
   if (request.key().size() > kMaxStagingKeyBytes) {
@@ -32,15 +41,25 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   }
   ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
   const TeamId team_id = publication.destination.path.team_id;
-  RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {.file_count = 1}));
+  RETURN_IF_ERROR(request.is_part() ? tables_.teams.CheckEntryCount(1)
+                                    : tables_.teams.CheckQuota(team_id, {.file_count = 1}));
+  ASSIGN_OR_RETURN(const std::vector<InodeSlot> replaced_slots,
+                   ResolveDiscardedFiles(request.replaced_file_ids()));
 
+  for (const InodeSlot replaced_slot : replaced_slots) {
+    const Inode& inode = tables_.inodes[replaced_slot];
+    Detachment detachment = *inode.detachment;
+    detachment.staging_role = StagingRole::kReplacedPart;
+    tree_.StageFile(replaced_slot, inode.name, std::move(detachment));
+  }
   const InodeSlot slot = tree_.CreateFile();
   tree_.SetAttributes(slot, std::move(attributes));
   tree_.StageFile(slot, request.key(),
                   {.team_id = team_id,
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
                    .creator_team_id = caller_,
-                   .session_id = request.key().empty() ? session_id_ : 0});
+                   .session_id = request.key().empty() ? session_id_ : 0,
+                   .staging_role = request.is_part() ? StagingRole::kPart : StagingRole::kFile});
   SetResultFile(slot);
   return absl::OkStatus();
 }
@@ -60,8 +79,9 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
         absl::StrFormat("staging file %d has a range that was never written", request.file_id()));
   }
   ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
-  const bool is_charged = publication.destination.path.team_id == file.team_id;
-  RETURN_IF_ERROR(CheckQuota(publication.destination, is_charged ? Usage() : inode.GetUsage()));
+  const StagingCharge charge = SumStagingCharges({file.slot}, publication.destination.path.team_id);
+  RETURN_IF_ERROR(
+      CheckQuota(publication.destination, inode.GetUsage() - charge.active, charge.trashed));
   // Writers in other sessions may still hold the id of a file with a key.
   // Readers rely on `rewrite_version`, which the publication resets.
   const bool needs_new_id = inode.name.empty() ? inode.GetFile().rewrite_version != 0 &&
@@ -73,6 +93,11 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
 
 absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& request) {
   ASSIGN_OR_RETURN(const std::vector<InodeSlot> slots, ResolveDiscardedFiles(request.file_ids()));
+  if (request.required_file_id() != 0 && !FindStagingFile(tables_, request.required_file_id())) {
+    return absl::NotFoundError(absl::StrFormat(
+        "the staging file has been published or discarded, or has expired: required_file_id=%d",
+        request.required_file_id()));
+  }
   for (const InodeSlot slot : slots) tree_.ReleaseInode(slot);
   return absl::OkStatus();
 }
@@ -82,8 +107,8 @@ absl::StatusOr<std::vector<InodeSlot>> Mutation::ResolveDiscardedFiles(
   RETURN_IF_ERROR(CheckItemCount("file ids", file_ids.size()));
   std::vector<InodeSlot> slots;
   for (const FileId file_id : file_ids) {
-    const std::optional<InodeSlot> slot = tables_.inodes.FindInode(file_id);
-    if (!slot || tables_.inodes[*slot].state != InodeState::kStaged) continue;
+    const std::optional<InodeSlot> slot = FindStagingFile(tables_, file_id);
+    if (!slot) continue;
     // The creator can discard the file even after its grant has been withdrawn.
     if (tables_.inodes[*slot].detachment->creator_team_id != caller_) {
       RETURN_IF_ERROR(ResolveStagingFile(tables_, caller_, file_id).status());
@@ -93,6 +118,19 @@ absl::StatusOr<std::vector<InodeSlot>> Mutation::ResolveDiscardedFiles(
   std::ranges::sort(slots);
   slots.erase(std::ranges::unique(slots).begin(), slots.end());
   return slots;
+}
+
+StagingCharge Mutation::SumStagingCharges(const std::vector<InodeSlot>& slots,
+                                          TeamId team_id) const {
+  StagingCharge total;
+  for (const InodeSlot slot : slots) {
+    const Inode& inode = tables_.inodes[slot];
+    if (inode.detachment->team_id != team_id) continue;
+    const StagingCharge charge = GetStagingCharge(inode.detachment->staging_role, inode.GetUsage());
+    total.active += charge.active;
+    total.trashed += charge.trashed;
+  }
+  return total;
 }
 
 }  // namespace rackfs::metadata

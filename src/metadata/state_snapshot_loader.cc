@@ -87,6 +87,14 @@ class Loader : public SnapshotLoader {
     tables_->directory_history.SetStartVersion(header.last_sequence());
     tables_->delegation_groups.insert(header.delegation_groups().begin(),
                                       header.delegation_groups().end());
+    if (header.removal_keys_size() != header.removal_versions_size()) {
+      return MakeSnapshotError("each removal must have a key and a version");
+    }
+    tables_->removal_history.SetEvictedVersion(header.evicted_removal_version());
+    for (int index = 0; index < header.removal_keys_size(); ++index) {
+      tables_->removal_history.AddRemoval(
+          {header.removal_keys(index), header.removal_versions(index)});
+    }
     return absl::OkStatus();
   }
 
@@ -179,9 +187,12 @@ class Loader : public SnapshotLoader {
         stored.time_unix_ms() < 0) {
       return MakeSnapshotError("a staged or trashed inode has an unknown team or a negative time");
     }
-    return std::make_shared<Detachment>(stored.team_id(), stored.time_unix_ms(),
-                                        stored.trash_path(), stored.creator_team_id(),
-                                        stored.session_id());
+    if (stored.staging_role() > static_cast<uint32_t>(StagingRole::kReplacedPart)) {
+      return MakeSnapshotError("a staging file has an unknown role");
+    }
+    return std::make_shared<Detachment>(
+        stored.team_id(), stored.time_unix_ms(), stored.trash_path(), stored.creator_team_id(),
+        stored.session_id(), static_cast<StagingRole>(stored.staging_role()));
   }
 
   absl::StatusOr<DirectoryContent> DecodeDirectory(
@@ -199,7 +210,8 @@ class Loader : public SnapshotLoader {
         .usage = {stored.byte_count(), stored.file_count(), stored.directory_count()},
         .team_id = stored.team_id(),
         .path_bounds = {static_cast<uint16_t>(stored.max_depth()),
-                        static_cast<uint16_t>(stored.max_path_bytes())}};
+                        static_cast<uint16_t>(stored.max_path_bytes())},
+        .move_time_unix_ns = stored.move_time_unix_ns()};
     if (stored.has_pending_copy()) {
       directory.pending_copy =
           std::make_shared<PendingCopy>(copy.source(), copy.sequence(), copy.cursor());

@@ -1,3 +1,4 @@
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -59,6 +60,7 @@ void EncodeDirectory(const DirectoryContent& directory, proto::StoredInode::Dire
   stored.set_team_id(directory.team_id);
   stored.set_max_depth(directory.path_bounds.max_depth);
   stored.set_max_path_bytes(directory.path_bounds.max_path_bytes);
+  stored.set_move_time_unix_ns(directory.move_time_unix_ns);
   if (directory.pending_copy) {
     proto::StoredInode::PendingCopy& copy = *stored.mutable_pending_copy();
     copy.set_source(directory.pending_copy->source);
@@ -85,6 +87,7 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
     detachment.set_trash_path(inode.detachment->path);
     detachment.set_creator_team_id(inode.detachment->creator_team_id);
     detachment.set_session_id(inode.detachment->session_id);
+    detachment.set_staging_role(static_cast<uint32_t>(inode.detachment->staging_role));
   }
   if (inode.IsDirectory()) {
     EncodeDirectory(inode.GetDirectory(), *stored.mutable_directory());
@@ -99,6 +102,8 @@ class Reader : public SnapshotReader {
       : feature_level_(tables.cluster.GetFeatureLevel()),
         last_sequence_(tables.last_sequence),
         delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
+        removals_(tables.removal_history.GetRemovals()),
+        evicted_removal_version_(tables.removal_history.GetEvictedVersion()),
         teams_(tables.teams.CaptureTeams()),
         session_shards_(tables.sessions.CaptureShards()),
         segments_(tables.extents.CaptureSegments()),
@@ -133,6 +138,11 @@ class Reader : public SnapshotReader {
     header.set_last_sequence(last_sequence_);
     header.set_team_count(teams_.size);
     header.mutable_delegation_groups()->Add(delegation_groups_.begin(), delegation_groups_.end());
+    for (const auto& [key, version] : removals_) {
+      header.add_removal_keys(key);
+      header.add_removal_versions(version);
+    }
+    header.set_evicted_removal_version(evicted_removal_version_);
   }
 
   // Returns false if no item remains.
@@ -175,6 +185,8 @@ class Reader : public SnapshotReader {
   FeatureLevel feature_level_;
   uint64_t last_sequence_;
   std::vector<uint32_t> delegation_groups_;
+  std::deque<RemovalHistory::Removal> removals_;
+  uint64_t evicted_removal_version_;
   TeamTable::Teams::Capture teams_;
   SessionTable::Shards::Capture session_shards_;
   ExtentStore::Segments::Capture segments_;

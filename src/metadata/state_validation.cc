@@ -107,7 +107,7 @@ absl::Status RebuildTeamUsage(Tables& tables) {
     if (inode.IsIncomplete()) tables.copier.AddPendingCopy(slot);
     if (inode.parent != kRootSlot) continue;
     const InodeLocation location = tables.inodes.LocateInode(slot);
-    tables.teams.AddUsage(location.team_id, location.state, inode.GetUsage());
+    tables.teams.AddUsage(location, inode.GetUsage());
     const Team& team = tables.teams[location.team_id];
     if (!IsWithinLimits(team.GetActiveUsage() + team.trashed_usage)) {
       return MakeSnapshotError("the usage of a team exceeds the limits");

@@ -8,6 +8,7 @@
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
 #include "metadata/lock_table.h"
+#include "metadata/removal_history.h"
 #include "metadata/session_table.h"
 #include "metadata/team_table.h"
 #include "metadata/tree_copier.h"
@@ -34,6 +35,7 @@ struct Tables {
   // See proto::UpdateDelegationGroups.
   absl::btree_set<uint32_t> delegation_groups;
   DirectoryHistory directory_history;
+  RemovalHistory removal_history;
   ExtentStore extents{cluster};
   InodeTable inodes;
   // Includes released inodes, and those that tree snapshots have yet to copy.

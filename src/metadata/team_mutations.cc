@@ -28,7 +28,11 @@ absl::Status Mutation::CreateTeam(const proto::CreateTeam& request) {
   if (tables_.teams.FindTeam(request.name())) {
     return absl::AlreadyExistsError(absl::StrFormat("team %s already exists", request.name()));
   }
-  if (tables_.teams.GetTeamCount() >= kMaxTeamCount) {
+  // Below level 3, removed teams count too.
+  const size_t team_count = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
+                                ? tables_.teams.GetIdsByName().size()
+                                : tables_.teams.GetTeamCount();
+  if (team_count >= kMaxTeamCount) {
     return absl::ResourceExhaustedError(
         absl::StrFormat("the cluster has reached its limit of %d teams", kMaxTeamCount));
   }

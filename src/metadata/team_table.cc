@@ -83,10 +83,7 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
                                    const Usage& trash_change) const {
   const Team& team = teams_[team_id];
   const Usage growth = active_change + trash_change;
-  if (growth.GetEntryCount() > 0 && entry_count_ + growth.GetEntryCount() > kMaxEntryCount) {
-    return MakeQuotaError(absl::StrFormat(
-        "the namespace would exceed its limit of %d files and directories", kMaxEntryCount));
-  }
+  RETURN_IF_ERROR(CheckEntryCount(growth.GetEntryCount()));
   if ((team.GetActiveUsage() + team.trashed_usage + growth).byte_count > kMaxTeamBytes) {
     return MakeQuotaError(absl::StrFormat("the files of team %s would exceed the limit of %d bytes",
                                           team.name, kMaxTeamBytes));
@@ -100,6 +97,12 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
       std::min<uint64_t>(team.max_files, kMaxEntryCount) * kMaxPathDepth;
   return CheckQuantity(team, "directories", &Usage::directory_count, max_directories, active_change,
                        trash_change);
+}
+
+absl::Status TeamTable::CheckEntryCount(int64_t added_count) const {
+  if (added_count <= 0 || entry_count_ + added_count <= kMaxEntryCount) return absl::OkStatus();
+  return MakeQuotaError(absl::StrFormat(
+      "the namespace would exceed its limit of %d files and directories", kMaxEntryCount));
 }
 
 proto::QuotaBalance TeamTable::GetQuotaBalance(TeamId team_id) const {
@@ -136,7 +139,7 @@ absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
 void TeamTable::VisitReadableTeams(TeamId caller,
                                    absl::FunctionRef<void(const Team&)> visitor) const {
   if (caller == kAdministratorTeamId) {
-    for (TeamId team_id = 0; team_id < teams_.GetSize(); ++team_id) visitor(teams_[team_id]);
+    for (const auto& [name, team_id] : ids_by_name_) visitor(teams_[team_id]);
     return;
   }
   visitor(teams_[caller]);
@@ -172,18 +175,27 @@ void TeamTable::RemoveTeam(TeamId team_id) {
   ids_by_name_.erase(team.name);
 }
 
-void TeamTable::AddUsage(TeamId team_id, InodeState state, const Usage& change) {
-  Team& team = teams_.GetMutable(team_id);
-  if (state == InodeState::kLinked) {
+void TeamTable::AddUsage(const InodeLocation& location, const Usage& change) {
+  Team& team = teams_.GetMutable(location.team_id);
+  if (location.state == InodeState::kLinked) {
     team.linked_usage += change;
-  } else if (state == InodeState::kStaged) {
-    team.staged_usage += change;
-  } else if (state == InodeState::kTrashed) {
+  } else if (location.state == InodeState::kStaged) {
+    const StagingCharge charge = GetStagingCharge(location.staging_role, change);
+    team.staged_usage += charge.active;
+    team.trashed_usage += charge.trashed;
+  } else if (location.state == InodeState::kTrashed) {
     team.trashed_usage += change;
   } else {
     return;
   }
   entry_count_ += change.GetEntryCount();
+}
+
+StagingCharge GetStagingCharge(StagingRole role, const Usage& usage) {
+  if (role == StagingRole::kFile) return {.active = usage};
+  const Usage bytes = {.byte_count = usage.byte_count};
+  return role == StagingRole::kPart ? StagingCharge{.active = bytes}
+                                    : StagingCharge{.trashed = bytes};
 }
 
 absl::Status CheckAdministrator(TeamId caller, std::string_view operation) {

@@ -11,7 +11,7 @@
 
 #include "common/copy_on_write.h"
 #include "metadata/cluster/chunk_table.h"
-#include "metadata/inode.h"
+#include "metadata/inode_table.h"
 #include "metadata/usage.h"
 #include "proto/master.pb.h"
 #include "rpc/credentials.h"
@@ -38,6 +38,14 @@ struct Team {
   Usage staged_usage;
   Usage trashed_usage;
 };
+
+// What a staging file adds to the active usage and to the trash of its team.
+struct StagingCharge {
+  Usage active;
+  Usage trashed;
+};
+
+StagingCharge GetStagingCharge(StagingRole role, const Usage& usage);
 
 // The teams, with their keys, grants and quotas. Ids are dense and start with the administrator.
 class TeamTable {
@@ -67,6 +75,9 @@ class TeamTable {
   absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
                           const Usage& trash_change = {}) const;
 
+  // The part of CheckQuota() that limits the inodes of all teams.
+  absl::Status CheckEntryCount(int64_t added_count) const;
+
   // Returns the quota and the largest growth that it allows.
   proto::QuotaBalance GetQuotaBalance(TeamId team_id) const;
 
@@ -89,8 +100,8 @@ class TeamTable {
   // The team must have no usage. Its id stays valid, because chunks and sessions may refer to it.
   void RemoveTeam(TeamId team_id);
 
-  // Charges `change` to inodes in `state`. Released and detached inodes are not charged.
-  void AddUsage(TeamId team_id, InodeState state, const Usage& change);
+  // Charges `change` to the inodes at `location`. Released and detached inodes are not charged.
+  void AddUsage(const InodeLocation& location, const Usage& change);
 
   Teams::Capture CaptureTeams() { return teams_.CaptureElements(); }
 

@@ -110,8 +110,9 @@ ContentDigest GetDigest(const FileInfo& file) {
 }
 
 int64_t GetLastModifiedUnixNs(const FileInfo& file) {
-  // Feature level 1 records no change time.
-  return file.change_time_unix_ns != 0 ? file.change_time_unix_ns : file.modification_time_unix_ns;
+  const int64_t time_unix_ns = std::max(file.change_time_unix_ns, file.ancestor_move_time_unix_ns);
+  // Feature level 1 records neither.
+  return time_unix_ns != 0 ? time_unix_ns : file.modification_time_unix_ns;
 }
 
 absl::StatusOr<Attributes> EncodeHeaders(const Request& request) {

@@ -44,14 +44,11 @@ bool DependsOnExistingObject(const Request& request) {
   return request.headers.contains("if-match") || request.headers.contains("if-unmodified-since");
 }
 
-bool IsUnconditional(const PublishOptions& target) {
-  return target.overwrite && !target.expected_file_id;
-}
-
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target,
                                                 const absl::StatusOr<FileInfo>& entry) {
-  if (IsUnconditional(target)) {
+  if (!target.expected_file_id) {
     ASSIGN_OR_RETURN(target.expected_file_id, GetExpectedFileId(entry));
+    target.absent_since_version = GetDetail(entry.status(), ErrorDetail::kNamespaceVersion);
   }
   RETURN_IF_ERROR(CheckClientConnected(context));
   target.modification_time_unix_ns = absl::GetCurrentTimeNanos();
@@ -60,7 +57,7 @@ absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishO
 
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target) {
   absl::StatusOr<FileInfo> entry;
-  if (IsUnconditional(target)) entry = context.client.GetFileInfo(target.path).Get();
+  if (!target.expected_file_id) entry = context.client.GetFileInfo(target.path).Get();
   return FencePublication(context, std::move(target), entry);
 }
 

@@ -7,9 +7,10 @@
 #include "s3/context.h"
 
 // A client that closes its connection may repeat the request elsewhere and then write the key
-// again, while this gateway is suspended at any point. A request that replaces or removes an object
+// again, while this gateway is suspended at any point. A request that writes or removes an object
 // therefore looks the key up, then checks that its connection is open, and then mutates on
-// condition that the key still names the same file. If it does not, all three steps are repeated.
+// condition that the key still names the same file, or has stayed absent. Otherwise all three steps
+// are repeated.
 
 namespace rackfs::s3 {
 
@@ -26,11 +27,8 @@ absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attr
 // Returns true if PlanPublication() has to look up the object, which blocks.
 bool DependsOnExistingObject(const Request& request);
 
-// Returns true if the result of PlanPublication() would replace any file.
-bool IsUnconditional(const PublishOptions& target);
-
 // Returns the options for one attempt to publish `target` now. `entry` is the lookup of its path,
-// and is used only if IsUnconditional(target).
+// and is used only if `target` expects no file id.
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target,
                                                 const absl::StatusOr<FileInfo>& entry);
 // Does that lookup too, which blocks.

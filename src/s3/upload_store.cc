@@ -47,11 +47,10 @@ std::string GetAttemptPrefix(const Upload& upload, uint64_t part_number) {
   return absl::StrFormat("%s%0*d/", GetPartPrefix(upload), kPartNumberLength, part_number);
 }
 
-absl::StatusOr<FileInfo> CreateKeyedFile(Client& client, const Upload& upload, std::string key,
-                                         Attributes attributes) {
-  const PublishOptions target{
-      .path = upload.object.GetPath(), .overwrite = true, .create_parents = true};
-  return client.CreateStagingFile({target, std::move(key), std::move(attributes)}).Get();
+absl::StatusOr<FileInfo> CreateKeyedFile(Client& client, const Upload& upload,
+                                         StagingOptions options) {
+  options.target = {.path = upload.object.GetPath(), .overwrite = true, .create_parents = true};
+  return client.CreateStagingFile(std::move(options)).Get();
 }
 
 absl::StatusOr<Upload> DecodeUpload(const std::string& bucket, const FileInfo& record) {
@@ -87,11 +86,16 @@ absl::StatusOr<std::vector<uint64_t>> ListFileIds(Client& client, const std::str
   return file_ids;
 }
 
-absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids) {
+// The command that discards the last of `file_ids` fails with NotFound if `required_file_id` is
+// nonzero and missing.
+absl::Status DiscardFiles(Client& client, const std::vector<uint64_t>& file_ids,
+                          uint64_t required_file_id = 0) {
   for (size_t start = 0; start < file_ids.size(); start += kMaxDiscardedFiles) {
     const size_t end = std::min(start + kMaxDiscardedFiles, file_ids.size());
-    RETURN_IF_ERROR(
-        client.DiscardStagingFiles({file_ids.begin() + start, file_ids.begin() + end}).Get());
+    RETURN_IF_ERROR(client
+                        .DiscardStagingFiles({file_ids.begin() + start, file_ids.begin() + end},
+                                             end == file_ids.size() ? required_file_id : 0)
+                        .Get());
   }
   return absl::OkStatus();
 }
@@ -119,7 +123,8 @@ absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& u
   std::vector<uint64_t> unfinished_ids;
   for (std::string& key : keys) {
     // The file gets a new id, so an attempt that is still running can no longer finish.
-    ASSIGN_OR_RETURN(const FileInfo file, CreateKeyedFile(client, upload, std::move(key), {}));
+    ASSIGN_OR_RETURN(const FileInfo file,
+                     CreateKeyedFile(client, upload, {.key = std::move(key), .is_part = true}));
     if (const std::optional<int64_t> time = FindDigestTime(file)) {
       // It finished after the listing, and its digest is bound to the earlier modification time.
       const FileUpdate update{.modification_time_unix_ns = time};
@@ -143,7 +148,9 @@ absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
   if (upload.has_full_object_checksum) attributes[kFullObjectAttribute] = "1";
   std::string upload_id = GenerateIdentifier();
   RETURN_IF_ERROR(
-      CreateKeyedFile(client, upload, GetUploadKey(upload.object, upload_id), attributes).status());
+      CreateKeyedFile(client, upload,
+                      {.key = GetUploadKey(upload.object, upload_id), .attributes = attributes})
+          .status());
   return upload_id;
 }
 
@@ -178,10 +185,16 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
                                const std::function<absl::Status(Part& part)>& write_content) {
   Client& client = context.client;
   const std::string key_prefix = GetAttemptPrefix(upload, part_number);
+  StagingOptions options{.key = key_prefix + GenerateIdentifier(), .is_part = true};
   // The listing precedes the creation, so that two attempts cannot supersede each other.
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> superseded_ids, ListFileIds(client, key_prefix));
-  const absl::StatusOr<FileInfo> file =
-      CreateKeyedFile(client, upload, key_prefix + GenerateIdentifier(), {});
+  std::vector<uint64_t> superseded_ids;
+  RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& attempt) {
+    superseded_ids.push_back(attempt.file_id);
+    // A finished attempt must outlast a failure of this one, but must not hold its quota.
+    if (!attempt.attributes.empty()) options.replaced_file_ids.push_back(attempt.file_id);
+    return true;
+  }));
+  const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, std::move(options));
   Part part{.file_id = file.ok() ? file->file_id : 0};
   absl::Status status = file.ok() ? write_content(part) : file.status();
   if (status.ok()) status = FindUpload(context).status();
@@ -236,9 +249,11 @@ absl::Status DiscardUpload(Context& context, const Upload& upload) {
   Client& client = context.client;
   ASSIGN_OR_RETURN(std::vector<uint64_t> file_ids, ListFileIds(client, GetPartPrefix(upload)));
   file_ids.push_back(upload.record.file_id);
-  RETURN_IF_ERROR(DiscardFiles(client, file_ids));
+  const absl::Status status = DiscardFiles(client, file_ids, upload.record.file_id);
+  RETURN_IF_ERROR(absl::IsNotFound(status) ? MakeNoSuchUploadError() : status);
   RETURN_IF_ERROR(MarkPartiallyApplied(DiscardParts(client, upload)));
-  // A discard ignores missing files. No completion can follow it, but one may have preceded it.
+  // Below feature level 3 the discard ignores a missing record, so a completion may have preceded
+  // it.
   const absl::StatusOr<FileInfo> file = client.GetFileInfo(upload.object.GetPath()).Get();
   if (file.ok() && IsProductOfUpload(*file, upload.upload_id)) return MakeNoSuchUploadError();
   return IsRetryable(file.status()) ? MarkPartiallyApplied(file.status()) : absl::OkStatus();

@@ -39,7 +39,7 @@ absl::Status CheckDirectoryMarkersAreSafe(Client& client) {
 }
 
 absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target) {
-  if (!IsUnconditional(target)) {
+  if (!target.overwrite || target.expected_file_id) {
     return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
   }
   Client& client = context.client;
@@ -112,7 +112,7 @@ Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOption
                       }));
   const std::shared_ptr<Client> client = context.clients.BorrowClient();
   absl::StatusOr<FileInfo> entry;
-  if (IsUnconditional(target)) {
+  if (!target.expected_file_id) {
     entry = co_await context.executor.WaitForResult(client->GetFileInfo(target.path));
   }
   CO_ASSIGN_OR_RETURN(PublishOptions attempt, FencePublication(context, target, entry));
@@ -127,7 +127,7 @@ Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOption
     CO_RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   }
   const bool is_changed = GetReason(status) == ErrorReason::kFileChanged;
-  if (absl::IsAlreadyExists(status) || (is_changed && !IsUnconditional(target))) {
+  if (absl::IsAlreadyExists(status) || (is_changed && target.expected_file_id)) {
     co_return MakePreconditionError();
   }
   if (!is_changed && !absl::IsNotFound(status)) co_return status;

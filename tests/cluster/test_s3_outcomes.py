@@ -114,6 +114,22 @@ def test_repeated_completion_does_not_fail_its_own_condition(gateway, s3, bucket
             assert [response.result()[0] for response in responses] == [200] * 4
 
 
+def test_rename_of_a_parent_directory_advances_last_modified(shared_cluster, s3, bucket):
+    name = {"Bucket": bucket, "Key": "current/key"}
+    s3.put_object(Bucket=bucket, Key="next/key", Body=b"second")
+    s3.put_object(**name, Body=b"first")
+    first_time = s3.head_object(**name)["LastModified"]
+    # Last-Modified has a resolution of one second.
+    wait_until(lambda: time.time() > first_time.timestamp() + 1.1)
+
+    shared_cluster.run_command("mv", f"/{bucket}/current", f"/{bucket}/previous")
+    shared_cluster.run_command("mv", f"/{bucket}/next", f"/{bucket}/current")
+
+    assert s3.get_object(**name, IfModifiedSince=first_time)["Body"].read() == b"second"
+    listing = s3.list_objects_v2(Bucket=bucket, Prefix="current/")
+    assert listing["Contents"][0]["LastModified"].timestamp() >= first_time.timestamp() + 1
+
+
 def test_replacement_by_an_older_file_advances_last_modified(shared_cluster, s3, bucket, tmp_path):
     name = {"Bucket": bucket, "Key": "key"}
     s3.put_object(**name, Body=b"first")
@@ -284,6 +300,24 @@ def test_part_of_a_killed_gateway_does_not_hold_the_quota(shared_cluster, gatewa
         assert other_gateway.send_request("PUT", target, content) == (503, b"SlowDown")
         wait_until(lambda: team.get_report("team", "list")[0]["used_bytes"] == 0)
         assert other_gateway.send_request("PUT", target, content)[0] == 200
+
+
+def test_upload_needs_only_the_quota_of_its_object(shared_cluster, gateway, add_team, expect_error):
+    name, team = add_team()
+    shared_cluster.run_command("team", "quota", name, "--bytes=11MiB", "--files=1")
+    s3, upload = gateway.create_client(team), {"Bucket": name, "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etags = {number: s3.upload_part(**upload, PartNumber=number, Body=bytes(5 * MIB))["ETag"]
+             for number in (1, 2, 2, 1)}
+    assert team.get_report("team", "list")[0]["used_bytes"] == 10 * MIB
+    with expect_error("QuotaExceeded"):
+        s3.upload_part(**upload, PartNumber=2, Body=bytes(7 * MIB))
+
+    s3.complete_multipart_upload(**upload, MultipartUpload={
+        "Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]})
+
+    [usage] = team.get_report("team", "list")
+    assert (usage["used_bytes"], usage["used_files"], usage["trash_bytes"]) == (10 * MIB, 1, 0)
 
 
 def test_directory_key_needs_level_2_and_deletes_work_at_any_level(stored_cluster):  # noqa: F811

@@ -10,6 +10,7 @@ import pytest
 
 from local_cluster import MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
+from test_s3_outcomes import format_completion, start_upload
 
 # Lets a request reach the step that a pause blocks. A shorter wait only makes a test less strict.
 SETTLE_SECONDS = 0.5
@@ -96,6 +97,56 @@ def test_put_that_is_abandoned_while_it_writes_replaces_nothing(cluster, own_gat
             connection.close()
             assert own_gateway.send_request("PUT", f"/bucket/{size}", b"")[0] == 200
     assert [cluster.read_file(f"/bucket/{size}") for size in sizes] == [b"", b""]
+
+
+def test_abandoned_put_does_not_recreate_a_deleted_key(cluster, own_gateway):
+    requests = {"/bucket/key": {}, "/bucket/a/b/key": {}, "/bucket/lock": {"If-None-Match": "*"}}
+    cluster.run_command("mkdir", "-p", "/bucket/a/b")
+    cluster.write_file("/bucket/a/b/sibling", b"")
+    with run_draining_gateway(cluster) as gateway, cluster.pause_nodes(role="chunkserver"):
+        connections = [gateway.start_request("PUT", target, b"old", headers)
+                       for target, headers in requests.items()]
+        time.sleep(SETTLE_SECONDS)
+        for (target, headers), connection in zip(requests.items(), connections):
+            connection.close()
+            assert own_gateway.send_request("PUT", target, b"", headers)[0] == 200
+            assert own_gateway.send_request("DELETE", target)[0] == 204
+    assert [own_gateway.send_request("GET", target)[0] for target in requests] == [404] * 3
+
+
+def test_abort_fails_after_a_completion_whose_object_is_replaced(shared_cluster, gateway, s3,
+                                                                 bucket):
+    with Gateway(shared_cluster) as paused_gateway:
+        # Pauses the abort at many points. The outcome must be consistent at each of them.
+        for delay_microseconds in range(0, 2000, 50):
+            upload = start_upload(s3, bucket, b"")
+            target = f"/{bucket}/key?uploadId={upload['UploadId']}"
+            abort = paused_gateway.start_request("DELETE", target)
+            time.sleep(delay_microseconds / 1e6)
+            paused_gateway.process.send_signal(signal.SIGSTOP)
+            try:
+                status, _ = gateway.send_request("POST", target, format_completion(upload))
+                assert gateway.send_request("PUT", f"/{bucket}/key", b"")[0] == 200
+            finally:
+                paused_gateway.process.send_signal(signal.SIGCONT)
+            assert (status, read_response(abort)[0]) in [(200, 404), (404, 204)]
+
+
+def test_suffix_read_finds_a_key_that_is_replaced_and_purged(shared_cluster, gateway, bucket):
+    target = f"/{bucket}/key"
+    shared_cluster.write_file(target, b"content")
+    with Gateway(shared_cluster) as paused_gateway:
+        # A suffix range takes a lookup by path and one by id. Some pauses fall between them.
+        for delay_microseconds in range(0, 1000, 25):
+            read = paused_gateway.start_request("GET", target, None, {"Range": "bytes=-4"})
+            time.sleep(delay_microseconds / 1e6)
+            paused_gateway.process.send_signal(signal.SIGSTOP)
+            try:
+                assert gateway.send_request("PUT", target, b"content")[0] == 200
+                shared_cluster.run_command("trash", "purge", f"/{bucket}")
+            finally:
+                paused_gateway.process.send_signal(signal.SIGCONT)
+            assert read_response(read) == (206, b"tent")
 
 
 @pytest.mark.parametrize("size", [0, 100, MIB])

@@ -21,24 +21,17 @@ TIMEOUT_SECONDS = 420
 DETERMINISTIC_SCRIPTS = [
     "fsck_misses_files_during_changes.py",
     "failover_cancels_check_of_disk.py",
-    "deleted_replicas_are_not_charged.py",
-    "reader_exhausts_quota_of_owner.py",
-    "removed_teams_count_against_limit.py",
-    "team_add_hides_trash_entries.py",
     "frozen_cluster_reports_deleted_replicas.py",
     "status_overstates_with_released_leader.py",
     "failed_disk_is_hidden_by_moved_disk.py",
     "overlay_on_mount_crashes_programs.py",
     "known_k2_released_put_overwrites_repetition.py",
-    "abandoned_put_recreates_deleted_key.py",
-    "multipart_upload_is_overcharged.py",
     "truncated_replica_is_not_salvaged.py",
     "concatenation_refuses_long_paths.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
-    "session_expiry_stalls_masters.py",
     "writer_stays_on_slow_link.py",
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",

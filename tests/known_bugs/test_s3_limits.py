@@ -49,27 +49,6 @@ def test_listing_at_level_2_has_only_keys_that_were_put(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_rename_of_a_parent_directory_advances_last_modified(shared_cluster, directory):
-    key = {"Bucket": directory[1:], "Key": "current/key"}
-    with Gateway(shared_cluster) as gateway:
-        s3 = gateway.create_client()
-        s3.put_object(Bucket=key["Bucket"], Key="next/key", Body=b"second")
-        # Last-Modified has a resolution of one second.
-        time.sleep(1.1)
-        s3.put_object(**key, Body=b"first")
-        first_time = s3.head_object(**key)["LastModified"]
-        time.sleep(1.1)
-
-        shared_cluster.run_command("mv", f"{directory}/current", f"{directory}/previous")
-        shared_cluster.run_command("mv", f"{directory}/next", f"{directory}/current")
-
-        response = s3.get_object(**key)
-        assert response["Body"].read() == b"second"
-    check_promise(response["LastModified"] > first_time,
-                  f"Last-Modified went from {first_time} to {response['LastModified']}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_replacement_at_level_1_does_not_decrease_last_modified(cluster, tmp_path):
     start_upgraded_cluster(cluster, "0.1.0")
     key = {"Bucket": "bucket", "Key": "key"}

@@ -58,6 +58,12 @@ class CompactionTest : public ControlTest {
     }
   }
 
+  void LockFile(const std::string& path) {
+    const int64_t end_unix_ms = client_.process->GetRuntime().GetUnixTimeMs() + ToMilliseconds(1h);
+    ASSERT_OK(
+        client_.RunTask(client_.core->UpdateFile(path, {.retain_until_unix_ms = end_unix_ms})));
+  }
+
   FileInfo FetchFileInfo(const std::string& path) {
     return client_.RunTask(client_.core->GetFileInfo(path)).value();
   }
@@ -137,12 +143,24 @@ TEST_F(CompactionTest, WaitsUntilAFileIsNoLongerWritten) {
   EXPECT_EQ(FetchFileInfo("/records").extent_count, 1);
 }
 
-TEST_F(CompactionTest, SkipsLockedFiles) {
+TEST_F(CompactionTest, LockedFilesDoNotKeepPurgedBytes) {
+  StartCluster(1);
+  SetCompactionRate(0);
+  CreateSparseChunks(100, 5);
+  for (const auto& [path, content] : contents_) LockFile(path);
+  SetCompactionRate(1);
+  GetWorld().RunFor(30s);
+  EXPECT_LT(GetStoredBytes(), GetLiveBytes() * 12 / 10);
+  ExpectContents();
+  EXPECT_EQ(GetReason(client_.RunTask(client_.core->Remove("/small/0"))),
+            ErrorReason::kRetentionLocked);
+}
+
+TEST_F(CompactionTest, SkipsLockedFilesAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
   StartCluster(1);
   AppendRecords(kRecordCount);
-  ASSERT_OK(client_.RunTask(client_.core->UpdateFile(
-      "/records", {.retain_until_unix_ms =
-                       client_.process->GetRuntime().GetUnixTimeMs() + ToMilliseconds(1h)})));
+  LockFile("/records");
   GetWorld().RunFor(30s);
   EXPECT_EQ(FetchFileInfo("/other_records").extent_count, 1);
   EXPECT_EQ(FetchFileInfo("/records").extent_count, kRecordCount);

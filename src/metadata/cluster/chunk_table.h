@@ -109,6 +109,8 @@ class ChunkTable {
 
   const DiskInventory& GetInventory(DiskIndex disk_index) const;
 
+  // The chunk must exist.
+  TeamId GetOwner(ChunkId chunk_id) const { return owners_[GetChunkSlot(chunk_id)]; }
   ChunkOverhead GetOverhead(TeamId team_id) const;
   // The sum over all teams.
   int64_t CountUnreferencedBytes() const;

@@ -28,11 +28,15 @@ void ClusterState::EndCommand() {
     }
     const uint32_t length = record->length;
     const ReplicaList replicas = chunks_.GetReplicas(chunk_id);
+    const TeamId owner = chunks_.GetOwner(chunk_id);
     unconfirmed_chunks_.erase(chunk_id);
     chunks_.RemoveChunk(chunk_id);
     for (const Replica& replica : replicas) {
       const bool is_stored = replica.state != ReplicaState::kMissing;
       ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? length : 0);
+      if (is_stored && servers_.IsDiskAvailable(replica.disk_index)) {
+        deletion_ledger_.AddChunk(chunk_id, owner, length);
+      }
     }
     NotifyChunkChanged(chunk_id);
   }
@@ -187,6 +191,11 @@ void ClusterState::ReleaseSessionChunks(SessionId session_id) {
   }
 }
 
+size_t ClusterState::CountSessionChunks(SessionId session_id) const {
+  const auto session = session_chunks_.find(session_id);
+  return session == session_chunks_.end() ? 0 : session->second.size();
+}
+
 void ClusterState::AddReference(ChunkId chunk_id, uint64_t byte_count) {
   chunks_.ChangeReferencedBytes(chunk_id, static_cast<int64_t>(byte_count));
 }
@@ -237,6 +246,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   repair_targets_.clear();
   pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());
   unlisted_replicas_.clear();
+  deletion_ledger_ = {};
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     DiskRecord disk = servers_.GetDisk(index);
     disk.is_reconciled = false;

@@ -15,6 +15,7 @@
 #include "common/feature_level.h"
 #include "metadata/cluster/backup_holds.h"
 #include "metadata/cluster/chunk_table.h"
+#include "metadata/cluster/deletion_ledger.h"
 #include "metadata/cluster/server_table.h"
 #include "paxos/state_machine.h"
 #include "proto/cluster.pb.h"
@@ -84,6 +85,7 @@ class ClusterState {
   // Ignores a chunk that is not an open chunk of the session.
   void ReleaseChunk(SessionId session_id, ChunkId chunk_id);
   void ReleaseSessionChunks(SessionId session_id);
+  size_t CountSessionChunks(SessionId session_id) const;
 
   // References are counted in bytes, so splitting or merging extents changes nothing.
   void AddReference(ChunkId chunk_id, uint64_t byte_count);
@@ -133,6 +135,7 @@ class ClusterState {
   const PendingDeletions& GetPendingDeletions(DiskIndex disk_index) const {
     return pending_deletions_.GetPage(disk_index);
   }
+  const DeletionLedger& GetDeletionLedger() const { return deletion_ledger_; }
 
   // Returns the disks with a pending deletion of `chunk_id`, which must exist. They may hold
   // replicas that were trimmed or that a listing found, and that the chunk table does not list.
@@ -200,6 +203,7 @@ class ClusterState {
   std::vector<proto::RecordRestore> restores_;
   // One page for each disk.
   CopyOnWritePages<PendingDeletions> pending_deletions_;
+  DeletionLedger deletion_ledger_;
 
   // Derived from open_chunks_ and repair_tasks_.
   absl::btree_map<SessionId, absl::btree_set<ChunkId>> session_chunks_;

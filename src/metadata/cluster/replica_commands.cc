@@ -147,6 +147,7 @@ void ClusterState::PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index,
 void ClusterState::ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index) {
   pending_deletions_.GetMutablePage(disk_index).erase(chunk_id);
   unlisted_replicas_.erase({chunk_id, disk_index});
+  deletion_ledger_.RemoveChunk(chunk_id);
 }
 
 DiskList ClusterState::FindUnlistedReplicas(ChunkId chunk_id) const {

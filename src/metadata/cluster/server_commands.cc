@@ -169,6 +169,9 @@ absl::Status ClusterState::RemoveServer(const proto::RemoveServer& command) {
     }
   }
   for (const DiskIndex disk_index : server.disks) {
+    for (const auto& [chunk_id, deletion] : GetPendingDeletions(disk_index)) {
+      deletion_ledger_.RemoveChunk(chunk_id);
+    }
     pending_deletions_.GetMutablePage(disk_index).clear();
   }
   server.is_dead = true;

@@ -14,7 +14,6 @@ import urllib.request
 from pathlib import Path
 
 BINARY = Path(os.environ.get("RACKFS_BINARY", "build/release/rackfs")).resolve()
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
 IS_CONTROL = "control" in sys.argv[1:]
 
 
@@ -107,31 +106,6 @@ class Cluster:
     def kill_node(self, node):
         os.kill(node["pid"], signal.SIGKILL)
         wait_until(lambda: not is_running(node["pid"]), 30, f"exit of {node['name']}")
-
-    def compile_client(self, source_name):
-        """Compiles a C++ source of this directory against the library beside the binary."""
-        output_file = self.scratch_directory / Path(source_name).stem
-        flags = subprocess.check_output(
-            ["pkg-config", "--cflags", "--libs", "absl_status", "absl_statusor"], text=True
-        ).split()
-        subprocess.run(
-            [
-                shutil.which("clang++-19") or "g++",
-                "-std=c++20",
-                "-O1",
-                "-Iinclude",
-                SOURCE_DIRECTORY / source_name,
-                "-o",
-                output_file,
-                f"-L{BINARY.parent}",
-                f"-Wl,-rpath,{BINARY.parent}",
-                "-lrackfs",
-                "-pthread",
-                *flags,
-            ],
-            check=True,
-        )
-        return output_file
 
     def find_log_lines(self, *patterns):
         return [

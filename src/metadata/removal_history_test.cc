@@ -1,0 +1,62 @@
+#include "metadata/removal_history.h"
+
+#include "metadata/state_fixture.h"
+
+namespace rackfs::metadata {
+namespace {
+
+class AbsentPathTest : public StateFixture {
+ protected:
+  void SetUp() override { ApplyText("cluster {raise_feature_level {feature_level: 3}}"); }
+
+  uint64_t LookUpAbsentPath() {
+    return GetDetail(GetFileInfo("/top/a/file").status(), ErrorDetail::kNamespaceVersion).value();
+  }
+
+  absl::Status PublishIfAbsent(uint64_t version) {
+    return Mutate(StrFormat("commit {create {path: '/top/a/file' create_parents: true "
+                            "expected_file_id: 0 absent_since_version: %d}}",
+                            version))
+        .status();
+  }
+};
+
+TEST_F(AbsentPathTest, PublicationFailsAfterEveryKindOfRemovalAndASnapshot) {
+  for (const char* removal :
+       {"remove {path: '/top/a/file'}",
+        "remove {path: '/top/a/file' purge: true removes_empty_parents: true}",
+        "remove {path: '/top' recursive: true purge: true}",
+        "rename {source: '/top/a/file' destination: '/moved_file'}",
+        "rename {source: '/top/a' destination: '/moved_directory'}"}) {
+    const uint64_t version = LookUpAbsentPath();
+    ASSERT_OK(PutFile("/top/a/file", 1));
+    ASSERT_OK(Mutate(removal));
+    ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+    EXPECT_THAT(PublishIfAbsent(version), HasReason(ErrorReason::kFileChanged)) << removal;
+  }
+  EXPECT_OK(PublishIfAbsent(LookUpAbsentPath()));
+}
+
+TEST_F(AbsentPathTest, RemovalsOfOtherPathsDoNotFailAPublication) {
+  const uint64_t version = LookUpAbsentPath();
+  ASSERT_OK(PutFile("/top/a/other", 1));
+  ASSERT_OK(Mutate("remove {path: '/top/a/other' removes_empty_parents: true}"));
+  EXPECT_OK(PublishIfAbsent(version));
+}
+
+TEST(RemovalHistoryTest, EvictedRemovalConcernsEveryOlderVersion) {
+  RemovalHistory history;
+  history.AddRemoval(1, {"first"}, 10);
+  history.AddRemoval(1, {"first"}, 20);
+  EXPECT_FALSE(history.MayHaveRemoval(2, {"first"}, 9));
+  while (history.GetEvictedVersion() == 0) history.AddRemoval(1, {"second"}, 30);
+
+  EXPECT_EQ(history.GetRemovals().size(), RemovalHistory::kMaxRemovalCount);
+  EXPECT_TRUE(history.MayHaveRemoval(1, {"third"}, 9));
+  EXPECT_FALSE(history.MayHaveRemoval(1, {"third"}, 10));
+  EXPECT_TRUE(history.MayHaveRemoval(1, {"first"}, 19));
+  EXPECT_FALSE(history.MayHaveRemoval(1, {"first"}, 20));
+}
+
+}  // namespace
+}  // namespace rackfs::metadata
