@@ -21,9 +21,10 @@ struct Tables {
   // forgotten. Session ids, key ids, file versions and link sequences are such numbers.
   uint64_t IssueSequence() {
     uint64_t min_sequence = uint64_t{cluster.GetEpoch()} << 55;
-    // Two restores of one state can have the same epoch, but not the same time in seconds.
+    // Two restores of one state can have the same epoch, but not the same time in seconds. The time
+    // leaves half of the range below kReadOnlyKeyFlag for counting.
     if (cluster.HasFeatureLevel(kFeatureLevel3)) {
-      min_sequence |= uint64_t{static_cast<uint32_t>(cluster.GetRestoreEpoch())} << 23;
+      min_sequence |= (cluster.GetRestoreEpoch() << 21) % (kReadOnlyKeyFlag / 2);
     }
     return last_sequence = std::max(last_sequence + 1, min_sequence);
   }
