@@ -12,7 +12,10 @@ within 16,384 entries.
 **Fix.** The command is refused if both are members, and a ready master must have stored the first entry of this leader's ballot. A leader
 that is deposed after logging the change no longer reports a refusal.
 
-**What remains.** If NEW is a member and OLD is not, the command succeeds, because that is how a repetition looks.
+**Second fix.** If NEW was a member and OLD was misspelt, the command succeeded, because that is how a repetition looks. From feature level 3
+on, a member records its predecessor, and a repetition must name it. Checking the members in the command line first needs no stored field, but
+would fail the repetition after an unknown outcome.
 
 **Test.** `MemberReplacerTest.RefusesAMemberAsTheNewMaster` and `ChangeInTheLogOfADeposedLeaderIsNotReportedAsRefused` failed before the
-fix. `MemberGroupTest.MasterOfAnotherGroupDoesNotBecomeAMember` covers the other form.
+fix. `MemberGroupTest.MasterOfAnotherGroupDoesNotBecomeAMember` covers the other form, and
+`test_replace_master_refuses_an_unknown_old_name`, which failed before, the second fix.

@@ -10,10 +10,14 @@ real cluster never saw.
 **Fix.** The refusal carries the epoch. A group that a member refuses for a greater one confirms no read, refers no client to its leader,
 and logs a freeze, which outlasts that member's absence.
 
-**What remains.** An old group that reaches no master of the new one and gets no heartbeat has no evidence. Asking its silent chunkservers
-for their stamps was not built.
+**Second fix.** An old group that reached no new master and got no heartbeat had no evidence, which is the normal case after a restore on new
+hosts. A master now serves no client after its start until it has heard a chunkserver. The first leader also waits until it has compared the
+stamps. A failover does not wait. Asking silent chunkservers for their stamps was rejected, because they may be gone.
+
+**What remains, and why.** Two racks return with their masters and chunkservers, and cannot reach the third, where `recover` has run. They
+observe exactly what they would if the third rack were lost, which they must survive. No rule can tell the two cases apart.
 
 **Cost.** A mistaken `recover` on one master of a healthy group stops that group while the master runs, and leaves it frozen until
-`accept-restore`.
+`accept-restore`. Masters that start while all chunkservers are down refuse namespace operations.
 
-**Test.** `RestoreDataTest.MastersThatWereGivenUpServeNothingAndStayFrozen`.
+**Test.** `RestoreDataTest.MastersThatWereGivenUpServeNothingAndStayFrozen` and `MastersThatWereGivenUpServeNothingWithoutAChunkserver`.

@@ -59,9 +59,10 @@ Task<absl::StatusOr<uint32_t>> ComputePartChecksum(ExtentReader& replicas, Exten
   co_return crc32c;
 }
 
-// Asks one replica to read `part` from its disk, and returns the file ranges that it cannot supply.
+// Asks one replica for `part`, which with `verify_data` it reads from its disk. Returns the file
+// ranges that it cannot supply.
 Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPart part,
-                                                size_t replica_index) {
+                                                size_t replica_index, bool verify_data) {
   const ReplicaInfo replica = DecodeReplicaInfo(part.extent->replicas(replica_index));
   const auto make_problem = [&](FileRange range, std::string description) {
     return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};
@@ -77,7 +78,7 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
   int failure_count = 0;
   do {
     response = co_await CheckReplicaRange(context, part.extent, replica_index,
-                                          {chunk_offset, part.range.length}, /*verify_data=*/true);
+                                          {chunk_offset, part.range.length}, verify_data);
     if (!IsOverloaded(response.status())) ++failure_count;
   } while (IsRetryable(response.status()) && failure_count < kMaxVerificationAttemptCount &&
            co_await backoff.WaitForRetry(context.runtime, response.status(), deadline));
@@ -108,9 +109,11 @@ Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPar
   std::vector<Task<std::vector<ReplicaProblem>>> verifications;
   for (int index = 0; index < part.extent->replicas_size(); ++index) {
     const proto::ReplicaLocation& replica = part.extent->replicas(index);
-    if (verify_data) {
-      verifications.push_back(VerifyReplica(context, part, index));
-    } else if (const ReplicaInfo info = DecodeReplicaInfo(replica); info.state != "good") {
+    const ReplicaInfo info = DecodeReplicaInfo(replica);
+    // Masters that have lost history cannot vouch for a replica that they record as good.
+    if (verify_data || (info.state == "good" && replica.is_suspect())) {
+      verifications.push_back(VerifyReplica(context, part, index, verify_data));
+    } else if (info.state != "good") {
       problems.push_back({part.range, part.extent->extent().chunk_id(), info, info.state});
     }
   }

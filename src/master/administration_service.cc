@@ -118,7 +118,10 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       co_return co_await controller_.AcceptRestore();
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
-      const Member member{change.new_name(), change.new_address(), change.new_rack()};
+      Member member{change.new_name(), change.new_address(), change.new_rack()};
+      if (log_.GetClusterState().HasFeatureLevel(kFeatureLevel3)) {
+        member.predecessor_name = change.old_name();
+      }
       CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(member));
       co_return co_await log_.GetLog().ReplaceMember(change.old_name(), member, deadline);
     }

@@ -64,6 +64,8 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
     location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
     location.set_state(state);
     location.set_is_disk_unhealthy(is_disk_unhealthy);
+    // The lost history may have deleted any replica. The client then asks the chunkserver.
+    if (log_.IsRollbackPending()) location.set_is_suspect(true);
   }
 
   proto::ChunkGrant grant;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "master/command_log.h"
 #include "master/control/liveness/liveness.h"
 #include "master/master_options.h"
 #include "metadata/metadata_state.h"
@@ -17,9 +18,14 @@ namespace rackfs {
 // Thread ownership: belongs to `runtime`. Lifetime: the constructor's arguments must outlive it.
 class ChunkLocator {
  public:
-  ChunkLocator(Runtime& runtime, const ClusterKeys& keys, const MetadataState& state,
+  ChunkLocator(Runtime& runtime, const ClusterKeys& keys, const CommandLog& log,
                const LivenessMonitor& liveness, const MasterSettings& settings)
-      : runtime_(runtime), keys_(keys), state_(state), liveness_(liveness), settings_(settings) {}
+      : runtime_(runtime),
+        keys_(keys),
+        log_(log),
+        state_(log.GetState()),
+        liveness_(liveness),
+        settings_(settings) {}
 
   // Adds the settings by which the state machine limits a team's open chunks.
   void AddLimits(proto::AllocateChunks& request) const;
@@ -48,6 +54,7 @@ class ChunkLocator {
 
   Runtime& runtime_;
   const ClusterKeys& keys_;
+  const CommandLog& log_;
   const MetadataState& state_;
   const LivenessMonitor& liveness_;
   const MasterSettings& settings_;

@@ -184,6 +184,7 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
                       co_await query_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
   Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
   absl::Status status;
@@ -245,6 +246,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
       const FairQueue::Permit permit,
       co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
+  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
   Message<proto::BatchResponse> reply;
   const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
   co_await query_scheduler_.RunWork(context.team_id, answer_queries);
@@ -302,6 +304,7 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
   if (IsFreezePending(log_)) {
     co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
   }
+  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
   // The state machine authenticates too; this keeps revoked keys from filling the log.
   if (!log_.GetState().Authenticate(context.principal).ok()) {
     CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));

@@ -40,6 +40,13 @@ size_t GetMaxChunkserverConnectionCount(const MasterOptions& options) {
   return GetMaxConnectionCount(options) * 2 / 3;
 }
 
+// The fetched state can have the size of the whole budget.
+bool CanHoldSecondState(const MetadataState& state, const MasterOptions& options) {
+  const metadata::MemoryLimits limits = options.GetMemoryLimits();
+  return !options.request_restart ||
+         state.GetMemoryBudget(limits).GetClusterBytes() < limits.cluster_bytes / 4;
+}
+
 RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions& options,
                                    size_t max_connection_count) {
   return {keys.GetServerKey(), options.use_encryption, max_connection_count};
@@ -69,7 +76,10 @@ struct Master::Components {
                .cluster_id = options.cluster_id,
                .initial_members = options.initial_members,
                .settings = options.settings.paxos,
-               .rack = options.rack}),
+               .rack = options.rack,
+               .can_hold_second_state = [this,
+                                         &options] { return CanHoldSecondState(state, options); },
+               .request_restart = options.request_restart}),
         log(runtime, paxos, state, liveness),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
                  options.settings.control, options.name),
@@ -79,7 +89,7 @@ struct Master::Components {
                      options.settings.control, options.settings.paxos.election_timeout),
         handover(runtime, master_client, paxos, controller, connectivity,
                  options.settings.control.handover),
-        locator(runtime, keys, state, liveness, options.settings),
+        locator(runtime, keys, log, liveness, options.settings),
         expiry_manager(runtime, log, options.settings, options.GetMemoryLimits()),
         compactor(runtime, log, controller, expiry_manager, options.settings),
         team_load(runtime, rpc_server, master_client, paxos, options.name),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,8 @@ struct MasterOptions {
   uint64_t memory_bytes = 64 * kGiB;
   BandwidthSettings bandwidth;
   MasterSettings settings;
+  // See PaxosOptions. If it is null, a fetched snapshot is always loaded beside the current state.
+  std::function<void()> request_restart;
 };
 
 }  // namespace rackfs

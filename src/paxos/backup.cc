@@ -103,18 +103,20 @@ absl::Status ValidateReplacement(const std::string& path, const BackupOrigin& pr
                                  const absl::StatusOr<BackupOrigin>& current) {
   RETURN_IF_ERROR(current.status());
   if (ContainsCommands(*current, previous)) return absl::OkStatus();
-  const bool is_origin_unknown =
-      current->lineage.history_id == previous.lineage.history_id &&
-      current->lineage.restore_points.empty() &&
-      GetRestoreEpoch(current->last.ballot) != GetRestoreEpoch(previous.last.ballot);
+  const char* cause = "holds state that the masters lack";
+  if (current->lineage.history_id == previous.lineage.history_id) {
+    if (GetRestoreEpoch(current->last.ballot) == GetRestoreEpoch(previous.last.ballot)) {
+      cause = "precedes a rollback of the masters, and may hold state that they lack";
+    } else if (current->lineage.restore_points.empty()) {
+      cause =
+          "precedes a restore below feature level 3, which does not record its origin, and may "
+          "hold state that the masters lack";
+    }
+  }
   return absl::FailedPreconditionError(absl::StrFormat(
       "%s %s; restore it or move it away: backup_history_id=%016x master_history_id=%016x "
       "backup_epoch=%d master_epoch=%d backup_log_index=%d master_log_index=%d",
-      path,
-      is_origin_unknown ? "precedes a restore below feature level 3, which does not record its "
-                          "origin, and may hold state that the masters lack"
-                        : "holds state that the masters lack",
-      previous.lineage.history_id, current->lineage.history_id, previous.lineage.epoch,
+      path, cause, previous.lineage.history_id, current->lineage.history_id, previous.lineage.epoch,
       current->lineage.epoch, previous.last.index, current->last.index));
 }
 

@@ -46,6 +46,32 @@ TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
   EXPECT_TRUE(get_status().IsUpToDate());
 }
 
+TEST_F(MemberGroupTest, FollowerThatRestartsAfterAFetchNeedsNoSecondSnapshot) {
+  int restart_count = 0;
+  group_.GetOptions().can_hold_second_state = [] { return false; };
+  group_.GetOptions().request_restart = [&] { ++restart_count; };
+  settings_.snapshot_log_bytes = 256 * kKiB;
+  StartGroup(1);
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  const auto append_log = [&](int entry_count) {
+    for (int count = 0; count < entry_count; ++count) {
+      ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(128 * kKiB, 'c')));
+      world_.RunFor(1s);
+    }
+  };
+  follower.process->Pause();
+  append_log(8);
+  follower.process->Resume();
+  ASSERT_TRUE(world_.RunUntil([&] { return restart_count > 0; }, 1min));
+  EXPECT_LT(follower.state_machine->GetSummary().command_count, 5U);
+
+  follower.host.KillProcesses();
+  append_log(8);
+  group_.Start(follower);
+  EXPECT_TRUE(group_.WaitUntilConverged());
+  EXPECT_EQ(restart_count, 1);
+}
+
 TEST_F(MemberGroupTest, FollowerWithAFullDiskIsNeverUpToDate) {
   StartGroup(1);
   SimulatedMaster& leader = group_.WaitForLeader();

@@ -148,9 +148,9 @@ MemberStatus Leader::GetMemberStatus(const Member& member) const {
           .has_lost_commits = peer.has_lost_commits && IsReachable(peer)};
 }
 
-bool Leader::HasPeerBehind(LogIndex index) const {
+bool Leader::HasPeerBehind(LogIndex index, bool includes_unreachable) const {
   return std::ranges::any_of(peers_, [&](const auto& peer) {
-    return IsReachable(peer.second) && peer.second.matched_index < index;
+    return (includes_unreachable || IsReachable(peer.second)) && peer.second.matched_index < index;
   });
 }
 

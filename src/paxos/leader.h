@@ -61,8 +61,8 @@ class Leader {
   // The rack that the peer `name` has reported, or an empty string.
   std::string GetConfiguredRack(const std::string& name) const;
 
-  // True if a reachable peer still needs entries at or before `index`.
-  bool HasPeerBehind(LogIndex index) const;
+  // True if a peer still needs entries at or before `index`.
+  bool HasPeerBehind(LogIndex index, bool includes_unreachable) const;
 
  private:
   struct Peer {

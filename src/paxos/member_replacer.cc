@@ -18,6 +18,8 @@ absl::StatusOr<std::vector<Member>> ComputeNewMembers(std::vector<Member> member
   if (old_name == new_member.name) return members;
   const bool is_member = namesake != members.end();
   const bool is_adding = !new_member.name.empty() && !is_member;
+  const bool has_other_predecessor = is_member && !new_member.predecessor_name.empty() &&
+                                     namesake->predecessor_name != new_member.predecessor_name;
   const size_t removed_count =
       std::erase_if(members, [&](const Member& member) { return member.name == old_name; });
   if (is_member && removed_count > 0) {
@@ -25,10 +27,10 @@ absl::StatusOr<std::vector<Member>> ComputeNewMembers(std::vector<Member> member
         "the new master is already a member, so the group would shrink: old_name=%s new_name=%s",
         old_name, new_member.name));
   }
+  if (!old_name.empty() && removed_count == 0 && (is_adding || has_other_predecessor)) {
+    return absl::NotFoundError(absl::StrFormat("master is not a member: name=%s", old_name));
+  }
   if (is_adding) {
-    if (!old_name.empty() && removed_count == 0) {
-      return absl::NotFoundError(absl::StrFormat("master is not a member: name=%s", old_name));
-    }
     if (!new_member.rack.empty() &&
         std::ranges::find(members, new_member.rack, &Member::rack) != members.end()) {
       return absl::InvalidArgumentError(

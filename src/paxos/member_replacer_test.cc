@@ -65,6 +65,20 @@ TEST_F(MemberReplacerTest, RefusesAMemberAsTheNewMaster) {
   EXPECT_EQ(GetMemberCount(), 5U);
 }
 
+TEST_F(MemberReplacerTest, RepetitionMustNameTheRecordedPredecessor) {
+  StartGroup(1);
+  SimulatedMaster& learner = group_.AddMaster();
+  group_.Start(learner);
+  Member member = learner.member;
+  member.predecessor_name = "m0";
+  ASSERT_OK(ReplaceMember("m0", member));
+  CutAllPower();
+  StartMasters({1, 2, 3, 4, 5});
+  EXPECT_OK(ReplaceMember("m0", member));
+  member.predecessor_name = "unknown";
+  EXPECT_TRUE(absl::IsNotFound(ReplaceMember("unknown", member)));
+}
+
 TEST_F(MemberReplacerTest, ChangeInTheLogOfADeposedLeaderIsNotReportedAsRefused) {
   StartGroup(1);
   SimulatedMaster& leader = group_.WaitForLeader();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,10 @@ struct PaxosOptions {
   PaxosSettings settings;
   // If not empty, ReplaceMember() adds this master only with this rack.
   std::string rack;
+  // If this returns false, a fetched snapshot is only stored, and `request_restart` is called. The
+  // owner must then destroy the node and the state machine, and start them again.
+  std::function<bool()> can_hold_second_state = [] { return true; };
+  std::function<void()> request_restart;
 };
 
 }  // namespace rackfs

@@ -18,7 +18,7 @@ constexpr uint32_t kProtocolVersion = 1;
 Ballot Decode(const wire::Ballot& ballot) { return {ballot.round(), ballot.boot_id()}; }
 
 Member Decode(const wire::Member& member) {
-  return {member.name(), member.address(), member.rack()};
+  return {member.name(), member.address(), member.rack(), member.predecessor_name()};
 }
 
 LogPosition Decode(const wire::LogPosition& position) {
@@ -37,6 +37,7 @@ wire::Member Encode(const Member& member) {
   encoded.set_name(member.name);
   encoded.set_address(member.address);
   encoded.set_rack(member.rack);
+  encoded.set_predecessor_name(member.predecessor_name);
   return encoded;
 }
 

@@ -27,8 +27,12 @@ struct Member {
   std::string name;
   Address address;
   std::string rack;
+  // The member that this one has replaced, if that is recorded. Not part of its identity.
+  std::string predecessor_name;
 
-  bool operator==(const Member&) const = default;
+  bool operator==(const Member& other) const {
+    return name == other.name && address == other.address && rack == other.rack;
+  }
 };
 
 struct Leadership {
@@ -92,7 +96,8 @@ class ReplicatedLog {
   virtual std::vector<MemberStatus> GetMemberStatuses() const = 0;
 
   // Replaces the member `old_name` through the log, once `new_member` has caught up. An empty
-  // `old_name` only adds, and an empty `new_member.name` only removes. Idempotent.
+  // `old_name` only adds, and an empty `new_member.name` only removes. Idempotent, but a
+  // repetition with a `predecessor_name` requires that the member has the same one.
   virtual Task<absl::Status> ReplaceMember(std::string old_name, Member new_member,
                                            TimePoint deadline) = 0;
 };

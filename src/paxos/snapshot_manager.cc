@@ -23,6 +23,8 @@ constexpr Duration kMaxCheckpointInterval = 1h;
 
 constexpr size_t kTransferPieceBytes = 1 * kMiB;
 constexpr Duration kUploadIdleTimeout = 60s;
+// A peer that restarts after its transfer is unreachable while it loads the snapshot.
+constexpr Duration kPeerRestartTimeout = 10min;
 
 // Exported from the start, so that an alert sees the first increment.
 prometheus::Counter& divergence_counter =
@@ -83,6 +85,9 @@ Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> SnapshotManager::ReadSnap
     if (request.file_id() == file_id_) is_file_damaged_ = true;
     co_return absl::UnavailableError(bytes.status().message());
   }
+  if (request.envelope().has_recipient_name()) {
+    peer_restart_deadline_ = runtime_.GetTime() + kPeerRestartTimeout;
+  }
   Message<wire::ReadSnapshotReply> reply{.payload = *std::move(bytes)};
   reply.header.set_file_id(request.file_id());
   co_return reply;
@@ -142,7 +147,10 @@ void SnapshotManager::StartDueOperation() {
 void SnapshotManager::CompactLog() {
   // A peer that is fetching a snapshot then needs the entries that follow it.
   const Leader* leader = core_.GetLeader();
-  const bool has_peer_behind = leader != nullptr && leader->HasPeerBehind(snapshot_.last.index);
+  const bool has_peer_behind =
+      leader != nullptr &&
+      leader->HasPeerBehind(snapshot_.last.index,
+                            /*includes_unreachable=*/runtime_.GetTime() < peer_restart_deadline_);
   core_.CompactLog(snapshot_.last.index,
                    has_peer_behind ? 8 * GetLogBytesThreshold()
                                    : driver_.GetOptions().settings.snapshot_log_bytes / 4);
@@ -240,11 +248,13 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
        .bytes_per_second = driver_.GetOptions().settings.snapshot_transfer_rate,
        .timeout = driver_.GetCallTimeout()});
   if (has_operation_failed_ && !(co_await CheckSpace()).ok()) co_await store_.RemoveUnusedFiles();
-  std::shared_ptr<SnapshotLoader> loader = state_machine_.CreateSnapshotLoader();
+  std::shared_ptr<SnapshotLoader> loader;
+  if (driver_.GetOptions().can_hold_second_state()) loader = state_machine_.CreateSnapshotLoader();
   CO_ASSIGN_OR_RETURN(const SnapshotInfo info,
                       co_await download.Run(loader, disk_, kIncomingSnapshotPath));
   CO_RETURN_IF_ERROR(co_await Commit(info));
   if (core_.IsDiverged() || applier_.GetAppliedIndex() < info.last.index) {
+    if (loader == nullptr) co_await RestartNode();
     core_.InstallSnapshot(info.last, info.membership);
     core_.SetDiverged(false);
     applier_.InstallState(*loader, info.last.index);
@@ -254,6 +264,13 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
   // The loader may now own the previous state, which takes long to free.
   co_await runtime_.Offload([loader = std::move(loader)]() mutable { loader.reset(); });
   co_return absl::OkStatus();
+}
+
+Task<> SnapshotManager::RestartNode() {
+  spdlog::info("restarting to load the fetched snapshot without a second state in memory: name={}",
+               driver_.GetOptions().name);
+  driver_.GetOptions().request_restart();
+  while (true) co_await driver_.WaitForChange();
 }
 
 Task<absl::Status> SnapshotManager::Commit(SnapshotInfo info) {

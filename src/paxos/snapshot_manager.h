@@ -48,6 +48,8 @@ class SnapshotManager {
   Task<absl::Status> Write(SnapshotInfo info, std::unique_ptr<SnapshotReader> reader);
   Task<absl::Status> CheckSpace();
   Task<absl::Status> Fetch(Member source);
+  // Never returns, so that no other operation starts.
+  Task<> RestartNode();
   Task<absl::Status> Commit(SnapshotInfo info);
 
   void RecordDigest();
@@ -81,6 +83,7 @@ class SnapshotManager {
 
   wire::StateDigest agreed_digest_;
   std::map<uint64_t, Upload> uploads_;
+  TimePoint peer_restart_deadline_ = TimePoint::min();
 };
 
 }  // namespace rackfs::paxos

@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from local_cluster import MIB, generate_bytes, wait_until
+from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from workload import Workload
 
 CONTENT = generate_bytes(3 * MIB)
@@ -46,6 +46,58 @@ def test_restored_backup_serves_old_files_and_keeps_newer_replicas(cluster, tmp_
     wait_until(lambda: all(replica["chunk_id"] != chunk_id for _, replica in cluster.audit_disks()))
     assert (sum(replica["chunk_id"] in newer_chunk_ids for _, replica in cluster.audit_disks())
             == 3 * len(newer_chunk_ids))
+
+
+def test_keys_that_are_created_after_a_recovery_have_their_rights(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    survivor, *others = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    empty_data_directories(others)
+    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    start_restored_cluster(cluster)
+
+    cluster.run_command("team", "add", "team", "--client-config", tmp_path / "writer")
+    cluster.run_command("team", "key", "create", "team", "--read-only",
+                        "--client-config", tmp_path / "reader")
+
+    CommandLine(tmp_path / "writer").write_file("/team/file", b"content")
+    assert "read-only" in CommandLine(tmp_path / "reader").get_error("mkdir", "/team/directory")
+
+
+def test_replace_master_refuses_an_unknown_old_name(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    member = cluster.get_nodes(role="master")[0]
+
+    error = cluster.get_error("replace-master", "misspelt", member.name,
+                              "--address", member.address, "--rack", member.rack)
+
+    assert "not a member: name=misspelt" in error
+
+
+def test_master_with_a_large_state_restarts_to_load_a_fetched_snapshot(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1",
+                        settings={"metadata.budget": "1MiB", "paxos.snapshot_log_size": "64KiB"})
+    for index in range(50):
+        cluster.run_command("mkdir", f"/{index}")
+        cluster.run_command("attributes", f"/{index}", "--set", "tag=" + "v" * 7000)
+    leader = cluster.get_leader()
+    follower = next(node for node in cluster.get_nodes(role="master") if node.name != leader.name)
+
+    with cluster.pause_nodes(name=follower.name):
+        wait_until(lambda: not all(master["is_reachable"]
+                                   for master in cluster.get_report("status")["masters"]))
+        # Each backup forces a snapshot, after which the leader discards older log entries.
+        for _ in range(2):
+            for index in range(20):
+                cluster.run_command("attributes", "/0", "--set", f"tag={index}" + "v" * 7000)
+            cluster.run_command("master-state", "backup", tmp_path / "backup",
+                                "--config", leader.config_file)
+
+    wait_until(lambda: "restarting to load" in cluster.format_logs(line_count=1000))
+    cluster.run_command("wait-healthy", "--allow-write-outage")
+    assert cluster.get_nodes(name=follower.name)[0].pid == follower.pid
+    cluster.signal_nodes(name=leader.name)
+    assert len(cluster.list_names("/")) == 50
 
 
 def test_emptied_masters_with_a_longer_log_do_not_replace_the_backup(cluster, tmp_path):

@@ -21,7 +21,6 @@ TIMEOUT_SECONDS = 420
 DETERMINISTIC_SCRIPTS = [
     "fsck_misses_files_during_changes.py",
     "failover_cancels_check_of_disk.py",
-    "frozen_cluster_reports_deleted_replicas.py",
     "status_overstates_with_released_leader.py",
     "failed_disk_is_hidden_by_moved_disk.py",
     "overlay_on_mount_crashes_programs.py",
@@ -37,7 +36,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "repair_with_few_chunks_exceeds_bound.py",
     "repair_exceeds_link_cap.py",
     "scrub_exceeds_period.py",
-    "snapshot_fetch_exceeds_memory.py",
     "seek_after_stop_returns_extended_size.py cache",
     "false_end_after_mount_resumes.py",
 ]

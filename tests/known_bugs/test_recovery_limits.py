@@ -81,11 +81,11 @@ def restore_backup(cluster, excluded_nodes=()):
     cluster.run_command("accept-restore")
 
 
-def recover_from_survivor(cluster, survivor):
+def recover_from_survivor(cluster, survivor, excluded_nodes=()):
     cluster.stop_nodes()
     empty_disks(node for node in cluster.get_nodes(role="master") if node.name != survivor.name)
     cluster.run_command("master-state", "recover", "--config", survivor.config_file)
-    start_nodes_except(cluster)
+    start_nodes_except(cluster, excluded_nodes)
     cluster.run_command("accept-restore")
 
 
@@ -143,13 +143,14 @@ def test_old_disk_loses_no_commit_while_the_third_master_is_down(cluster):
 def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
     cluster.start_nodes(*TOPOLOGY)
     survivor, *superseded_masters = cluster.get_nodes(role="master")
+    stopped_chunkserver, *other_chunkservers = cluster.get_nodes(role="chunkserver")
     cluster.stop_nodes()
     save_disks(superseded_masters)
-    recover_from_survivor(cluster, survivor)
+    recover_from_survivor(cluster, survivor, [stopped_chunkserver])
     cluster.stop_nodes()
     roll_back_disks(superseded_masters)
 
-    start_nodes_except(cluster, [survivor, *cluster.get_nodes(role="chunkserver")])
+    start_nodes_except(cluster, [survivor, *other_chunkservers])
 
     result = cluster.try_command("mkdir", "/directory", "--timeout=15s")
     check_promise(result.returncode != 0, "the superseded group acknowledged a mkdir")
@@ -247,15 +248,3 @@ def test_backup_replaces_an_older_one_after_an_accepted_rollback(cluster):
     result = cluster.try_command(*get_backup_command(cluster))
 
     check_promise(result.returncode == 0, f"the backup failed: {result.stderr.decode()}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_replace_master_refuses_an_unknown_old_name(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    member = cluster.get_nodes(role="master")[0]
-
-    result = cluster.try_command("replace-master", "misspelt", member.name,
-                                 "--address", member.address, "--rack", member.rack)
-
-    assert result.returncode in (0, 1), result.stderr
-    check_promise(result.returncode != 0, "replace-master succeeded for an unknown master")

@@ -203,6 +203,52 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingAndStayFrozen) {
   EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("newer group: master=master0"));
 }
 
+TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
+  options_.master_count = 3;
+  StartCluster(1);
+  const Nodes masters = SelectNodes("master");
+  const std::array images = {masters[1]->disks.front()->SaveImage(),
+                             masters[2]->disks.front()->SaveImage()};
+  RecoverFrom(*masters[0]);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(5s);
+  CutPower(SelectNodes(""));
+  masters[1]->disks.front()->RestoreImage(images[0]);
+  masters[2]->disks.front()->RestoreImage(images[1]);
+  StartNodes({masters[1], masters[2]});
+  client_ = cluster_->StartClient("second-client", 10s);
+
+  EXPECT_THAT(client_.RunTask(client_.core->CreateDirectory("/lost")).status().message(),
+              HasSubstr("start the chunkservers"));
+  EXPECT_FALSE(client_.RunTask(client_.core->GetFileInfo("/data")).ok());
+  StartNodes(SelectNodes());
+  EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("a chunkserver has seen"));
+}
+
+TEST_F(RestoreDataTest, FailoverNeedsNoChunkserverOnceTheMastersHaveHeardOne) {
+  StartCluster(1);
+  CutPower(SelectNodes());
+  GetWorld().RunFor(5s);
+  CutPower({cluster_->FindLeader()});
+  EXPECT_OK(client_.RunTask(client_.core->CreateDirectory("/directory")));
+}
+
+TEST_F(RestoreDataTest, FrozenClusterDoesNotReportDeletedReplicasAsGood) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/kept", "kept"));
+  CreateBackup();
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(1min);
+  RestoreBackup();
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck purged,
+                       client_.RunTask(client_.core->CheckFile("/data/file", {})));
+  EXPECT_FALSE(purged.lost_ranges.empty());
+  ASSERT_OK_AND_ASSIGN(const FileCheck kept, client_.RunTask(client_.core->CheckFile("/kept", {})));
+  EXPECT_TRUE(kept.lost_ranges.empty() && kept.under_replicated_ranges.empty());
+}
+
 TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
   StartCluster(1);
   for (const bool is_chunk_sealed : {false, true}) {

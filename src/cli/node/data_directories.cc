@@ -1,5 +1,7 @@
 #include "cli/node/data_directories.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -16,6 +18,7 @@
 #include "common/status.h"
 #include "paxos/storage_layout.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
@@ -89,6 +92,12 @@ absl::Status CheckMasterDirectory(const std::string& path) {
   return AddHint(absl::FailedPreconditionError(absl::StrFormat(
                      "data_directory %s is not formatted, so its mount may be missing", path)),
                  kFormatHint);
+}
+
+void WaitUntilDirectoryIsUnlocked(const std::string& path) {
+  // The next start of the server reports any error.
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  TEMP_FAILURE_RETRY(flock(directory.GetValue(), LOCK_EX));
 }
 
 absl::Status FormatMasterDirectory(const std::string& path) {

@@ -16,6 +16,9 @@ inline constexpr const char* kFormatHint =
 // Returns an error unless the data directory `path` of a master is writable and formatted.
 absl::Status CheckMasterDirectory(const std::string& path);
 
+// Returns once no disk operation of a stopped server holds the lock of the directory `path`.
+void WaitUntilDirectoryIsUnlocked(const std::string& path);
+
 // Has no effect on a directory that is formatted.
 absl::Status FormatMasterDirectory(const std::string& path);
 

@@ -50,4 +50,10 @@ void EnableHugePagesForLargeHeap() {
   }
 }
 
+void ReleaseFreeHeapPages() {
+  if (mallctl == nullptr) return;
+  mallctl(absl::StrFormat("arena.%d.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr,
+          0);
+}
+
 }  // namespace rackfs

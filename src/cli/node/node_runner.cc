@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <utility>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
@@ -66,12 +67,17 @@ Task<> ReportStart(Task<absl::Status> start, const NodeConfig& config, absl::Sta
   }
 }
 
+// sigwait() takes a termination signal first, because it has a lower number.
+int GetRestartSignal() { return SIGRTMIN; }
+
+// Returns Aborted if the server has requested a restart.
 template <typename Server, typename Options>
 absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const Options& options) {
   sigset_t termination_signals;
   sigemptyset(&termination_signals);
   sigaddset(&termination_signals, SIGTERM);
   sigaddset(&termination_signals, SIGINT);
+  sigaddset(&termination_signals, GetRestartSignal());
   // The threads below inherit this mask, so only sigwait() receives the signals.
   pthread_sigmask(SIG_BLOCK, &termination_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
@@ -94,7 +100,8 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   heartbeat_thread.Stop();
   if (start_status.ok()) {
     spdlog::info("{} stopped", config.name);
-    return absl::OkStatus();
+    return signal_number == GetRestartSignal() ? absl::AbortedError("a restart was requested")
+                                               : absl::OkStatus();
   }
   const absl::Status error = absl::FailedPreconditionError(
       absl::StrFormat("cannot start %s: %s", config.name, start_status.message()));
@@ -113,7 +120,8 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .descriptor_limit = GetDescriptorLimit(),
           .memory_bytes = GetMemoryLimitBytes(),
           .bandwidth = settings.bandwidth,
-          .settings = settings.master};
+          .settings = settings.master,
+          .request_restart = [] { kill(getpid(), GetRestartSignal()); }};
 }
 
 ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeSettings& settings,
@@ -148,6 +156,9 @@ void RaiseDescriptorLimit() {
 }
 
 void NotifyLauncher() {
+  // After a restart within this process, the number belongs to another descriptor.
+  static bool is_notified = false;
+  if (std::exchange(is_notified, true)) return;
   const char* descriptor_text = std::getenv(kReadinessVariable);
   int descriptor = -1;
   if (descriptor_text == nullptr || !absl::SimpleAtoi(descriptor_text, &descriptor)) return;
@@ -169,7 +180,13 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
   RETURN_IF_ERROR(OpenAuditLog(config.audit_log_file));
   // The state is large and accessed at random. See journal/master-start-time.md.
   EnableHugePagesForLargeHeap();
-  return RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
+  while (true) {
+    const absl::Status status =
+        RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
+    if (!absl::IsAborted(status)) return status;
+    WaitUntilDirectoryIsUnlocked(config.directories.front());
+    ReleaseFreeHeapPages();
+  }
 }
 
 }  // namespace rackfs

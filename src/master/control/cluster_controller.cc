@@ -69,9 +69,34 @@ Task<absl::Status> ClusterController::AcceptRestore() {
   co_return co_await term->GetRollbackDetector().AcceptRestore();
 }
 
+absl::Status ClusterController::CheckHistoryIsConfirmed() const {
+  const ClusterState& state = master_.GetClusterState();
+  if (is_history_confirmed_ || (has_heard_server_ && !master_.GetLog().GetLeadership()) ||
+      state.GetServers().GetServerCount() == 0 || !state.GetFreezeReason().empty()) {
+    return absl::OkStatus();
+  }
+  return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
+                                           "since its start; start the chunkservers"),
+                    ErrorReason::kNotLeader);
+}
+
+void ClusterController::UpdateHistoryConfirmation() {
+  const size_t server_count = master_.GetClusterState().GetServers().GetServerCount();
+  for (ServerIndex index = 0; index < server_count && !has_heard_server_; ++index) {
+    has_heard_server_ = liveness_.GetHeartbeat(index) != nullptr;
+  }
+  if (term_ == nullptr) {
+    is_history_confirmed_ = has_heard_server_ && master_.GetLog().GetLeader() &&
+                            master_.GetLog().GetLeader()->name != liveness_.GetMasterName();
+  } else if (term_->CheckReady().ok() && !term_->GetContext().IsFrozen()) {
+    is_history_confirmed_ = server_count == 0 || term_->GetRollbackDetector().HasCheckedStamp();
+  }
+}
+
 Task<> ClusterController::FollowLeadership() {
   while (true) {
     UpdateTerm();
+    if (!is_history_confirmed_) UpdateHistoryConfirmation();
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {
       return !term->GetContext().HasRunningTasks();
     });

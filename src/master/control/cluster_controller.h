@@ -68,8 +68,15 @@ class ClusterController {
   // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
 
+  // Works on every master. A restore may have superseded these masters while they were stopped,
+  // which only a chunkserver can show. Returns Unavailable with kNotLeader until one has been heard
+  // since the start, and on the first leader until its stamp has been checked. Passes if the
+  // cluster is frozen or has no chunkservers.
+  absl::Status CheckHistoryIsConfirmed() const;
+
  private:
   Task<> FollowLeadership();
+  void UpdateHistoryConfirmation();
 
   // Replaces `term_` if the leadership has changed.
   void UpdateTerm();
@@ -83,6 +90,8 @@ class ClusterController {
   std::shared_ptr<LeaderTerm> term_;
   // Kept until their tasks have ended.
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
+  bool has_heard_server_ = false;
+  bool is_history_confirmed_ = false;
 };
 
 }  // namespace rackfs

@@ -39,6 +39,8 @@ class LivenessMonitor {
   // fail to call it, and during an abstention.
   Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
 
+  const std::string& GetMasterName() const { return master_name_; }
+
   void AbstainUntil(TimePoint end_time) { abstention_end_time_ = end_time; }
 
   // The heartbeat of the server `name`, which may be unregistered, or null if it is silent.

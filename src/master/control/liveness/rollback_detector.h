@@ -21,6 +21,8 @@ class RollbackDetector {
   // leader explains the stamp, the cluster is then frozen.
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
 
+  bool HasCheckedStamp() const { return has_checked_stamp_; }
+
   // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
   // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
   Task<absl::Status> AcceptRestore();
