@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
@@ -82,6 +84,29 @@ constexpr fuse_lowlevel_ops kOperations = {
     .lseek = DispatchOperation<&FileSystem::SeekDataOrHole>,
 };
 
+// AT_STATX_DONT_SYNC sends no request.
+absl::StatusOr<dev_t> GetDevice(const std::string& path) {
+  struct statx attributes = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &attributes) != 0) {
+    return absl::ErrnoToStatus(errno, "statx " + path);
+  }
+  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
+// libfuse unmounts by path, which can lead to another mount after a lazy unmount. It does nothing
+// if its descriptor reports an error, as a pipe without a reader does.
+void Unmount(fuse_session* session, const std::string& mount_path,
+             const absl::StatusOr<dev_t>& device) {
+  if (const auto current = GetDevice(mount_path);
+      device.ok() && current.ok() && *current != *device) {
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) return;
+    dup3(ends[1], fuse_session_fd(session), O_CLOEXEC);
+    for (const int end : ends) close(end);
+  }
+  fuse_session_unmount(session);
+}
+
 absl::Status RunSession(fuse_session* session, FileSystem& file_system,
                         const MountOptions& options) {
   if (fuse_set_signal_handlers(session) != 0)
@@ -97,14 +122,10 @@ absl::Status RunSession(fuse_session* session, FileSystem& file_system,
     return absl::FailedPreconditionError(absl::StrFormat(
         "cannot mount at %s; check /dev/fuse and the fuse3 package", options.mount_point));
   }
-  const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
-  // Nothing serves requests yet, and AT_STATX_DONT_SYNC sends none.
-  struct statx root = {};
-  if (statx(AT_FDCWD, mount_path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &root) != 0) {
-    return absl::ErrnoToStatus(errno, "statx " + options.mount_point);
-  }
-  RETURN_IF_ERROR(file_system.AttachSession(session, mount_path,
-                                            makedev(root.stx_dev_major, root.stx_dev_minor)));
+  const absl::StatusOr<dev_t> device = GetDevice(mount_path);
+  const absl::Cleanup unmount = [&] { Unmount(session, mount_path, device); };
+  RETURN_IF_ERROR(device.status());
+  RETURN_IF_ERROR(file_system.AttachSession(session, mount_path, *device));
   if (options.on_mounted) options.on_mounted();
 
   absl::Status status = ServeRequests(session, file_system.GetAdmission());

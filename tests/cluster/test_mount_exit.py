@@ -1,5 +1,6 @@
 """The end of a mount."""
 
+import os
 import subprocess
 import time
 
@@ -14,3 +15,17 @@ def test_termination_after_the_unmount_lets_the_session_close(shared_cluster, di
             (mount_point / "file").write_bytes(b"content")
             subprocess.run(["fusermount3", "-u", mount_point], check=True)
             time.sleep(delay_ms / 1000)
+
+
+def test_termination_keeps_a_later_mount_at_the_same_path(shared_cluster, directory, tmp_path):
+    mount_point = tmp_path / "mount"
+    with run_mount_process(shared_cluster, mount_point, "--path", directory) as old_process:
+        descriptor = os.open(mount_point, os.O_PATH)
+        subprocess.run(["fusermount3", "-uz", mount_point], check=True)
+        mount_point.rmdir()
+        with run_mount_process(shared_cluster, mount_point, "--path", directory):
+            old_process.terminate()
+            old_process.wait()
+            os.close(descriptor)
+            (mount_point / "file").write_bytes(b"content")
+    assert shared_cluster.read_file(f"{directory}/file") == b"content"
