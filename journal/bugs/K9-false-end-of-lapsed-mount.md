@@ -11,14 +11,16 @@ requests if the mount is killed while it waits for a page.
 
 **Test.** `test_mount_lapses.py`, for both cases. `known_k9_disconnected_mount_returns_old_state.py` gets `EIO` for all four reads.
 
-**Cost and limits.** Programs that run from the mount pause during an outage. The size of a file that is open for writing on the same mount
+**Cost and limits.** Programs that run from the mount pause during an outage. The size of a file that is open with `O_APPEND` on the same mount
 is not raised, because an append would take its offset and its file position from it; a false end of file remains there. `FIONREAD`,
 `getcwd` and `..` cannot be made to fail.
 
 **Failed attempts.** The first version added one byte, which made `FIONREAD` wrong for unchanged files. Marking the inode as bad was
 rejected, because every failover would end all descriptors. A heartbeat was rejected as the watchdog's trigger, because load would fire it.
 
-**Regression.** A model that reviewed the change stopped the mount just before its reply to `lseek`, which then returned the extended size
-(review6-1). The watchdog now skips a file during such a reply. That only reduced it: the same model then saw it in 1 of 4 runs, and at once with `--metadata-cache`.
-It also showed a false end of file just after the mount resumes, as in 0.2.0. Both are open, with expected failures. The watchdog stays, because the
-false end of a stopped mount silently truncated copies.
+**Regressions.** The first version had [a wrong `lseek`](review6-1-seek-returns-extended-size.md), [a false end after a stop](review6-3-false-end-after-resumption.md)
+and [a thread for each open file](t2-clients-3-thread-per-open-file.md). It also left out every file that was open for writing.
+
+**`FIONREAD` has no fix.** `do_vfs_ioctl` returns `i_size` minus the position for every regular file, without calling the file system, so the call can neither
+wait nor fail. A disconnected mount cannot learn the right size, and writers wait less than 2 s for it. For a stopped mount alone, the watchdog could be a second
+client with its own delegations. That was not built: a notification can only raise a size, so it would still miss truncations.

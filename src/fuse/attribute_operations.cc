@@ -36,9 +36,10 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(CheckNode(request, inode));
-  // Only lseek() passes a handle. It returns the size of the inode even if the reply is discarded.
+  // Only lseek() passes a handle.
   const bool is_seek = file != nullptr;
   const auto locked_request = is_seek ? sizes_.BeginLockedRequest(inode) : nullptr;
+  const uint64_t request_id = GetRequestId();
   DrainWrites(inode);
   const auto handle_result = [=, this](const FileInfo& info) {
     // A read must not end before the size that stat() has returned.
@@ -46,23 +47,20 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
         open_file && open_file->delegation) {
       open_file->delegation->ObserveState(GetContentState(info));
     }
-    const std::shared_ptr<void> seek = is_seek ? sizes_.BeginSeek(info.file_id) : nullptr;
-    const auto send_reply = [this, request, inode, info, seek,
-                             locked_request](const absl::Status& status) {
-      if (!status.ok()) {
-        ReplyWithError(request, status);
-        return;
-      }
-      const struct stat attributes =
-          sizes_.OfferAttributes(inode, info, /*is_unconditional=*/false);
-      fuse_reply_attr(request, &attributes, cache_seconds_);
-    };
-    if (is_seek) {
-      sizes_.ObserveState(info.file_id, GetContentState(info));
-      SynchronizeSize(info.file_id, send_reply);
-    } else {
-      send_reply(absl::OkStatus());
+    if (!is_seek) {
+      const struct stat attributes = sizes_.OfferExactAttributes(inode, info);
+      fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
+      return;
     }
+    const KernelSizes::Seek seek = {request_id, inode, info,
+                                    [request](const struct stat& attributes) {
+                                      fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+                                    }};
+    if (sizes_.TryCompleteSeek(seek)) return;
+    tasks_.StartTask([this, request, seek, locked_request] {
+      const absl::Status status = sizes_.CompleteSeek(seek, TimePoint::clock::now() + timeout_);
+      if (!status.ok()) ReplyWithError(request, status);
+    });
   };
   replies_.AddNodeReply(
       request, client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(inode))), handle_result);
@@ -106,7 +104,7 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   const struct stat attributes = sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true);
   // The file has further nodes if it has been opened under several names.
   const auto send_reply = [=, this](const absl::Status& /*status*/) {
-    fuse_reply_attr(request, &attributes, cache_seconds_);
+    fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
   };
   SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode);
   return absl::OkStatus();
@@ -144,6 +142,15 @@ absl::Status FileSystem::RemoveExtendedAttribute(fuse_req_t request, fuse_ino_t 
 bool FileSystem::TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id) {
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(nodes_.GetFileId(inode));
   return file && file->truncations.TakeRemoval(inode, thread_id);
+}
+
+double FileSystem::GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const {
+  // The file can have been closed since it got an extended size.
+  const bool has_other_size =
+      S_ISREG(attributes.st_mode) && static_cast<uint64_t>(attributes.st_size) != file.size;
+  return cache_seconds_ == 0 || has_other_size || open_files_->FindFile(file.file_id)
+             ? 0
+             : cache_seconds_;
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

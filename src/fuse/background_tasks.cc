@@ -1,19 +1,61 @@
 #include "fuse/background_tasks.h"
 
-#include <thread>
+#include <system_error>
 #include <utility>
 
 namespace rackfs {
+namespace {
+
+constexpr size_t kMaxImmediateWorkerCount = 192;
+constexpr Duration kStallTimeout = 5ms;
+
+}  // namespace
 
 void BackgroundTasks::StartTask(absl::AnyInvocable<void()> task) {
   const MutexLock lock(mutex_);
   if (is_stopping_) return;
-  ++running_count_;
-  std::thread([this, task = std::move(task)]() mutable {
+  queue_.push_back(std::move(task));
+  if (worker_count_ < kMaxImmediateWorkerCount) TryStartWorker();
+  if (queue_.size() > starting_count_) backlog_change_.notify_one();
+}
+
+void BackgroundTasks::TryStartWorker() {
+  try {
+    std::thread(&BackgroundTasks::RunWorker, this).detach();
+  } catch (const std::system_error&) {
+    return;
+  }
+  ++worker_count_;
+  ++starting_count_;
+}
+
+void BackgroundTasks::RunWorker() {
+  MutexLock lock(mutex_);
+  --starting_count_;
+  while (!queue_.empty()) {
+    absl::AnyInvocable<void()> task = std::move(queue_.front());
+    queue_.pop_front();
+    ++dequeued_count_;
+    lock.unlock();
     std::exchange(task, nullptr)();
-    const MutexLock completion_lock(mutex_);
-    if (--running_count_ == 0) completion_.notify_all();
-  }).detach();
+    lock.lock();
+  }
+  if (--worker_count_ == 0) completion_.notify_all();
+}
+
+void BackgroundTasks::RunSupervisor() {
+  MutexLock lock(mutex_);
+  while (!is_stopping_ || !queue_.empty()) {
+    if (!is_stopping_ && queue_.size() <= starting_count_) {
+      backlog_change_.wait(lock);
+      continue;
+    }
+    const uint64_t old_count = dequeued_count_;
+    lock.unlock();
+    std::this_thread::sleep_for(kStallTimeout);
+    lock.lock();
+    if (dequeued_count_ == old_count && !queue_.empty() && starting_count_ == 0) TryStartWorker();
+  }
 }
 
 bool BackgroundTasks::Sleep(Duration duration) {
@@ -31,7 +73,8 @@ void BackgroundTasks::Stop() {
   MutexLock lock(mutex_);
   is_stopping_ = true;
   stop_request_.notify_all();
-  while (running_count_ > 0) completion_.wait(lock);
+  backlog_change_.notify_one();
+  while (worker_count_ > 0 || !queue_.empty()) completion_.wait(lock);
 }
 
 }  // namespace rackfs

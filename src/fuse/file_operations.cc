@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <utility>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
@@ -115,9 +116,7 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
     }
     AttachDescriptor(*std::move(opened), file);
     const fuse_entry_param entry = {
-        .ino = inode,
-        .attr = sizes_.OfferAttributes(inode, created, /*is_unconditional=*/true),
-        .attr_timeout = cache_seconds_};
+        .ino = inode, .attr = sizes_.OfferAttributes(inode, created, /*is_unconditional=*/true)};
     // The kernel sends no release for an open that it has abandoned.
     if (fuse_reply_create(request, &entry, &file) != 0) DetachDescriptor(inode, file);
   };
@@ -214,22 +213,42 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   // The query for these bytes can be the first to show a restore.
   RETURN_IF_ERROR(CheckHistory(descriptor));
+  const auto send_reply = [=, this, file_id = descriptor.file->file_id,
+                           is_page_read = file->lock_owner == 0](std::vector<Buffer> data) {
+    if (is_page_read) {
+      ReplyToPageRead(request, file_id, inode, size, std::move(data));
+    } else {
+      ReplyWithData(request, std::move(data));
+    }
+  };
   if (parts && updates_size) {
     ASSIGN_OR_RETURN(const FileInfo info, WaitForResult(client_.GetFileInfo(GetReference(inode))));
     sizes_.ObserveState(info.file_id, GetContentState(info));
     SynchronizeSize(
         info.file_id,
-        [request, parts = *std::move(parts)](const absl::Status&) {
-          ReplyWithData(request, parts);
-        },
+        [send_reply, parts = *std::move(parts)](const absl::Status&) { send_reply(parts); },
         /*skipped_inode=*/0, TimePoint::clock::now() + kKernelUpdateTimeout);
   } else if (parts) {
-    ReplyWithData(request, *std::move(parts));
+    send_reply(*std::move(parts));
   } else {
     replies_.AddReply(request, descriptor.reads.ReadRange(offset, size, state),
-                      [request](Buffer data) { ReplyWithData(request, {std::move(data)}); });
+                      [send_reply](Buffer data) { send_reply({std::move(data)}); });
   }
   return absl::OkStatus();
+}
+
+// A short read of pages lowers the kernel's size, and so would end an extension.
+void FileSystem::ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode,
+                                 size_t size, std::vector<Buffer> parts) {
+  size_t missing_bytes = size;
+  for (const Buffer& part : parts) missing_bytes -= part.size();
+  const bool is_extended = missing_bytes > 0 && sizes_.PreserveExtension(file_id, inode);
+  // The kernel would keep a page after the end as zeros. After an error it reads single pages.
+  if (is_extended && std::cmp_greater_equal(missing_bytes, getpagesize())) {
+    ReplyWithError(request, absl::OutOfRangeError("a page is after the end of the file"));
+  } else {
+    ReplyWithData(request, std::move(parts));
+  }
 }
 
 absl::Status FileSystem::FlushForRead(const Descriptor& descriptor, fuse_ino_t inode,
@@ -268,6 +287,11 @@ bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) {
 absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
     const Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset,
     SizeMatch match) const {
+  if (match == SizeMatch::kExtended) {
+    return WithReason(absl::AbortedError(absl::StrFormat(
+                          "an append began while the size was unknown: offset=%d", offset)),
+                      ErrorReason::kFileChanged);
+  }
   if ((open_flags & O_APPEND) != 0) {
     if (match == SizeMatch::kExact) return WritePlacement();
     const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
@@ -291,9 +315,11 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  RecordAppendFlag(descriptor, file->flags);
   const bool may_extend =
       (file->flags & O_APPEND) != 0 || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
+  bool may_be_asynchronous = false;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
@@ -302,8 +328,9 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
                                        sizes_.MatchSize(inode, offset, size)));
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
+    may_be_asynchronous = guard.MayBeAsynchronous(file->flags);
     // The kernel can send an asynchronous write after the flush of the close() that followed it.
-    if (descriptor.may_be_closed && guard.MayBeAsynchronous(file->flags)) {
+    if (descriptor.may_be_closed && may_be_asynchronous) {
       descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
       is_synchronous |= descriptor.may_be_closed;
     }
@@ -316,8 +343,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
 
   const uint64_t file_id = descriptor.file->file_id;
   const auto send_reply = [=, this] {
-    sizes_.RecordWriteReply(inode, offset + size);
-    if (!may_extend) {
+    if (!sizes_.RecordWriteReply(inode, offset + size, may_be_asynchronous) && !may_extend) {
       fuse_reply_write(request, size);
       return;
     }
@@ -435,6 +461,7 @@ absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, of
 absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_path,
                                        dev_t device) {
   device_ = device;
+  sizes_.SetDevice(fuse_session_fd(session));
   probe_.SetMountPath(std::move(mount_path));
   if (has_feature_level_2_) {
     if (const absl::Status status = watchdog_.Start(fuse_session_fd(session)); !status.ok()) {
@@ -474,20 +501,29 @@ void FileSystem::DrainWrites(fuse_ino_t inode) {
 
 void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file) {
   file.direct_io = 1;
+  const bool is_readable = (file.flags & O_ACCMODE) != O_WRONLY;
   const bool is_writable = IsWritable(file);
-  if (is_writable) {
-    shared_file->has_writer = true;
-    sizes_.ChangeWriterCount(shared_file->file_id, 1);
-  }
+  if (is_writable) shared_file->has_writer = true;
   const FileIdentity identity = {device_, shared_file->file_id};
-  descriptors_.AddHandle(std::make_unique<Descriptor>(std::move(shared_file), is_writable, client_,
-                                                      stream_slots_, identity, count_rollbacks_()),
-                         file);
+  auto descriptor =
+      std::make_unique<Descriptor>(std::move(shared_file), is_readable, is_writable, client_,
+                                   stream_slots_, identity, count_rollbacks_());
+  RecordAppendFlag(*descriptor, file.flags);
+  if (is_readable) sizes_.ChangeReaderCount(descriptor->file->file_id, 1);
+  descriptors_.AddHandle(std::move(descriptor), file);
+}
+
+void FileSystem::RecordAppendFlag(Descriptor& descriptor, int open_flags) {
+  if (descriptor.is_writable && (open_flags & O_APPEND) != 0 &&
+      !descriptor.is_appender.exchange(true)) {
+    sizes_.ChangeAppenderCount(descriptor.file->file_id, 1);
+  }
 }
 
 void FileSystem::DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file) {
   const std::unique_ptr<Descriptor> descriptor = descriptors_.RemoveHandle(file);
-  if (descriptor->is_writable) sizes_.ChangeWriterCount(descriptor->file->file_id, -1);
+  if (descriptor->is_readable) sizes_.ChangeReaderCount(descriptor->file->file_id, -1);
+  if (descriptor->is_appender) sizes_.ChangeAppenderCount(descriptor->file->file_id, -1);
   open_files_->CloseFile(descriptor->file->file_id, inode);
 }
 

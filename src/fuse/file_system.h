@@ -130,6 +130,7 @@ class FileSystem {
 
   struct Descriptor {
     std::shared_ptr<SharedFile> file;
+    bool is_readable;
     bool is_writable;
     Client& client;
     StreamSlots& stream_slots;
@@ -140,6 +141,8 @@ class FileSystem {
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
+    // Set once the descriptor has had O_APPEND, which fcntl() can add.
+    std::atomic<bool> is_appender = false;
     FifoMutex inspection_mutex{};
     // Keeps writes, and the flush of close(), in order while their callers are inspected.
     FifoMutex write_order_mutex{};
@@ -151,6 +154,8 @@ class FileSystem {
   // or locked may be lost then.
   absl::Status CheckHistory(const Descriptor& descriptor) const;
   absl::Status FlushForRead(const Descriptor& descriptor, fuse_ino_t inode, bool is_page_read);
+  void ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode, size_t size,
+                       std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
   absl::Status FlushWrites(const Descriptor& descriptor) const;
 
@@ -177,6 +182,9 @@ class FileSystem {
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      fuse_file_info file);
+
+  // Returns the timeout of attributes. It is zero for an open file, whose size can be extended.
+  double GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const;
 
   // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
@@ -218,6 +226,7 @@ class FileSystem {
   void DrainWrites(fuse_ino_t inode);
 
   void AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_file_info& file);
+  void RecordAppendFlag(Descriptor& descriptor, int open_flags);
   void DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file);
 
   Client& client_;

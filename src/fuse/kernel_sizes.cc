@@ -3,66 +3,79 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/status.h"
+#include "fuse/kernel_messages.h"
 #include "fuse/posix_mapping.h"
 
 namespace rackfs {
 namespace {
 
-// Covers the time from an observation until the kernel has used the reply that it leads to.
-constexpr Duration kExtensionDelay = 300ms;
 // A probe whose lookup changes the size then waits for the pages that are being read. The next one
 // finds that size and does not wait.
 constexpr Duration kLocklessProbeInterval = 5ms;
 constexpr size_t kMaxLocklessProbeCount = 8;
+// For io_submit() without O_DIRECT, whose requests equal those of write().
+constexpr Duration kMaxWriteDelay = 10s;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
+bool IsSymlink(const FileInfo& file) {
+  return !file.is_directory && file.attributes.contains(kSymlinkAttribute);
+}
+
+bool HasLapsed(const std::weak_ptr<ReadDelegation>& weak_delegation) {
+  const std::shared_ptr<ReadDelegation> delegation = weak_delegation.lock();
+  return delegation && !delegation->IsConfirmationCurrent();
+}
+
 }  // namespace
 
+void KernelSizes::Node::AddPossibleSize(uint64_t size, bool is_extended) {
+  min_size = std::min(min_size, size);
+  max_size = std::max(max_size, size);
+  if (is_extended) min_extended_size = std::min(min_extended_size, size);
+}
+
+void KernelSizes::Node::SetOnlySize(uint64_t size, bool is_extended) {
+  min_size = max_size = size;
+  min_extended_size = is_extended ? size : std::numeric_limits<uint64_t>::max();
+}
+
+uint64_t KernelSizes::File::GetExactSize() const {
+  return std::max(state.size + unsubmitted_append_bytes, pending_end);
+}
+
 uint64_t KernelSizes::File::GetSize() const {
-  return std::max(state.size + unsubmitted_append_bytes, pending_end) +
-         (is_extended ? kExtensionBytes : 0);
+  return GetExactSize() + (is_extended ? kExtensionBytes : 0);
 }
 
 bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_rollback_count) {
-  const bool was_extended = std::exchange(is_extended, false);
-  observation_time = TimePoint::clock::now();
-  if (observed.version <= state.version && rollback_count == current_rollback_count) {
-    return was_extended;
-  }
+  if (observed.version <= state.version && rollback_count == current_rollback_count) return false;
   rollback_count = current_rollback_count;
   state = observed;
   return true;
 }
 
-void KernelSizes::AddDescriptor(uint64_t file_id, uint64_t node_id) {
+void KernelSizes::AddDescriptor(uint64_t file_id, uint64_t node_id,
+                                const std::shared_ptr<ReadDelegation>& delegation) {
   const MutexLock lock(mutex_);
-  ++files_[file_id].descriptor_counts_by_node[node_id];
-  UpdateWatchdog(files_[file_id]);
+  File& file = files_[file_id];
+  file.delegation = delegation;
+  // An extension must not reach stat() or lseek() through cached attributes.
+  if (++file.descriptor_counts_by_node[node_id] == 1) InvalidateAttributes(device_, node_id);
+  UpdateWatchdog(file);
 }
 
-void KernelSizes::ChangeWriterCount(uint64_t file_id, int difference) {
+void KernelSizes::ChangeReaderCount(uint64_t file_id, int difference) {
   const MutexLock lock(mutex_);
-  UpdateFile(file_id, [&](File& file) {
-    file.writer_count += difference;
-    file.is_extended = false;
-  });
+  UpdateFile(file_id, [&](File& file) { file.reader_count += difference; });
   UpdateWatchdog(files_.at(file_id));
 }
 
-std::shared_ptr<void> KernelSizes::BeginSeek(uint64_t file_id) {
+void KernelSizes::ChangeAppenderCount(uint64_t file_id, int difference) {
   const MutexLock lock(mutex_);
-  const auto file = files_.find(file_id);
-  if (file == files_.end()) return nullptr;
-  std::shared_ptr<void> seek = file->second.seek;
-  UpdateWatchdog(file->second);
-  return {nullptr, [this, file_id, seek = std::move(seek)](void* /*unused*/) mutable {
-            const MutexLock end_lock(mutex_);
-            seek.reset();
-            if (const auto entry = files_.find(file_id); entry != files_.end()) {
-              UpdateWatchdog(entry->second);
-            }
-          }};
+  UpdateFile(file_id, [&](File& file) { file.appender_count += difference; });
+  UpdateWatchdog(files_.at(file_id));
 }
 
 void KernelSizes::RemoveDescriptor(uint64_t file_id, uint64_t node_id) {
@@ -102,22 +115,38 @@ void KernelSizes::ObserveState(uint64_t file_id, const ContentState& state) {
 
 struct stat KernelSizes::OfferAttributes(uint64_t node_id, const FileInfo& file,
                                          bool is_unconditional) {
-  const struct stat attributes = ConvertToStat(file);
-  if (S_ISLNK(attributes.st_mode)) return attributes;
+  if (IsSymlink(file)) return ConvertToStat(file);
   const MutexLock lock(mutex_);
+  Node& node = UpdateAttributes(node_id, file);
+  const bool is_extended = OfferCurrentSize(node);
+  if (is_unconditional) {
+    node.SetOnlySize(node.attributes.st_size, is_extended);
+    change_.notify_all();
+  }
+  return node.attributes;
+}
+
+struct stat KernelSizes::OfferExactAttributes(uint64_t node_id, const FileInfo& file) {
+  if (IsSymlink(file)) return ConvertToStat(file);
+  const MutexLock lock(mutex_);
+  Node& node = UpdateAttributes(node_id, file);
+  if (OfferCurrentSize(node)) {
+    // stat() returns the attributes of a reply that the kernel discards.
+    InvalidateAttributes(device_, node_id);
+    node.attributes.st_size -= kExtensionBytes;
+  }
+  return node.attributes;
+}
+
+KernelSizes::Node& KernelSizes::UpdateAttributes(uint64_t node_id, const FileInfo& file) {
   bool is_newer = false;
   UpdateFile(file.file_id, [&](File& open_file) {
     is_newer = open_file.Observe(GetContentState(file), count_rollbacks_());
   });
   Node& node = nodes_[node_id];
-  node.attributes = attributes;
-  OfferCurrentSize(node);
-  if (is_unconditional) {
-    node.min_size = node.max_size = node.attributes.st_size;
-    change_.notify_all();
-  }
+  node.attributes = ConvertToStat(file);
   if (is_newer) StartLockingProbes(file.file_id);
-  return node.attributes;
+  return node;
 }
 
 struct stat KernelSizes::RepeatAttributes(uint64_t node_id) {
@@ -127,12 +156,62 @@ struct stat KernelSizes::RepeatAttributes(uint64_t node_id) {
   return node.attributes;
 }
 
-void KernelSizes::OfferCurrentSize(Node& node) {
-  const auto file = files_.find(node.attributes.st_ino);
-  const uint64_t size = file == files_.end() ? node.attributes.st_size : file->second.GetSize();
-  node.attributes.st_size = static_cast<off_t>(size);
-  node.min_size = std::min(node.min_size, size);
-  node.max_size = std::max(node.max_size, size);
+bool KernelSizes::OfferCurrentSize(Node& node) {
+  const File* const file = FindFile(node.attributes.st_ino);
+  if (file != nullptr) {
+    node.attributes.st_size = static_cast<off_t>(file->GetSize());
+    node.attributes.st_blocks = CountBlocks(file->GetExactSize());
+  }
+  const bool is_extended = file != nullptr && file->is_extended;
+  node.AddPossibleSize(node.attributes.st_size, is_extended);
+  return is_extended;
+}
+
+bool KernelSizes::TryCompleteSeek(const Seek& seek) {
+  const MutexLock lock(mutex_);
+  UpdateAttributes(seek.node_id, seek.file);
+  return SendSeekReply(seek, /*extension_sequence=*/std::nullopt);
+}
+
+absl::Status KernelSizes::CompleteSeek(const Seek& seek, TimePoint deadline) {
+  MutexLock lock(mutex_);
+  for (; !is_cancelled_; change_.wait_for(lock, kLocklessProbeInterval)) {
+    const File* const file = FindFile(seek.file.file_id);
+    if (file == nullptr || !file->is_extended) {
+      const uint64_t extension_sequence = file == nullptr ? 0 : file->extension_sequence;
+      lock.unlock();
+      RETURN_IF_ERROR(Synchronize(seek.file.file_id, /*skipped_node_id=*/0, deadline));
+      lock.lock();
+      if (SendSeekReply(seek, extension_sequence)) return absl::OkStatus();
+    }
+    if (TimePoint::clock::now() >= deadline) {
+      return absl::DeadlineExceededError(absl::StrFormat(
+          "the delegation of the file has not returned: file_id=%d", seek.file.file_id));
+    }
+  }
+  return absl::CancelledError("the mount is ending");
+}
+
+// The reply is sent under the mutex, so that this process cannot extend the size meanwhile.
+bool KernelSizes::SendSeekReply(const Seek& seek, std::optional<uint64_t> extension_sequence) {
+  Node& node = nodes_[seek.node_id];
+  if (OfferCurrentSize(node)) return false;
+  const auto entry = files_.find(seek.file.file_id);
+  if (entry == files_.end()) {
+    seek.send_reply(node.attributes);
+    return true;
+  }
+  File& file = entry->second;
+  const bool has_exact_size = extension_sequence ? extension_sequence == file.extension_sequence
+                                                 : HasCurrentSizes(file, /*skipped_node_id=*/0);
+  if (!has_exact_size || (file.MayBeExtended() && HasLapsed(file.delegation)) ||
+      !watchdog_.BeginSeek(seek.node_id, seek.request_id, node.attributes)) {
+    return false;
+  }
+  seek.send_reply(node.attributes);
+  watchdog_.EndSeek(seek.node_id);
+  file.seek_time = TimePoint::clock::now();
+  return true;
 }
 
 KernelSizes::LockedRequest KernelSizes::BeginLockedRequest(uint64_t node_id, bool is_truncation) {
@@ -151,7 +230,13 @@ KernelSizes::LockedRequest KernelSizes::BeginLockedRequest(uint64_t node_id, boo
 SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
+  const File* const file = FindFile(node.attributes.st_ino);
+  // An extension must not remove the condition of a write at the end of the file.
+  if (file != nullptr && file->is_extended && offset == file->GetExactSize()) {
+    return SizeMatch::kPossible;
+  }
   if (offset < node.min_size || offset > node.max_size) return SizeMatch::kNone;
+  if (offset >= node.min_extended_size) return SizeMatch::kExtended;
   SizeMatch match = node.min_size == node.max_size ? SizeMatch::kExact : SizeMatch::kPossible;
   if (offset < node.verified_size && match == SizeMatch::kPossible) match = SizeMatch::kOutdated;
   // The next part of an asynchronous write can precede the reply to this one.
@@ -159,19 +244,29 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
   return match;
 }
 
-void KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset) {
+bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset,
+                                   bool may_be_asynchronous) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
+  const File* const file = FindFile(node.attributes.st_ino);
+  // The kernel does not raise the size after an asynchronous write that began below an extended
+  // one.
+  const bool may_keep_size =
+      file != nullptr && file->extension_sequence > 0 && node.min_size < end_offset &&
+      (may_be_asynchronous ||
+       TimePoint::clock::now() < file->extension_change_time + kMaxWriteDelay);
+  if (may_keep_size) node.uncertain_sequence = ++sequence_;
   node.min_size = std::max(node.min_size, end_offset);
   node.max_size = std::max(node.max_size, end_offset);
   change_.notify_all();
+  return may_keep_size || (file != nullptr && file->is_extended);
 }
 
 void KernelSizes::AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset,
                                   uint64_t length) {
   const MutexLock lock(mutex_);
   UpdateFile(file_id, [&](File& file) {
-    file.pending_end = std::max(file.pending_end, offset.value_or(file.GetSize()) + length);
+    file.pending_end = std::max(file.pending_end, offset.value_or(file.GetExactSize()) + length);
     if (!offset) file.unsubmitted_append_bytes += length;
   });
 }
@@ -179,7 +274,7 @@ void KernelSizes::AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offs
 void KernelSizes::RecordSubmission(uint64_t file_id) {
   const MutexLock lock(mutex_);
   UpdateFile(file_id, [](File& file) {
-    file.pending_end = file.GetSize();
+    file.pending_end = file.GetExactSize();
     file.unsubmitted_append_bytes = 0;
   });
 }
@@ -197,16 +292,17 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
   if (sequence_ != old_sequence) StartLockingProbes(file_id);
 }
 
-void KernelSizes::SetOutdated(uint64_t file_id, bool is_outdated) {
+void KernelSizes::CheckDelegation(uint64_t file_id) {
   const MutexLock lock(mutex_);
-  const uint64_t old_sequence = sequence_;
-  UpdateFile(file_id, [&](File& file) {
-    file.is_extended =
-        is_outdated && file.writer_count == 0 &&
-        (file.is_extended || (file.synchronization.use_count() == 1 &&
-                              TimePoint::clock::now() >= file.observation_time + kExtensionDelay));
-  });
-  if (sequence_ != old_sequence) StartLockingProbes(file_id);
+  FindFile(file_id);
+}
+
+bool KernelSizes::PreserveExtension(uint64_t file_id, uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  if (file == nullptr || !file->is_extended) return false;
+  InvalidateAttributes(device_, node_id);
+  return true;
 }
 
 bool KernelSizes::MayBeAtEnd(uint64_t node_id, uint64_t offset) {
@@ -216,31 +312,21 @@ bool KernelSizes::MayBeAtEnd(uint64_t node_id, uint64_t offset) {
 
 bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
   const MutexLock lock(mutex_);
-  ApplyWatchdogExtensions();
-  const auto file = files_.find(file_id);
-  if (file == files_.end()) return true;
-  bool is_synchronized = true;
-  for (const auto& [node_id, count] : file->second.descriptor_counts_by_node) {
-    is_synchronized &= node_id == skipped_node_id || HasSize(node_id, file->second.GetSize());
-  }
-  return is_synchronized;
+  const File* const file = FindFile(file_id);
+  return file == nullptr || HasCurrentSizes(*file, skipped_node_id);
 }
 
 absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id,
                                       TimePoint deadline) {
   MutexLock lock(mutex_);
   const uint64_t start_sequence = ++sequence_;
-  std::shared_ptr<void> synchronization;
   for (; !is_cancelled_; change_.wait_for(lock, kLocklessProbeInterval)) {
-    ApplyWatchdogExtensions();
-    const auto file = files_.find(file_id);
-    if (file == files_.end()) return absl::OkStatus();
-    synchronization = file->second.synchronization;
-    file->second.observation_time = TimePoint::clock::now();
+    const File* const file = FindFile(file_id);
+    if (file == nullptr) return absl::OkStatus();
     bool is_complete = true;
-    for (const auto& [node_id, count] : file->second.descriptor_counts_by_node) {
+    for (const auto& [node_id, count] : file->descriptor_counts_by_node) {
       const Node& node = nodes_[node_id];
-      if (node_id == skipped_node_id || HasSize(node_id, file->second.GetSize())) continue;
+      if (node_id == skipped_node_id || HasSize(node_id, file->GetSize())) continue;
       if (node.failure_sequence > start_sequence) return last_failure_;
       StartProbe(file_id, node_id, /*locks_inode=*/true);
       // The reply to a truncation will have the current size.
@@ -271,7 +357,34 @@ void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> ch
   File& file = entry->second;
   const uint64_t old_size = file.GetSize();
   change(file);
-  if (file.GetSize() == old_size) return;
+  if (file.GetSize() != old_size) RecordSizeChange(file);
+  UpdateExtension(file_id, file);
+}
+
+KernelSizes::File* KernelSizes::FindFile(uint64_t file_id) {
+  File* result = nullptr;
+  UpdateFile(file_id, [&](File& file) { result = &file; });
+  return result;
+}
+
+void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
+  const bool needs_extension = file.MayBeExtended() && HasLapsed(file.delegation);
+  if (needs_extension == file.is_extended) return;
+  if (needs_extension && TimePoint::clock::now() < file.seek_time + kSeekCompletionDelay) return;
+  file.is_extended = needs_extension;
+  if (needs_extension) {
+    file.extension_sequence = ++sequence_;
+    for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+      nodes_[node_id].AddPossibleSize(file.GetSize(), /*is_extended=*/true);
+      RaiseKernelSize(device_, node_id, file.GetSize());
+    }
+  }
+  file.extension_change_time = TimePoint::clock::now();
+  RecordSizeChange(file);
+  StartLockingProbes(file_id);
+}
+
+void KernelSizes::RecordSizeChange(File& file) {
   file.change_sequence = ++sequence_;
   change_.notify_all();
   UpdateWatchdog(file);
@@ -279,33 +392,43 @@ void KernelSizes::UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> ch
 
 void KernelSizes::UpdateWatchdog(const File& file) {
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    watchdog_.SetNode(node_id, file.writer_count > 0 || file.seek.use_count() > 1
-                                   ? 0
-                                   : file.state.size + kExtensionBytes);
+    watchdog_.SetNode(node_id, file.MayBeExtended() ? file.GetExactSize() + kExtensionBytes : 0);
   }
 }
 
 void KernelSizes::ApplyWatchdogExtensions() {
-  const uint64_t count = watchdog_.GetExtensionCount();
-  if (std::exchange(extension_count_, count) == count) return;
+  if (!watchdog_.TakeActivity()) return;
   for (auto& [file_id, file] : files_) {
-    file.change_sequence = ++sequence_;
-    if (file.writer_count > 0) continue;
-    // The extension ends with the lapse, unless a reply is about to use the exact size.
-    file.is_extended = file.synchronization.use_count() == 1;
-    for (const auto& [node_id, descriptor_count] : file.descriptor_counts_by_node) {
-      Node& node = nodes_[node_id];
-      node.max_size = std::max(node.max_size, file.state.size + kExtensionBytes);
-      node.verified_sequence = 0;
+    bool has_extension = false;
+    for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+      const std::optional<uint64_t> size = watchdog_.TakeExtension(node_id);
+      if (!size) continue;
+      nodes_[node_id].AddPossibleSize(*size, /*is_extended=*/true);
+      nodes_[node_id].verified_sequence = 0;
+      has_extension = true;
     }
+    if (!has_extension) continue;
+    file.extension_sequence = ++sequence_;
+    file.extension_change_time = TimePoint::clock::now();
+    file.is_extended = file.MayBeExtended() && HasLapsed(file.delegation);
+    RecordSizeChange(file);
     StartLockingProbes(file_id);
   }
+}
+
+bool KernelSizes::HasCurrentSizes(const File& file, uint64_t skipped_node_id) {
+  bool has_current_sizes = true;
+  for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+    has_current_sizes &= node_id == skipped_node_id || HasSize(node_id, file.GetSize());
+  }
+  return has_current_sizes;
 }
 
 bool KernelSizes::HasSize(uint64_t node_id, uint64_t size) {
   const Node& node = nodes_[node_id];
   // The range is empty before the first reply.
-  return node.min_size >= size && node.max_size <= size;
+  return node.min_size >= size && node.max_size <= size &&
+         node.verified_sequence >= node.uncertain_sequence;
 }
 
 void KernelSizes::StartLockingProbes(uint64_t file_id) {
@@ -353,14 +476,16 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
     last_failure_ = size.status();
     return;
   }
-  const auto file = files_.find(file_id);
-  if (file == files_.end()) return;
-  if (*size == file->second.GetSize()) {
+  // This thread has no descriptor of the device, and so must not begin an extension.
+  ApplyWatchdogExtensions();
+  if (!files_.contains(file_id)) return;
+  const File* const file = &files_.at(file_id);
+  if (*size == file->GetSize() && start_sequence > file->extension_sequence) {
     node.verified_sequence = std::max(node.verified_sequence, start_sequence);
-    node.verified_size = *size;
+    node.verified_size = file->GetExactSize();
     // Without the lock, a write with an offset from the old size can still be on its way.
-    if (locks_inode && file->second.change_sequence < start_sequence) {
-      node.min_size = node.max_size = *size;
+    if (locks_inode && file->change_sequence < start_sequence) {
+      node.SetOnlySize(*size, file->is_extended);
     }
   }
   StartLockingProbes(file_id);

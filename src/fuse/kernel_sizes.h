@@ -17,6 +17,7 @@
 #include "common/clock.h"
 #include "fuse/kernel_probe.h"
 #include "fuse/stop_watchdog.h"
+#include "rackfs/read_delegation.h"
 #include "rackfs/types.h"
 
 namespace rackfs {
@@ -33,6 +34,8 @@ enum class SizeMatch {
   kPossible,
   // Like kPossible, but a probe has found a larger size since.
   kOutdated,
+  // The offset can be an extended size, and so is not the end of the file.
+  kExtended,
 };
 
 // Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
@@ -41,7 +44,13 @@ enum class SizeMatch {
 // The kernel applies a reply at an unknown time, or discards it. So each node has a range of
 // possible sizes, which every reply widens and which a probe narrows to one value.
 //
-// Thread ownership: thread-safe; only Synchronize() blocks. Lifetime: must outlive the probes.
+// While the delegation of a readable file has lapsed, its size is unknown, and the kernel gets an
+// extended one. A read at the old end then sends a request instead of returning the end of the
+// file. No reply ends the extension; only the return of the delegation does. A file with an
+// O_APPEND descriptor gets none, because its appends would take their position from it.
+//
+// Thread ownership: thread-safe; only Synchronize() and CompleteSeek() block.
+// Lifetime: must outlive the probes.
 class KernelSizes {
  public:
   // Kept until the reply to a request for which the kernel holds the lock of the inode.
@@ -50,14 +59,16 @@ class KernelSizes {
   KernelSizes(KernelProbe& probe, StopWatchdog& watchdog, RollbackCounter count_rollbacks)
       : probe_(probe), watchdog_(watchdog), count_rollbacks_(std::move(count_rollbacks)) {}
 
-  void AddDescriptor(uint64_t file_id, uint64_t node_id);
+  // Must precede the first descriptor. `device` is the descriptor of the FUSE session.
+  void SetDevice(int device) { device_ = device; }
+
+  // `delegation` is null at feature level 1.
+  void AddDescriptor(uint64_t file_id, uint64_t node_id,
+                     const std::shared_ptr<ReadDelegation>& delegation);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);
-  // An append would take its offset from an extended size, so a file with a writable descriptor
-  // gets none.
-  void ChangeWriterCount(uint64_t file_id, int difference);
-  // Keep the result until the reply to an lseek(), which returns the size that the kernel has then.
-  // The watchdog does not extend the file meanwhile.
-  std::shared_ptr<void> BeginSeek(uint64_t file_id);
+  // Count the descriptors that can read, and those that write with O_APPEND.
+  void ChangeReaderCount(uint64_t file_id, int difference);
+  void ChangeAppenderCount(uint64_t file_id, int difference);
   void ForgetNode(uint64_t node_id);
   std::vector<uint64_t> ListOpenNodes(uint64_t file_id);
 
@@ -67,8 +78,23 @@ class KernelSizes {
   // Observes `file`, and returns the attributes for a reply about `node_id`. The kernel never
   // discards a reply with `is_unconditional`, which are those to CREATE and SETATTR.
   struct stat OfferAttributes(uint64_t node_id, const FileInfo& file, bool is_unconditional);
+  // The same for a reply that stat() returns, which never has an extended size.
+  struct stat OfferExactAttributes(uint64_t node_id, const FileInfo& file);
   // Returns the attributes of the last reply with the current size, for the reply to a probe.
   struct stat RepeatAttributes(uint64_t node_id);
+
+  // The request of an lseek(), which returns the size that the kernel has after the reply, even if
+  // it discards that reply.
+  struct Seek {
+    uint64_t request_id = 0;
+    uint64_t node_id = 0;
+    FileInfo file;
+    std::function<void(const struct stat&)> send_reply;
+  };
+  // Sends the reply and returns true if the kernel has the exact size.
+  bool TryCompleteSeek(const Seek& seek);
+  // Waits for that. After an error no reply has been sent.
+  absl::Status CompleteSeek(const Seek& seek, TimePoint deadline);
 
   // The kernel discards all sizes while it waits for a truncation.
   LockedRequest BeginLockedRequest(uint64_t node_id, bool is_truncation = false);
@@ -77,7 +103,8 @@ class KernelSizes {
   // this once for each write.
   SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
   // Precedes the successful reply to a write that ends at `end_offset`.
-  void RecordWriteReply(uint64_t node_id, uint64_t end_offset);
+  // Returns true if an extension requires Synchronize() first.
+  bool RecordWriteReply(uint64_t node_id, uint64_t end_offset, bool may_be_asynchronous);
 
   // The progress of the WriteQueue. An append has no `offset`.
   void AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset, uint64_t length);
@@ -85,10 +112,11 @@ class KernelSizes {
   // `pending_end` is the end of the writes that remain unacknowledged, or zero.
   void CompleteWrites(uint64_t file_id, const ContentState& state, uint64_t pending_end);
 
-  // While the size of a file may be outdated, the kernel gets an extended one. A read at the old
-  // end then sends a request instead of returning the end of the file. Call this periodically. Any
-  // observed state ends the extension, and suspends it for a moment.
-  void SetOutdated(uint64_t file_id, bool is_outdated);
+  // Begins or ends the extension of the size. Call this periodically.
+  void CheckDelegation(uint64_t file_id);
+  // Returns true if the size is extended. The kernel then takes no size from the replies to the
+  // requests that it has sent so far.
+  bool PreserveExtension(uint64_t file_id, uint64_t node_id);
   // Returns true if the kernel may take `offset` for the end of the file, or for a position after
   // it.
   bool MayBeAtEnd(uint64_t node_id, uint64_t offset);
@@ -103,9 +131,14 @@ class KernelSizes {
 
  private:
   struct Node {
+    void AddPossibleSize(uint64_t size, bool is_extended);
+    void SetOnlySize(uint64_t size, bool is_extended);
+
     struct stat attributes = {};
     uint64_t min_size = std::numeric_limits<uint64_t>::max();
     uint64_t max_size = 0;
+    // The lowest possible size that is an extended one.
+    uint64_t min_extended_size = std::numeric_limits<uint64_t>::max();
     size_t locked_request_count = 0;
     size_t truncation_count = 0;
     bool has_locking_probe = false;
@@ -116,24 +149,30 @@ class KernelSizes {
     uint64_t verified_sequence = 0;
     uint64_t failure_sequence = 0;
     uint64_t verified_size = 0;
+    // The kernel can have a size below the range until a probe that starts after this value.
+    uint64_t uncertain_sequence = 0;
   };
 
   struct File {
+    uint64_t GetExactSize() const;
+    // Returns the size that the kernel should have.
     uint64_t GetSize() const;
-    // Takes `observed` if it is newer than `state` or is the first state after a rollback. Returns
-    // true if the size can have changed.
+    bool MayBeExtended() const { return reader_count > 0 && appender_count == 0; }
+    // Takes `observed` and returns true if it is newer than `state` or is the first state after a
+    // rollback.
     bool Observe(const ContentState& observed, uint64_t current_rollback_count);
 
+    std::weak_ptr<ReadDelegation> delegation;
     ContentState state;
     uint64_t rollback_count = 0;
-    int writer_count = 0;
-    // Each result of BeginSeek() holds a copy.
-    std::shared_ptr<void> seek = std::make_shared<int>();
+    int reader_count = 0;
+    int appender_count = 0;
     bool is_extended = false;
-    // The kernel can be about to use the exact size until shortly after this time, and while a call
-    // of Synchronize() holds a copy of the pointer.
-    TimePoint observation_time;
-    std::shared_ptr<void> synchronization = std::make_shared<int>();
+    // The value of `sequence_` when this process or the watchdog last extended the size, or zero.
+    uint64_t extension_sequence = 0;
+    TimePoint extension_change_time;
+    // The time of the last reply to an lseek().
+    TimePoint seek_time = TimePoint::min();
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
     uint64_t pending_end = 0;
     uint64_t unsubmitted_append_bytes = 0;
@@ -145,10 +184,24 @@ class KernelSizes {
   // Ignores a file that is not open.
   void UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> change)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns null unless the file is open. Its extension is up to date.
+  File* FindFile(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordSizeChange(File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateWatchdog(const File& file);
   // Records the sizes that the watchdog has raised while this process was stopped.
   void ApplyWatchdogExtensions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void OfferCurrentSize(Node& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the node with the attributes of `file`, which it observes.
+  Node& UpdateAttributes(uint64_t node_id, const FileInfo& file)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns true if the offered size is extended.
+  bool OfferCurrentSize(Node& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // If `extension_sequence` is set, the kernel has had the exact size since the file had that
+  // value.
+  bool SendSeekReply(const Seek& seek, std::optional<uint64_t> extension_sequence)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasCurrentSizes(const File& file, uint64_t skipped_node_id)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasSize(uint64_t node_id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartLockingProbes(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inode)
@@ -159,12 +212,12 @@ class KernelSizes {
   KernelProbe& probe_;
   StopWatchdog& watchdog_;
   const RollbackCounter count_rollbacks_;
+  int device_ = -1;
   Mutex mutex_;
   std::condition_variable change_;
   std::unordered_map<uint64_t, Node> nodes_ ABSL_GUARDED_BY(mutex_);
   std::unordered_map<uint64_t, File> files_ ABSL_GUARDED_BY(mutex_);
   uint64_t sequence_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t extension_count_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status last_failure_ ABSL_GUARDED_BY(mutex_);
   bool is_cancelled_ ABSL_GUARDED_BY(mutex_) = false;
 };

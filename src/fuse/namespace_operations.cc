@@ -54,9 +54,10 @@ absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
 
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
   const uint64_t node_id = nodes_.AddLookup(file.file_id, link, file.is_directory);
+  const struct stat attributes = sizes_.OfferAttributes(node_id, file, /*is_unconditional=*/false);
   return {.ino = node_id,
-          .attr = sizes_.OfferAttributes(node_id, file, /*is_unconditional=*/false),
-          .attr_timeout = cache_seconds_,
+          .attr = attributes,
+          .attr_timeout = GetCacheSeconds(file, attributes),
           .entry_timeout = file.is_directory ? cache_seconds_ : 0};
 }
 

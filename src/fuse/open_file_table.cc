@@ -62,7 +62,7 @@ std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
   }
   Entry& entry = files_[file_id];
   ++entry.descriptor_count;
-  sizes_.AddDescriptor(file_id, node_id);
+  sizes_.AddDescriptor(file_id, node_id, entry.file->delegation);
   if (const auto& held = entry.file->delegation)
     sizes_.ObserveState(file_id, held->GetLatestState());
   return entry.file;
@@ -165,9 +165,9 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
 void OpenFileTable::RunLapseChecks() {
   while (tasks_.Sleep(kLapseCheckInterval)) {
     for (const auto& file : ListFiles()) {
-      const bool has_lapsed = !file->delegation->IsConfirmationCurrent();
-      sizes_.SetOutdated(file->file_id, has_lapsed);
-      if (!has_lapsed || !file->has_new_pages.exchange(false)) continue;
+      sizes_.CheckDelegation(file->file_id);
+      if (file->delegation->IsConfirmationCurrent() || !file->has_new_pages.exchange(false))
+        continue;
       for (const uint64_t node_id : sizes_.ListOpenNodes(file->file_id)) {
         pages_.StartDroppingPages(node_id);
       }

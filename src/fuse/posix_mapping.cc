@@ -70,6 +70,10 @@ int ConvertToErrno(const absl::Status& status) {
   }
 }
 
+blkcnt_t CountBlocks(uint64_t size) {
+  return static_cast<blkcnt_t>((size + S_BLKSIZE - 1) / S_BLKSIZE);
+}
+
 struct stat ConvertToStat(const FileInfo& file) {
   static const uid_t kUserId = getuid();
   static const gid_t kGroupId = getgid();
@@ -92,7 +96,7 @@ struct stat ConvertToStat(const FileInfo& file) {
     result.st_size = static_cast<off_t>(file.size);
   }
   result.st_blksize = kPreferredIoBytes;
-  result.st_blocks = (result.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_blocks = CountBlocks(result.st_size);
   result.st_mtim = absl::ToTimespec(absl::FromUnixNanos(file.modification_time_unix_ns));
   result.st_atim = result.st_mtim;
   result.st_ctim = file.change_time_unix_ns == 0

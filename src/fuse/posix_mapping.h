@@ -24,6 +24,9 @@ int ConvertToErrno(const absl::Status& status);
 // The mounting user owns a file that has no owner attribute.
 struct stat ConvertToStat(const FileInfo& file);
 
+// Returns the st_blocks of a file without holes.
+blkcnt_t CountBlocks(uint64_t size);
+
 void SetUserAttribute(uid_t user_id, Attributes& attributes);
 void SetGroupAttribute(gid_t group_id, Attributes& attributes);
 

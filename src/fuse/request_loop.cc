@@ -14,12 +14,13 @@
 #include <csignal>
 #include <cstdlib>
 #include <deque>
+#include <system_error>
 #include <thread>
-#include <tuple>
 #include <vector>
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/kernel_messages.h"
 #include "runtime/linux/adaptive_polling.h"
 #include "runtime/linux/system_call.h"
 
@@ -51,6 +52,7 @@ class RequestLoop;
 
 // Set while this thread is the receiver.
 thread_local RequestLoop* receiving_loop = nullptr;
+thread_local uint64_t current_request_id = 0;
 
 class RequestLoop {
  public:
@@ -64,6 +66,8 @@ class RequestLoop {
     OfferReceiverRole();
     pollfd stop_request = {.fd = stop_event_.GetValue(), .events = POLLIN};
     while (!fuse_session_exited(session_) && poll(&stop_request, 1, kExitCheckPeriodMs) <= 0) {
+      const MutexLock lock(mutex_);
+      if (lacks_thread_) TryStartThread();
     }
     RequestStop(/*error_number=*/0);
     MutexLock lock(mutex_);
@@ -81,7 +85,7 @@ class RequestLoop {
       lock.unlock();
       role_change_.notify_one();
     } else if (!is_stopping_ && threads_.size() < kMaxThreadCount) {
-      threads_.emplace_back(&RequestLoop::RunThread, this);
+      TryStartThread();
     }
   }
 
@@ -90,6 +94,15 @@ class RequestLoop {
     std::vector<char> bytes;
     TimePoint arrival_time;
   };
+
+  void TryStartThread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    try {
+      threads_.emplace_back(&RequestLoop::RunThread, this);
+      lacks_thread_ = false;
+    } catch (const std::system_error&) {
+      lacks_thread_ = true;
+    }
+  }
 
   void RunThread() {
     sigset_t blocked_signals;
@@ -138,7 +151,7 @@ class RequestLoop {
     const fuse_in_header& header = GetHeader(buffer.mem);
     const auto thread_id = static_cast<pid_t>(header.pid);
     if ((deferred_requests_.empty() && CanStartOperation()) || admission_.is_exempt(thread_id)) {
-      fuse_session_process_buf(session_, &buffer);
+      ProcessRequest(buffer);
       return;
     }
     if (deferred_bytes_ >= kMaxDeferredBytes && header.opcode == FUSE_WRITE) {
@@ -174,9 +187,7 @@ class RequestLoop {
     } else if (header.opcode == FUSE_SETATTR) {
       admission_.on_failed_attribute_change(header.nodeid, static_cast<pid_t>(header.pid));
     }
-    const fuse_out_header reply = {.len = sizeof(reply), .error = -EIO, .unique = header.unique};
-    // An error means that the kernel has abandoned the request.
-    std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+    SendErrorReply(fuse_session_fd(session_), header.unique, EIO);
   }
 
   void ProcessDeferredRequest() {
@@ -184,6 +195,11 @@ class RequestLoop {
     deferred_requests_.pop_front();
     deferred_bytes_ -= bytes.size();
     const fuse_buf buffer = {.size = bytes.size(), .mem = bytes.data()};
+    ProcessRequest(buffer);
+  }
+
+  void ProcessRequest(const fuse_buf& buffer) {
+    current_request_id = GetHeader(buffer.mem).unique;
     fuse_session_process_buf(session_, &buffer);
   }
 
@@ -225,6 +241,8 @@ class RequestLoop {
   std::atomic<bool> is_stopping_ = false;
   int error_number_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_role_free_ ABSL_GUARDED_BY(mutex_) = false;
+  // Set while the system refuses a further thread.
+  bool lacks_thread_ ABSL_GUARDED_BY(mutex_) = false;
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);
 };
@@ -234,6 +252,8 @@ class RequestLoop {
 absl::Status ServeRequests(fuse_session* session, RequestAdmission admission) {
   return RequestLoop(session, std::move(admission)).Run();
 }
+
+uint64_t GetRequestId() { return current_request_id; }
 
 void ReleaseReceiverRole() {
   if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();

@@ -37,6 +37,9 @@ struct RequestAdmission {
 // Serves `session` until it is unmounted or fuse_session_exit() is called from a signal handler.
 absl::Status ServeRequests(fuse_session* session, RequestAdmission admission);
 
+// Returns the id that the kernel has given to the request whose operation this thread runs.
+uint64_t GetRequestId();
+
 // Lets another thread receive requests. Has no effect unless the calling thread is the receiver.
 void ReleaseReceiverRole();
 

@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,26 +15,35 @@
 #include <csignal>
 #include <span>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 #include "common/constants.h"
+#include "fuse/kernel_messages.h"
 #include "runtime/linux/system_call.h"
 
 namespace rackfs {
 
+struct StopWatchdog::SharedNode {
+  std::atomic<uint64_t> node_id;
+  std::atomic<uint64_t> extended_size;
+  // Set before and after the watchdog raises the size, and cleared by the mount.
+  std::atomic<uint64_t> raised_size;
+  // The request of the lseek() that is being answered, or zero, and the time of the last reply.
+  std::atomic<uint64_t> seek_request_id;
+  struct stat seek_attributes;
+  std::atomic<TimePoint> seek_time;
+};
+
 struct StopWatchdog::SharedState {
-  struct Node {
-    std::atomic<uint64_t> node_id;
-    std::atomic<uint64_t> extended_size;
-  };
+  std::span<SharedNode> GetUsedNodes() { return std::span(nodes).first(used_count); }
 
-  std::span<Node> GetUsedNodes() { return std::span(nodes).first(used_count); }
-
-  std::atomic<uint64_t> extension_count;
+  // Odd while the watchdog extends sizes.
+  std::atomic<uint64_t> activity_count;
+  // The value that the mount has last read.
+  std::atomic<uint64_t> observed_activity_count;
   std::atomic<size_t> used_count;
   // Several times the delegations of a team. Pages that are never used take no memory.
-  std::array<Node, size_t{1} << 20> nodes;
+  std::array<SharedNode, size_t{1} << 20> nodes;
   // The kernel needs room for the largest write.
   std::array<char, 2 * kMiB> request;
 };
@@ -51,6 +59,7 @@ constexpr int kStoppedPollCount = 3;
 
 struct WatchdogDescriptors {
   int device = -1;
+  int device_clone = -1;
   int mount_status = -1;
   int lifetime = -1;
 };
@@ -64,38 +73,44 @@ bool IsStopped(int status_descriptor) {
   return rest.starts_with(") T") || rest.starts_with(") t");
 }
 
-template <typename Body>
-void SendNotification(int device, fuse_notify_code code, Body body, size_t zero_count) {
-  fuse_out_header header = {
-      .len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + zero_count), .error = code};
-  char zero = 0;
-  const std::array<iovec, 3> parts = {
-      {{&header, sizeof(header)}, {&body, sizeof(body)}, {&zero, zero_count}}};
-  // The kernel may have forgotten the node.
-  std::ignore = writev(device, parts.data(), parts.size());
+// The mount can resume at any moment. The kernel refuses the second reply to a request.
+void CompleteSeeks(StopWatchdog::SharedState& state, int device) {
+  for (auto& node : state.GetUsedNodes()) {
+    uint64_t request_id = node.seek_request_id;
+    if (request_id == 0) continue;
+    SendAttributeReply(device, request_id, node.seek_attributes);
+    node.seek_time = TimePoint::clock::now();
+    node.seek_request_id.compare_exchange_strong(request_id, 0);
+  }
 }
 
-// Storing a byte raises the size without a request. No read has locked a page that far out.
-void ExtendSizes(StopWatchdog::SharedState& state, int device) {
-  ++state.extension_count;
-  for (const auto& node : state.GetUsedNodes()) {
+// Returns false if an lseek() has prevented an extension.
+bool ExtendSizes(StopWatchdog::SharedState& state, int device) {
+  bool is_complete = true;
+  ++state.activity_count;
+  for (auto& node : state.GetUsedNodes()) {
     const uint64_t size = node.extended_size;
     if (size == 0) continue;
-    SendNotification(device, FUSE_NOTIFY_STORE,
-                     fuse_notify_store_out{.nodeid = node.node_id, .offset = size - 1, .size = 1},
-                     1);
+    if (node.seek_request_id != 0 ||
+        TimePoint::clock::now() < node.seek_time.load() + kSeekCompletionDelay) {
+      is_complete = false;
+      continue;
+    }
+    node.raised_size = size;
+    RaiseKernelSize(device, node.node_id, size);
+    node.raised_size = size;
   }
-  ++state.extension_count;
+  ++state.activity_count;
+  return is_complete;
 }
 
-// This waits uninterruptibly for the pages that are being read, so it gets a process of its own.
-pid_t StartDroppingPages(StopWatchdog::SharedState& state, int device) {
+// This can wait for the mount, so it gets a process of its own.
+pid_t StartDroppingPages(StopWatchdog::SharedState& state, const WatchdogDescriptors& descriptors) {
   const pid_t process_id = fork();
   if (process_id != 0) return process_id;
+  close(descriptors.device);
   for (const auto& node : state.GetUsedNodes()) {
-    if (node.node_id == 0) continue;
-    SendNotification(device, FUSE_NOTIFY_INVAL_INODE,
-                     fuse_notify_inval_inode_out{.ino = node.node_id}, 0);
+    if (node.node_id != 0) InvalidatePages(descriptors.device_clone, node.node_id);
   }
   _exit(0);
 }
@@ -110,14 +125,12 @@ void FailNextRequest(StopWatchdog::SharedState& state, int device) {
     return;
   }
   const auto* header = reinterpret_cast<const fuse_in_header*>(state.request.data());
-  const fuse_out_header reply = {
-      .len = sizeof(reply), .error = -ENOTCONN, .unique = header->unique};
-  // The kernel refuses the reply to a request that needs none.
-  std::ignore = write(device, &reply, sizeof(reply));
+  SendErrorReply(device, header->unique, ENOTCONN);
 }
 
 void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
-  std::array kept = {descriptors.device, descriptors.mount_status, descriptors.lifetime};
+  std::array kept = {descriptors.device, descriptors.device_clone, descriptors.mount_status,
+                     descriptors.lifetime};
   std::ranges::sort(kept);
   int first = 0;
   for (const int descriptor : kept) {
@@ -137,18 +150,26 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
   CloseOtherDescriptors(descriptors);
   pid_t dropping_process_id = 0;
   int64_t stopped_count = 0;
+  bool has_extended_sizes = false;
   for (pollfd end = {.fd = descriptors.lifetime}; poll(&end, 1, kPollPeriodMs) <= 0;) {
     if (!IsRunning(dropping_process_id)) dropping_process_id = 0;
-    stopped_count = IsStopped(descriptors.mount_status) ? stopped_count + 1 : 0;
-    if (stopped_count == kStoppedPollCount) {
-      ExtendSizes(state, descriptors.device);
-      if (dropping_process_id == 0) {
-        dropping_process_id = StartDroppingPages(state, descriptors.device);
-      }
+    // The mount can also run between two polls, and restore the sizes.
+    const bool is_stopped = IsStopped(descriptors.mount_status);
+    if (!is_stopped ||
+        (has_extended_sizes && state.observed_activity_count == state.activity_count)) {
+      stopped_count = 0;
+      has_extended_sizes = false;
     }
+    if (!is_stopped || has_extended_sizes) continue;
+    CompleteSeeks(state, descriptors.device);
+    if (++stopped_count < kStoppedPollCount) continue;
+    has_extended_sizes = ExtendSizes(state, descriptors.device);
+    if (dropping_process_id == 0) dropping_process_id = StartDroppingPages(state, descriptors);
   }
-  // The kernel ends the connection only after both processes have closed the device.
-  while (IsRunning(dropping_process_id)) FailNextRequest(state, descriptors.device);
+  // This ends the requests that the mount has received. The kernel ends the connection, and so the
+  // others, only after the clone is closed too.
+  close(descriptors.device);
+  while (IsRunning(dropping_process_id)) FailNextRequest(state, descriptors.device_clone);
   _exit(0);
 }
 
@@ -161,7 +182,6 @@ StopWatchdog::~StopWatchdog() {
 }
 
 absl::Status StopWatchdog::Start(int device) {
-  // With a clone, the requests that the mount has received end when it closes its own descriptor.
   const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!clone.IsValid() || ioctl(clone.GetValue(), FUSE_DEV_IOC_CLONE, &device) != 0) {
     return absl::ErrnoToStatus(errno, "clone the FUSE device");
@@ -179,7 +199,7 @@ absl::Status StopWatchdog::Start(int device) {
   lifetime_descriptor_ = ends[1];
   process_id_ = fork();
   if (process_id_ == 0) {
-    RunWatchdog(*state_, {clone.GetValue(), mount_status.GetValue(), read_end.GetValue()});
+    RunWatchdog(*state_, {device, clone.GetValue(), mount_status.GetValue(), read_end.GetValue()});
   }
   return process_id_ > 0 ? absl::OkStatus() : absl::ErrnoToStatus(errno, "start the watchdog");
 }
@@ -210,11 +230,45 @@ void StopWatchdog::RemoveNode(uint64_t node_id) {
   if (entry.empty()) return;
   state_->nodes[entry.mapped()].extended_size = 0;
   state_->nodes[entry.mapped()].node_id = 0;
+  state_->nodes[entry.mapped()].raised_size = 0;
   free_indexes_.push_back(entry.mapped());
 }
 
-uint64_t StopWatchdog::GetExtensionCount() const {
-  return state_ == nullptr ? 0 : state_->extension_count.load();
+bool StopWatchdog::BeginSeek(uint64_t node_id, uint64_t request_id, const struct stat& attributes) {
+  SharedNode* const node = FindNode(node_id);
+  if (node == nullptr) return true;
+  node->seek_attributes = attributes;
+  // Either the watchdog sees this, or its activity is seen below.
+  node->seek_request_id = request_id;
+  const uint64_t count = state_->activity_count;
+  if (count % 2 == 0 && count == state_->observed_activity_count) return true;
+  node->seek_request_id = 0;
+  return false;
+}
+
+void StopWatchdog::EndSeek(uint64_t node_id) {
+  SharedNode* const node = FindNode(node_id);
+  if (node == nullptr) return;
+  node->seek_time = TimePoint::clock::now();
+  node->seek_request_id = 0;
+}
+
+bool StopWatchdog::TakeActivity() {
+  if (state_ == nullptr) return false;
+  const uint64_t count = state_->activity_count;
+  return state_->observed_activity_count.exchange(count) != count || count % 2 != 0;
+}
+
+std::optional<uint64_t> StopWatchdog::TakeExtension(uint64_t node_id) {
+  SharedNode* const node = FindNode(node_id);
+  const uint64_t size = node == nullptr ? 0 : node->raised_size.exchange(0);
+  return size == 0 ? std::nullopt : std::optional(size);
+}
+
+StopWatchdog::SharedNode* StopWatchdog::FindNode(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = indexes_by_node_.find(node_id);
+  return entry == indexes_by_node_.end() ? nullptr : &state_->nodes[entry->second];
 }
 
 }  // namespace rackfs

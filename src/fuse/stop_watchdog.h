@@ -1,17 +1,24 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include <absl/status/status.h>
 
+#include "common/clock.h"
 #include "common/mutex.h"
 
 namespace rackfs {
+
+// lseek() returns the size that the kernel has when the caller runs again after its reply. The size
+// is not extended for this long after that reply.
+inline constexpr Duration kSeekCompletionDelay = 180ms;
 
 // A second process that acts while the mount is stopped by a signal or a debugger, and so answers
 // no recall. It raises the kernel's size of the open files and drops their cached pages. Reads then
@@ -35,13 +42,24 @@ class StopWatchdog {
   void SetNode(uint64_t node_id, uint64_t extended_size);
   void RemoveNode(uint64_t node_id);
 
-  // Increases before and after the process raises sizes.
-  uint64_t GetExtensionCount() const;
+  // Enclose the reply with `attributes` to the request `request_id` of an lseek(). If the mount
+  // stops in between, the process sends that reply before it extends the size. BeginSeek() returns
+  // false, and the reply must not be sent, if the process has been active since TakeActivity().
+  bool BeginSeek(uint64_t node_id, uint64_t request_id, const struct stat& attributes);
+  void EndSeek(uint64_t node_id);
+
+  // Returns true if the process may have extended sizes since the last call.
+  bool TakeActivity();
+  // Returns the size that the process has given to the node since the last call, or is about to.
+  std::optional<uint64_t> TakeExtension(uint64_t node_id);
 
   // The memory that both processes share.
+  struct SharedNode;
   struct SharedState;
 
  private:
+  SharedNode* FindNode(uint64_t node_id);
+
   SharedState* state_ = nullptr;
   pid_t process_id_ = 0;
   // The process ends when this end of a pipe is closed.

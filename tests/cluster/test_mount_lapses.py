@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import errno
+import functools
 import mmap
 import os
 import signal
@@ -13,10 +15,13 @@ from pathlib import Path
 import pytest
 
 import io_uring
+import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
-from mounts import open_descriptor, pause_process, run_abortable_mount, run_mount_process
+from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount,
+                    run_mount_process, start_blocking_call)
 from test_mount_coherence import get_kernel_size
 from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
+from test_mount_races import repeat_call
 
 CLUSTER_OPTIONS = "--racks=3", "--chunkservers-per-rack=1"
 
@@ -40,10 +45,12 @@ def count_resident_bytes(path):
     return int(fields[fields.index("Rss:") + 1]) * 1024
 
 
-def test_stopped_mount_gives_no_false_end_of_file(shared_cluster, directory, mount, tmp_path):
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_RDWR], ids=["reader", "writer"])
+def test_stopped_mount_gives_no_false_end_of_file(shared_cluster, directory, mount, tmp_path,
+                                                  access_mode):
     (mount / "file").write_bytes(b"first,")
     with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
-          open_descriptor(tmp_path / "paused/file", os.O_RDONLY | os.O_DIRECT) as descriptor,
+          open_descriptor(tmp_path / "paused/file", access_mode | os.O_DIRECT) as descriptor,
           ThreadPoolExecutor(1) as executor):
         with pause_process(process):
             wait_until(lambda: has_extended_size(descriptor))
@@ -74,6 +81,89 @@ def test_lapse_drops_pages_and_hides_the_end_of_the_file(memory_cluster, tmp_pat
             assert get_kernel_size(descriptor) == 7
         wait_until(lambda: get_cached_size(descriptor) == 7)
         assert mapping[:] == b"content"
+
+
+@pytest.mark.parametrize("options", [(), ("--metadata-cache=1h",)], ids=["default", "cache"])
+def test_stops_during_seeks_extend_every_size_and_return_none(shared_cluster, directory, tmp_path,
+                                                              options):
+    def check_size(descriptor):
+        assert os.lseek(descriptor, 0, os.SEEK_END) == os.fstat(descriptor).st_size == 7
+
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory,
+                            *options) as process,
+          contextlib.ExitStack() as stack):
+        descriptors = []
+        for name in range(8):
+            (tmp_path / f"mount/{name}").write_bytes(b"content")
+            descriptors.append(
+                stack.enter_context(open_descriptor(tmp_path / f"mount/{name}", os.O_RDONLY)))
+            stack.enter_context(repeat_call(functools.partial(check_size, descriptors[-1])))
+        for _ in range(5):
+            with pause_process(process):
+                wait_until(lambda: all(map(has_extended_size, descriptors)))
+            for descriptor in descriptors:
+                check_size(descriptor)
+
+
+def test_stat_does_not_end_an_extension(memory_cluster, tmp_path):
+    """The recall waits for a page, so the delegation lapses while the masters answer queries."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    memory_cluster.write_file("/file", generate_bytes(MIB))
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        program.stdout.readline()
+        with contextlib.ExitStack() as pauses:
+            for node in memory_cluster.get_nodes(role="chunkserver"):
+                pauses.enter_context(pause_process(node))
+            program.stdin.close()
+            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            memory_cluster.run_command("truncate", "/file", "--size=2MiB")
+            wait_until(lambda: has_extended_size(descriptor))
+
+            assert executor.submit(os.fstat, descriptor).result(30).st_size == 2 * MIB
+
+            assert has_extended_size(descriptor)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 2 * MIB
+
+
+def test_writes_do_not_use_an_extended_size(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"first,")
+    buffer = ctypes.create_string_buffer(b"second", 6)
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          open_descriptor(tmp_path / "mount/file", os.O_RDWR | os.O_DIRECT) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        with pause_process(process):
+            wait_until(lambda: has_extended_size(descriptor))
+            wait_for_results = native_aio.submit_writes(descriptor, buffer, [6])
+            append = start_blocking_call(executor, os.pwritev, descriptor, [b"third"], 0,
+                                         os.RWF_APPEND)
+        assert wait_for_results() == [6]
+        assert append.exception().errno == errno.ESTALE
+        assert get_kernel_size(descriptor) == 12
+        assert io_uring.read_range(descriptor, 100, 6) == b"second"
+    assert shared_cluster.read_file(f"{directory}/file") == b"first,second"
+
+
+def test_lapse_starts_no_thread_for_each_open_file(shared_cluster, directory, tmp_path):
+    file_count = 900
+    (tmp_path / "tree").mkdir()
+    for name in range(file_count):
+        (tmp_path / f"tree/{name}").touch()
+    shared_cluster.run_command("put", "-r", tmp_path / "tree", directory)
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          contextlib.ExitStack() as stack):
+        descriptors = [stack.enter_context(open_descriptor(path, os.O_RDONLY))
+                       for path in (tmp_path / "mount/tree").iterdir()]
+        with pause_process(process):
+            wait_until(lambda: all(map(has_extended_size, descriptors)))
+        thread_counts = []
+        task_directory = f"/proc/{process.pid}/task"
+        with repeat_call(lambda: thread_counts.append(len(os.listdir(task_directory)))):
+            wait_until(lambda: thread_counts and not any(map(has_extended_size, descriptors)))
+    assert max(thread_counts) < file_count * 2 // 3
 
 
 @pytest.mark.root

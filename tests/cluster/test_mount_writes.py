@@ -188,3 +188,30 @@ def test_failed_write_keeps_appends_without_ptrace_permission(shared_cluster, di
         while len(append_sizes) < 300:
             fail_write_after_capability_calls(descriptor, ["fgetxattr"])
     assert (mount / "log").stat().st_size == sum(append_sizes)
+
+
+def test_cached_attributes_count_the_blocks_of_buffered_writes(shared_cluster, directory, tmp_path):
+    """`tar --sparse` takes a file without blocks for one hole."""
+    with (run_mount(shared_cluster, tmp_path / "mount", "--path", directory,
+                    "--metadata-cache=1h") as mount,
+          open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor):
+        os.write(descriptor, b"x" * 1024)
+        attributes = (mount / "file").stat()
+    assert (attributes.st_size, attributes.st_blocks) == (1024, 2)
+
+
+@pytest.mark.root
+def test_truncation_from_another_pid_namespace_succeeds(shared_cluster, directory, tmp_path):
+    """The requests of all such callers have the thread id 0."""
+    client = CommandLine(shared_cluster.config_file)
+    client.program[:0] = ["unshare", "--pid", "--fork", "--kill-child"]
+    path = tmp_path / "mount/log"
+    with run_abortable_mount(client, path.parent, "--path", directory) as process:
+        with (open_descriptor(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND) as log,
+              open_descriptor(path, os.O_WRONLY) as descriptor,
+              repeat_call(lambda: os.write(log, b"line\n"))):
+            for _ in range(100):
+                os.ftruncate(descriptor, 0)
+        # At a normal exit, LeakSanitizer would need the /proc of its own namespace.
+        process.kill()
+        process.wait()

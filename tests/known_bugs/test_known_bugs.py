@@ -36,8 +36,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "repair_with_few_chunks_exceeds_bound.py",
     "repair_exceeds_link_cap.py",
     "scrub_exceeds_period.py",
-    "seek_after_stop_returns_extended_size.py cache",
-    "false_end_after_mount_resumes.py",
 ]
 
 

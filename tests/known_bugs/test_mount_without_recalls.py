@@ -15,10 +15,12 @@ from test_stored_cluster import stored_cluster  # noqa: F401
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
 
 
-def test_stopped_mount_with_a_writer_gives_no_false_end(shared_cluster, directory, mount, tmp_path):
+def test_stopped_mount_with_an_appender_gives_no_false_end(shared_cluster, directory, mount,
+                                                           tmp_path):
     (mount / "file").write_bytes(b"first,")
     with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
-          open_descriptor(tmp_path / "paused/file", os.O_RDWR | os.O_DIRECT) as descriptor,
+          open_descriptor(tmp_path / "paused/file",
+                          os.O_RDWR | os.O_APPEND | os.O_DIRECT) as descriptor,
           ThreadPoolExecutor(1) as executor):
         with pause_process(process):
             append_bytes(mount / "file", b"second")
