@@ -72,9 +72,9 @@ def create_file_system(cluster, memory_directory):
     """A function that mounts a LoopFileSystem in memory for nodes of `cluster`."""
     file_systems = []
 
-    def mount_file_system(mount_point, size):
+    def mount_file_system(mount_point, size, file_system_class=LoopFileSystem):
         image_file = memory_directory / f"{len(file_systems)}.img"
-        file_systems.append(LoopFileSystem(image_file, mount_point, size))
+        file_systems.append(file_system_class(image_file, mount_point, size))
         file_systems[-1].mount_image()
         return file_systems[-1]
 

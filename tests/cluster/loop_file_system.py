@@ -1,14 +1,11 @@
-"""An ext4 file system in an image file, on which a power cut discards unsynced writes."""
+"""ext4 file systems in image files."""
 
 import errno
-import fcntl
 import os
-import struct
 import subprocess
 from pathlib import Path
 
-EXT4_IOC_SHUTDOWN = 0x8004587D
-EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+from local_cluster import BINARY
 
 
 class LoopFileSystem:
@@ -21,21 +18,16 @@ class LoopFileSystem:
         mount_point.mkdir(parents=True)
 
     def mount_image(self) -> None:
+        self._mount_file(self.image_file)
+
+    def _mount_file(self, path: Path) -> None:
         # The long commit interval keeps the journal from making unsynced changes durable.
-        subprocess.run(["mount", "-o", "loop,commit=600", self.image_file, self.mount_point],
+        subprocess.run(["mount", "-o", "loop,commit=600,noinit_itable", path, self.mount_point],
                        check=True)
 
     def unmount_image(self) -> None:
         if os.path.ismount(self.mount_point):
             subprocess.run(["umount", self.mount_point], check=True)
-
-    def remount_image(self) -> None:
-        """Mounts a copy, since a mount namespace of another test can keep the old mount alive."""
-        self.unmount_image()
-        copy_file = self.image_file.with_suffix(".copy")
-        subprocess.run(["cp", "--sparse=always", self.image_file, copy_file], check=True)
-        copy_file.replace(self.image_file)
-        self.mount_image()
 
     def fill_space(self) -> None:
         """Allocates every free block, including those reserved for root."""
@@ -53,11 +45,34 @@ class LoopFileSystem:
     def release_space(self) -> None:
         (self.mount_point / "filler").unlink()
 
-    def cut_power(self) -> None:
-        """Fails all further I/O without writing the journal or the page cache."""
-        descriptor = os.open(self.mount_point, os.O_RDONLY)
+
+class VolatileFileSystem(LoopFileSystem):
+    """Its disk has a write cache, so a power cut also discards unsynced direct writes."""
+
+    def mount_image(self) -> None:
+        disk_file = self.image_file.with_suffix(".disk")
+        disk_file.touch()
+        self._server = subprocess.Popen(
+            [Path(BINARY).with_name("volatile_disk_server"), self.image_file, disk_file],
+            stdout=subprocess.PIPE)
+        assert self._server.stdout is not None
+        with self._server.stdout as output:
+            assert output.readline(), f"volatile_disk_server cannot mount {disk_file}"
         try:
-            flags = struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
-            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
+            self._mount_file(disk_file)
         finally:
-            os.close(descriptor)
+            # The loop device keeps the file open.
+            subprocess.run(["umount", "--lazy", disk_file], check=True)
+
+    def cut_power(self) -> None:
+        """Fails all further I/O of the disk."""
+        self._server.kill()
+        self._server.wait()
+
+    def unmount_image(self) -> None:
+        super().unmount_image()
+        self.cut_power()
+
+    def remount_image(self) -> None:
+        self.unmount_image()
+        self.mount_image()

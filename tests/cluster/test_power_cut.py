@@ -1,10 +1,16 @@
-"""Power cuts of the whole cluster, with each rack on its own ext4 image."""
+"""Power cuts of the whole cluster, on ext4 images whose disks lose their write caches."""
 
+import contextlib
+import mmap
+import os
 import shutil
 
 import pytest
 
-from local_cluster import GIB, wait_until
+from local_cluster import GIB, MIB, generate_bytes, wait_until
+from loop_file_system import VolatileFileSystem
+from mounts import open_descriptor, run_abortable_mount
+from replica_damage import SECTOR_BYTES
 from workload import Workload
 
 pytestmark = pytest.mark.root
@@ -12,7 +18,7 @@ pytestmark = pytest.mark.root
 
 @pytest.fixture
 def file_systems(cluster, create_file_system):
-    return [create_file_system(cluster.directory / f"rack{number}", 4 * GIB)
+    return [create_file_system(cluster.directory / f"rack{number}", 4 * GIB, VolatileFileSystem)
             for number in range(1, 6)]
 
 
@@ -38,6 +44,24 @@ def test_power_cut_discards_unsynced_file(file_systems):
     file_systems[0].remount_image()
 
     assert not unsynced_file.exists()
+
+
+def test_power_cut_discards_an_unsynced_direct_overwrite(create_file_system, tmp_path):
+    """The control for a missing fdatasync() after a write that changes no metadata."""
+    file_system = create_file_system(tmp_path / "disk", 64 * MIB, VolatileFileSystem)
+    path = file_system.mount_point / "file"
+    with (open_descriptor(path, os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor,
+          mmap.mmap(-1, SECTOR_BYTES) as aligned_buffer):
+        aligned_buffer[:] = b"S" * SECTOR_BYTES
+        os.pwrite(descriptor, aligned_buffer, 0)
+        os.fsync(descriptor)
+        aligned_buffer[:] = b"U" * SECTOR_BYTES
+        os.pwrite(descriptor, aligned_buffer, 0)
+
+    file_system.cut_power()
+    file_system.remount_image()
+
+    assert path.read_bytes() == b"S" * SECTOR_BYTES
 
 
 @pytest.mark.parametrize("chunk_size", ["1MiB", "256MiB"])
@@ -86,3 +110,30 @@ def test_nothing_is_lost_with_one_rack_lost_and_old_disks_in_another(cluster, fi
              if entry["type"] == "file"]
     wait_until(lambda: cluster.find_underreplicated_chunks(paths) == [])
     assert cluster.get_report("fsck", "--deep")["lost_files"] == 0
+
+
+def test_last_small_append_survives_with_a_disk_per_node(cluster, create_file_system, tmp_path):
+    """Small appends and log records overwrite zeros, so only their own sync flushes them."""
+    file_systems = [create_file_system(cluster.directory / f"rack{number}/{role}{number}",
+                                       256 * MIB, VolatileFileSystem)
+                    for number in range(1, 4) for role in ["master", "chunkserver"]]
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    assert ({str(file_system.mount_point) for file_system in file_systems}
+            == {str(node.data_directory) for node in cluster.get_nodes()})
+    records = [generate_bytes(1000, seed=index) for index in range(45)]
+    with run_abortable_mount(cluster, tmp_path / "mount"):
+        descriptor = os.open(tmp_path / "mount/file", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+        for record in records:
+            assert os.write(descriptor, record) == len(record)
+        for file_system in file_systems:
+            file_system.cut_power()
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    cluster.signal_nodes()
+    cluster.stop_nodes()
+    for file_system in file_systems:
+        file_system.remount_image()
+
+    cluster.start_nodes()
+
+    assert cluster.read_file("/file") == b"".join(records)

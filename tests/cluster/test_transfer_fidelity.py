@@ -11,6 +11,7 @@ import subprocess
 import pytest
 
 from local_cluster import BINARY, KIB, MIB, generate_bytes, wait_until
+from loop_file_system import VolatileFileSystem
 from mounts import run_mount
 
 CONTENT = generate_bytes(MIB)
@@ -208,7 +209,7 @@ def test_skipped_file_and_directory_mode_survive_a_local_power_cut(
     (tree / "file").write_bytes(CONTENT)
     (tree / "read_only").mkdir(mode=0o550)
     shared_cluster.run_command("put", "-r", f"{tree}/.", directory)
-    file_system = create_file_system(tmp_path / "local", 64 * MIB)
+    file_system = create_file_system(tmp_path / "local", 64 * MIB, VolatileFileSystem)
     (file_system.mount_point / "file").write_bytes(CONTENT)
 
     shared_cluster.run_command("get", "-r", f"{directory}/.", file_system.mount_point)

@@ -1,0 +1,2 @@
+add_executable(volatile_disk_server volatile_disk_server.cc)
+target_link_libraries(volatile_disk_server PRIVATE PkgConfig::fuse3)
