@@ -11,7 +11,8 @@
 #include "rackfs/types.h"
 
 // Reads return verified bytes or an error. DataLoss names the byte range of which no replica is
-// intact. Readers follow the file's id, so a rename, overwrite or deletion does not disturb them.
+// intact. Readers follow the file's id, so a rename, a deletion or a new file at its path does not
+// disturb them.
 
 namespace rackfs {
 
