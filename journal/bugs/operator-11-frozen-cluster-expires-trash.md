@@ -10,7 +10,7 @@
 **Fix.** The commands are refused. The leader proposes infinite lifetimes during the freeze and for one lifetime after it. Stopping only
 during the freeze would expire the entry in the instant of the acceptance.
 
-**Cost.** After a restore, trash, uploads and backup holds can keep their space for up to twice their lifetime. If all masters restart, the
-suspension counts from the restore instead of the acceptance.
+**Cost.** After a restore, trash, uploads and backup holds can keep their space for up to twice their lifetime. Below feature level 3, a restart of the masters makes the
+suspension count from the restore instead of the acceptance.
 
 **Test.** `RestoreTest.TrashOutlastsFreezeAndAcceptanceByItsLifetime` and `FrozenClusterRefusesAdministrativeChanges`.

@@ -77,6 +77,7 @@ AdministrationService::HandleAdministration(RequestContext context,
                                             Message<proto::AdministrationRequest> request) {
   CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
   WriteAuditRecord(log_.GetState(), context.principal, request.header);
+  const auto waiting_request = log_.TrackWaitingRequest();
   const absl::Status status = co_await ExecuteOperation(request.header, context.deadline);
   if (status.ok()) co_return Message<proto::AdministrationResponse>();
   WriteAuditRecord(log_.GetState(), context.principal, request.header, status);

@@ -44,6 +44,10 @@ bool CommandLog::HasClientState() const {
   return !state_.ListSessionIds().empty() || state_.HasCollectableGarbage();
 }
 
+uint64_t CommandLog::GetClientRequestCount() const {
+  return client_request_count_ += waiting_request_count_;
+}
+
 absl::Status CommandLog::AdmitLeaderRequest(const Principal& principal) {
   // The masters' own dashboards say nothing about the routes of clients.
   if (!principal.is_server) ++client_request_count_;

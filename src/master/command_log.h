@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
 #include "metadata/metadata_state.h"
@@ -36,7 +38,14 @@ class CommandLog : public MasterContext {
 
   bool HasClientState() const override;
 
-  uint64_t GetClientRequestCount() const override { return client_request_count_; }
+  uint64_t GetClientRequestCount() const override;
+
+  // Makes a request count again at each GetClientRequestCount() until the result is destroyed. Its
+  // client asks the followers meanwhile, which must not look like a leader that no client reaches.
+  [[nodiscard]] auto TrackWaitingRequest() {
+    ++waiting_request_count_;
+    return absl::MakeCleanup([this] { --waiting_request_count_; });
+  }
 
   void SetClusterObserver(ClusterObserver* observer) override {
     state_.SetClusterObserver(observer);
@@ -71,7 +80,8 @@ class CommandLog : public MasterContext {
   MetadataState& state_;
   const LivenessMonitor& liveness_;
 
-  uint64_t client_request_count_ = 0;
+  mutable uint64_t client_request_count_ = 0;
+  uint64_t waiting_request_count_ = 0;
 };
 
 }  // namespace rackfs

@@ -118,12 +118,13 @@ Task<> ExpiryManager::SealIdleChunks() {
 }
 
 uint64_t ExpiryManager::GetEffectiveLifetimeMs(Duration lifetime) const {
-  // The restore epoch is the Unix time of the restore, which outlasts a restart of this master.
-  const int64_t restore_age_ms =
-      log_.GetCommandTimeMs() - static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000;
-  const bool is_suspended =
-      (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
-      (log_.GetLog().GetRestoreEpoch() != 0 && std::abs(restore_age_ms) < ToMilliseconds(lifetime));
+  // These outlast a restart of this master. The restore epoch is the Unix time of the restore.
+  const int64_t logged_time_ms =
+      std::max(static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000,
+               log_.GetClusterState().GetEpochStartUnixMs());
+  const int64_t age_ms = log_.GetCommandTimeMs() - logged_time_ms;
+  const bool is_suspended = (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
+                            (logged_time_ms != 0 && std::abs(age_ms) < ToMilliseconds(lifetime));
   return is_suspended ? UINT64_MAX : ToMilliseconds(lifetime);
 }
 

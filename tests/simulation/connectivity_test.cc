@@ -85,6 +85,42 @@ TEST_F(ConnectivityTest, LeaderStaysUnlessAnotherMasterIsBetterConnected) {
   EXPECT_TRUE(KeepsLeading(leader, 2min));
 }
 
+TEST_F(ConnectivityTest, LeaderStaysWhileItsOnlyRequestWaitsForANewMaster) {
+  // Ends before the client asks for relaying, which would also reach the leader.
+  options_.master.control.handover.initial_cost = 500ms;
+  StartCluster(1);
+  const ServerNode* leader = cluster_->FindLeader();
+  const Nodes masters = SelectNodes("master");
+  const ServerNode& old_master = *masters[masters[0] == leader ? 1 : 0];
+  ServerNode& new_master = cluster_->AddSuccessor(old_master);
+  cluster_->StartNode(new_master);
+  GetWorld().RunFor(1s);
+  new_master.disks.front()->GetConditions().error_probability = 1;
+  // A client without a session sends no keep-alives.
+  client_.process->Kill();
+  client_ = cluster_->StartClient("operator", 30s);
+
+  bool has_kept_leading = true;
+  const auto watch_leader = [&]() -> Task<> {
+    while (true) {
+      has_kept_leading &= cluster_->FindLeader() == leader;
+      co_await client_.process->GetRuntime().Sleep(100ms);
+    }
+  };
+  client_.process->GetRuntime().Spawn(watch_leader());
+
+  const TimePoint start_time = GetWorld().GetTime();
+  const absl::Status status = Administer([&](auto& request) {
+    request.mutable_replace_master()->set_old_name(old_master.GetName());
+    request.mutable_replace_master()->set_new_name(new_master.GetName());
+    request.mutable_replace_master()->set_new_address(SimulatedCluster::GetAddress(new_master));
+    request.mutable_replace_master()->set_new_rack(old_master.host->GetRack());
+  });
+
+  ASSERT_GE(GetWorld().GetTime() - start_time, 30s) << status;
+  EXPECT_TRUE(has_kept_leading);
+}
+
 TEST_F(ConnectivityTest, FlappingRackIsRepairedAndStaysRepaired) {
   options_.master.control.dead_timeout = 30s;
   StartCluster(16);

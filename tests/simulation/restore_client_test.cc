@@ -80,6 +80,23 @@ TEST_F(RestoreTest, TrashOutlastsFreezeAndAcceptanceByItsLifetime) {
   EXPECT_EQ(count_entries(), 0);
 }
 
+TEST_F(RestoreTest, TrashOutlastsTheAcceptanceAcrossARestartOfAllMasters) {
+  options_.master.trash_lifetime = 1min;
+  StartCluster(1);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
+  CreateBackup();
+  RestoreBackup();
+  GetWorld().RunFor(2min);
+  ASSERT_OK(AcceptRestore());
+  CreateBackup("later");
+  CutPower(SelectNodes("master"));
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 1);
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 0);
+}
+
 TEST_F(RestoreTest, FrozenClusterRefusesAdministrativeChanges) {
   StartCluster(1);
   CreateBackup();

@@ -231,6 +231,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   }
   epoch_ = command.epoch();
   restore_epoch_ = command.restore_epoch();
+  if (HasFeatureLevel(kFeatureLevel3)) epoch_start_unix_ms_ = latest_time_unix_ms_;
   freeze_reason_.clear();
   while (!open_chunks_.empty()) SealChunk(open_chunks_.begin()->first);
   // The lost history may have committed more of these chunks and may have repaired replicas onto

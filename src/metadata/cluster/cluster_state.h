@@ -109,6 +109,8 @@ class ClusterState {
   uint64_t GetHistoryId() const { return history_id_; }
   uint32_t GetEpoch() const { return epoch_; }
   uint64_t GetRestoreEpoch() const { return restore_epoch_; }
+  // Zero unless a rollback has been accepted at feature level 3.
+  int64_t GetEpochStartUnixMs() const { return epoch_start_unix_ms_; }
 
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
   bool HasFeatureLevel(FeatureLevel level) const { return feature_level_ >= level; }
@@ -190,6 +192,7 @@ class ClusterState {
   uint64_t history_id_ = 0;
   uint32_t epoch_ = 0;
   uint64_t restore_epoch_ = 0;
+  int64_t epoch_start_unix_ms_ = 0;
   FeatureLevel feature_level_ = kFeatureLevel1;
   std::string freeze_reason_;
   proto::BackgroundPolicy background_policy_;

@@ -107,6 +107,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     history_id_ = record.header().history_id();
     epoch_ = record.header().epoch();
     restore_epoch_ = record.header().restore_epoch();
+    epoch_start_unix_ms_ = record.header().epoch_start_unix_ms();
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());

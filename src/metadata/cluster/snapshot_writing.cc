@@ -126,6 +126,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   header.set_history_id(history_id_);
   header.set_epoch(epoch_);
   header.set_restore_epoch(restore_epoch_);
+  header.set_epoch_start_unix_ms(epoch_start_unix_ms_);
   header.set_freeze_reason(freeze_reason_);
   *header.mutable_background_policy() = background_policy_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
