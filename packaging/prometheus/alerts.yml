@@ -138,6 +138,15 @@ groups:
         annotations:
           summary: Chunkserver {{ $labels.server }} is dead.
 
+      - alert: RackfsChunkserverSuspect
+        expr: |
+          max by (job, server) (rackfs_cluster_fault{state="suspect"}
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Chunkserver {{ $labels.server }} is silent or fails requests, but is not dead.
+
       - alert: RackfsWritesRefused
         expr: |
           max by (job) ((rackfs_cluster_writable_racks < 3)

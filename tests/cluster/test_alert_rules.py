@@ -12,6 +12,7 @@ pytestmark = pytest.mark.programs
 
 FAILED_DISK = 'rackfs_cluster_fault{server="store2",disk="/mnt/disk1",state="failed"}'
 DEAD_SERVER = 'rackfs_cluster_fault{server="store1",state="dead"}'
+SUSPECT_SERVER = DEAD_SERVER.replace("dead", "suspect")
 NONVOTING_MASTER = 'rackfs_cluster_nonvoting_master{master="master3"}'
 # "_" is an absent series.
 HEALTHY_LEADER = {
@@ -23,7 +24,8 @@ HEALTHY_LEADER = {
     "rackfs_cluster_under_replicated_chunks": 0, "rackfs_cluster_repair_held": 0,
     "rackfs_cluster_scrub_age_seconds": 100, "rackfs_cluster_scrub_period_seconds": 100,
     "rackfs_cluster_frozen": 0, "rackfs_cluster_masters": 5, "rackfs_cluster_voting_masters": 5,
-    "rackfs_cluster_assured_racks": 3, FAILED_DISK: "_", DEAD_SERVER: "_", NONVOTING_MASTER: "_",
+    "rackfs_cluster_assured_racks": 3, FAILED_DISK: "_", DEAD_SERVER: "_", SUSPECT_SERVER: "_",
+    NONVOTING_MASTER: "_",
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
 }
@@ -56,6 +58,7 @@ FAULTS = [
     ({FAILED_DISK: 1, "rackfs_cluster_assured_racks": 2,
       "rackfs_cluster_under_replicated_chunks": "37000-150"}, ["RackfsDiskFailed"]),
     ({DEAD_SERVER: 1}, ["RackfsChunkserverDead"]),
+    ({SUSPECT_SERVER: 1}, ["RackfsChunkserverSuspect"]),
     ({"rackfs_cluster_writable_racks": 2}, ["RackfsWritesRefused"]),
     ({"rackfs_cluster_available_bytes": 14}, ["RackfsCapacityLow"]),
     ({"up": 0}, ["RackfsProcessDown"]),

@@ -29,6 +29,16 @@ TEST_F(RepeatedFaultTest, ServersInACrashLoopAreDrained) {
   ExpectFullRedundancyWithout(nodes);
 }
 
+TEST_F(RepeatedFaultTest, ServerThatIsDrainedAsUnreliableIsAFault) {
+  StartCluster(8);
+  RunOutages(SelectNodes("chunkserver0-0"), 8, 8s, 10s);
+  const proto::ClusterStatus status = FetchStatus();
+  ASSERT_EQ(status.faults_size(), 1);
+  EXPECT_EQ(status.faults(0).server(), "chunkserver0-0");
+  EXPECT_EQ(status.faults(0).state(), "unhealthy");
+  EXPECT_TRUE(WaitForStatus([](const auto& later) { return later.faults().empty(); }, 10min));
+}
+
 TEST_F(RepeatedFaultTest, RackThatIsUpMostOfTheTimeIsDrained) {
   StartCluster(8);
   const Nodes nodes = SelectNodes("chunkserver0-");

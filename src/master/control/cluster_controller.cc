@@ -47,6 +47,8 @@ std::optional<proto::ClusterStatus> ClusterController::PeekStatus() const {
 }
 
 Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::DrainRequest request) {
+  Semaphore::Permit lock;
+  if (!request.is_poll()) lock = co_await drain_mutex_.Acquire();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
   co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), term->GetReleaseChecker(),
                                  std::move(request));

@@ -16,6 +16,7 @@
 #include "proto/administration.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace rackfs {
 
@@ -87,6 +88,8 @@ class ClusterController {
   LivenessMonitor& liveness_;
   const BandwidthSettings bandwidths_;
   const ControlSettings settings_;
+  // Each new drain must count the racks that remain after the earlier ones.
+  Semaphore drain_mutex_{runtime_, 1};
   std::shared_ptr<LeaderTerm> term_;
   // Kept until their tasks have ended.
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;

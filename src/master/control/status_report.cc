@@ -45,17 +45,22 @@ bool IsDiskReplaced(const ServerTable& servers, const DiskRecord& disk) {
   });
 }
 
+// The disks of an unreliable server are evacuated even while they work.
+bool IsHealthy(const DiskView& view) {
+  return view.condition == DiskCondition::kHealthy && !view.is_evacuated;
+}
+
 bool IsDiskFaulty(const ServerTable& servers, DiskIndex index, const DiskView& view) {
   const DiskRecord& disk = servers.GetDisk(index);
   // Draining a failed disk acknowledges its removal.
   if (disk.is_failed) return !disk.is_draining && !IsDiskReplaced(servers, disk);
-  return disk.is_reconciled && view.condition != DiskCondition::kHealthy;
+  return disk.is_reconciled && !IsHealthy(view);
 }
 
 const char* GetDiskStateName(const DiskRecord& disk, const DiskView& view) {
   if (disk.is_failed) return "failed";
   if (!disk.is_reconciled) return "reconciling";
-  return view.condition == DiskCondition::kHealthy ? "online" : "unhealthy";
+  return IsHealthy(view) ? "online" : "unhealthy";
 }
 
 const char* GetServerStateName(bool is_dead, bool is_live) {
