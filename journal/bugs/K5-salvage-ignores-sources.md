@@ -13,14 +13,17 @@ unlisted source was used only if its checksums yielded the committed CRC, which 
 counts as destroyed, so the disk gets a new id, [in memory](storage-9-read-only-copy.md) if it cannot be stored. A truncated
 replica that the masters listed on its disk until a trim is trusted like a listed one.
 
-**What remains, and why.** A truncated file on a disk that never had a listed replica of the chunk is still not served. Another
-cluster issues the same chunk ids, a replica file names no cluster, and the masters store one CRC for the whole chunk. So the true
-prefix and a truncated file of another cluster can have the same name and be equally consistent, and no rule can accept one and
-refuse the other. `SalvageTest.NeverServesAShortFoundReplicaWithOtherContent` is that second case. An error is the only safe
-answer for files of the existing format. The file is kept while its chunk is lost, and is used if other sources complete it. Small
-extents that lie wholly in the prefix and have their own CRC could be salvaged; that was not built.
+**A truncated file on another disk** was still not served, and this file argued that no fix was possible: another cluster issues the
+same chunk ids, a replica file names no cluster, and the masters store one CRC for the whole chunk. The argument is right about CRCs.
+A suffix of four bytes can give any prefix any CRC, so the committed one says nothing about a prefix. But its first premise was a
+choice. At feature level 3 the [generation of a chunk id is random](K8-replica-agrees-only-with-itself.md), every record header
+contains that id, and repair trusts such a file like a listed one.
+
+**What remains.** The argument holds for chunks that were allocated below level 3. Their file is kept while the chunk is lost, and is
+used if other sources complete it. Small extents that lie wholly in the prefix and have their own CRC could be salvaged; that was not built.
 
 **Cost.** None measured.
 
-**Tests.** Three `DiskLoaderTest` cases and `RepairFailureTest.PrefixOfATrimmedReplicaIsSalvaged` failed before the fix. The modes
-`identity` and `fence` of the script pass; `truncated` still fails.
+**Tests.** Three `DiskLoaderTest` cases, `RepairFailureTest.PrefixOfATrimmedReplicaIsSalvaged` and
+`SalvageTest.ServesThePrefixOfATruncatedFoundReplica` failed before their fixes. All three modes of the script pass.
+`SalvageTest.NeverServesAShortFoundReplicaWithOtherContent` forges a file with the chunk's own id, so it now runs at level 2.

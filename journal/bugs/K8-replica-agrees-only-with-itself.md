@@ -11,12 +11,16 @@ bytes with exit status 0.
 serves a byte, the chunkserver combines the block checksums in its index and compares them. It remembers the prefix that has
 matched, so a growing chunk costs only its new blocks. A mismatch is DataLoss and a finding. Clients need no change.
 
-**What remains.** A replica that has also lost record headers and its index cannot yield the chunk's CRC. It is compared with the
-extent's CRC if that is possible, and is otherwise served, because the partial copies of a chunk with a lost block look the same.
-Closing that needs a cluster id in the replica format.
+**A second fix.** A replica that has also lost record headers and its index cannot yield the chunk's CRC. It was served, because the
+partial copies of a chunk with a lost block look the same. A cluster id in each header would have changed the replica format. But each
+header already has the chunk id, whose generation always started at 1. At feature level 3 it starts at one of 2^23 values, derived from the
+history id and the time of the command, and is drawn again in each epoch. Another cluster's file then has another name, and no valid header.
+
+**What remains.** Chunks that were allocated below level 3 keep their ids. For the others, a foreign file of the same slot has the
+same id with a probability of 2^-23.
 
 **Cost.** A token grows by about 20 bytes, and the first read of a replica after it is opened combines one checksum for each 64
 KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.
 
 **Tests.** `ReplicaContentTest.RangeReadFailsIfEveryReplicaHasOtherContent` and `RangeReadsUseTheCorrectReplica` failed before the
-fix. The script shows 0 of 30 wrong reads.
+fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix.

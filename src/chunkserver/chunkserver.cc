@@ -29,6 +29,7 @@ uint64_t ComputeTransferBandwidth(Device& device) {
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   heartbeat.set_boot_id(server.boot_id);
+  const Duration max_failing_balance = server.exchange.GetMasterView().max_failing_balance;
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
     disk->monitor.ExportMetrics();
     if (disk->monitor.HasFailed()) {
@@ -36,7 +37,7 @@ void PublishStatus(ServerContext& server) {
       continue;
     }
     proto::DiskHealth& health = *heartbeat.add_disks();
-    health = disk->monitor.GetHealth();
+    health = disk->monitor.GetHealth(max_failing_balance);
     health.set_disk_id(disk->id);
     health.set_bandwidth(disk->bandwidth);
     health.set_transfer_bandwidth(ComputeTransferBandwidth(disk->device));

@@ -19,6 +19,7 @@ struct MasterView {
   uint32_t host_server_count = 1;
   uint32_t rack_server_count = 1;
   bool is_repair_active = false;
+  Duration max_failing_balance{};
 };
 
 struct PublishedStatus {

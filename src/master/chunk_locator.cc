@@ -26,14 +26,19 @@ void ChunkLocator::AddLimits(proto::AllocateChunks& request) const {
 }
 
 void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
+  const ClusterState& cluster = state_.GetClusterState();
+  // A repeated request returns its stored result, whose chunk may have been sealed since.
+  const bool is_open = cluster.GetOpenChunks().contains(chunk.chunk_id());
+  proto::ChunkGrant grant;
   for (proto::ReplicaLocation& location : *chunk.mutable_replicas()) {
     const std::optional<DiskIndex> disk_index = GetServers().FindDisk(location.disk_id());
     RACKFS_CHECK(disk_index);
     FillLocation(*disk_index, location);
+    grant.add_boot_ids(is_open ? GetServers().GetServerOfDisk(*disk_index).boot_id : 0);
   }
   chunk.set_capacity(settings_.chunk_bytes);
 
-  proto::ChunkGrant grant;
+  grant.set_open_log_index(cluster.AddEpochToIndex(cluster.GetLogIndex()));
   grant.set_chunk_id(chunk.chunk_id());
   grant.set_operation(proto::ChunkGrant::OPERATION_WRITE);
   grant.set_length(chunk.capacity());
@@ -94,6 +99,10 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
       time_ms = std::min(time_ms, extent.chunk_id() <= scrub.cursor_chunk_id
                                       ? scrub.pass_start_unix_ms
                                       : scrub.previous_pass_start_unix_ms);
+      for (const auto& unverified : scrub.history.unverified_replicas()) {
+        if (unverified.chunk_id() != extent.chunk_id()) continue;
+        time_ms = std::min(time_ms, unverified.verification_unix_ms());
+      }
     }
     return true;
   });
@@ -101,7 +110,11 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
   // The remaining extents can be on any disk.
   for (DiskIndex disk = 0; disk < GetServers().GetDiskCount(); ++disk) {
     if (!GetServers().IsDiskAvailable(disk)) continue;
-    time_ms = std::min(time_ms, GetServers().GetDisk(disk).scrub.previous_pass_start_unix_ms);
+    const ScrubProgress& scrub = GetServers().GetDisk(disk).scrub;
+    time_ms = std::min(time_ms, scrub.previous_pass_start_unix_ms);
+    for (const auto& unverified : scrub.history.unverified_replicas()) {
+      time_ms = std::min(time_ms, unverified.verification_unix_ms());
+    }
   }
   return time_ms;
 }

@@ -20,12 +20,9 @@ TIMEOUT_SECONDS = 420
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
     "fsck_misses_files_during_changes.py",
-    "failover_cancels_check_of_disk.py",
     "status_overstates_with_released_leader.py",
-    "failed_disk_is_hidden_by_moved_disk.py",
     "overlay_on_mount_crashes_programs.py",
     "known_k2_released_put_overwrites_repetition.py",
-    "truncated_replica_is_not_salvaged.py",
     "concatenation_refuses_long_paths.py",
 ]
 
@@ -35,7 +32,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",
     "repair_exceeds_link_cap.py",
-    "scrub_exceeds_period.py",
 ]
 
 

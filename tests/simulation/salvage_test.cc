@@ -254,8 +254,23 @@ TEST_F(SalvageTest, GivesUpOnlyTheDamagedSmallFileOfAnUnlistedLastReplica) {
   ExpectRecovery();
 }
 
-// Another cluster issues the same chunk ids.
+TEST_F(SalvageTest, ServesThePrefixOfATruncatedFoundReplica) {
+  StartSevenRacks();
+  ServerNode& survivor = *SelectHolders().front();
+  SimulatedDisk& disk = *survivor.disks.front();
+  CutPower(SelectHolders());
+  ASSERT_OK(disk.TruncateFile(GetReplicaPath(survivor), 600'000));
+  ASSERT_OK(disk.RemoveFile("identity"));
+  StartNodes({&survivor});
+  GetWorld().RunFor(1min);
+  CutPower({&survivor});
+  EXPECT_TRUE(IsReadable(0, 512 * kKiB));
+  EXPECT_FALSE(IsReadable(0, kMiB));
+}
+
+// Below feature level 3, another cluster issues the same chunk ids.
 TEST_F(SalvageTest, NeverServesAShortFoundReplicaWithOtherContent) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
   StartSevenRacks();
   const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
   ServerNode& survivor = *SelectHolders().front();

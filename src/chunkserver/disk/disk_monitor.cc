@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include <spdlog/spdlog.h>
@@ -142,7 +143,7 @@ bool DiskMonitor::HasFailed() const {
                                           kFailureTimeoutFactor * settings_.stall_timeout;
 }
 
-proto::DiskHealth DiskMonitor::GetHealth() {
+proto::DiskHealth DiskMonitor::GetHealth(Duration max_failing_balance) {
   proto::DiskHealth health;
   health.set_capacity_bytes(space_.capacity_bytes);
   health.set_available_bytes(space_.available_bytes);
@@ -152,6 +153,11 @@ proto::DiskHealth DiskMonitor::GetHealth() {
                             space_.available_bytes > 2 * GetReserveBytes());
   mean_wait_ += (device_.GetExpectedWait() - mean_wait_) / kWaitSampleCount;
   health.set_mean_wait_us(mean_wait_ / 1us);
+  const Duration elapsed_time =
+      runtime_.GetTime() - std::exchange(sample_time_, runtime_.GetTime());
+  failing_balance_ += health.is_unhealthy() ? elapsed_time : -elapsed_time;
+  failing_balance_ = std::clamp(failing_balance_, Duration(), max_failing_balance);
+  health.set_failing_balance_seconds(failing_balance_ / 1s);
   return health;
 }
 

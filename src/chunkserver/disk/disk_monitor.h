@@ -57,8 +57,8 @@ class DiskMonitor {
   bool HasFailed() const;
 
   // Sets all fields but the disk id.
-  // Call once for each heartbeat: it adds a sample to the mean wait.
-  proto::DiskHealth GetHealth();
+  // Call once for each heartbeat: it adds a sample to the mean wait and to the failing balance.
+  proto::DiskHealth GetHealth(Duration max_failing_balance);
   void ExportMetrics() const;
 
  private:
@@ -80,6 +80,9 @@ class DiskMonitor {
   CorruptionScore corruption_score_{device_};
   DiskSpace space_;
   Duration mean_wait_{};
+  // See DiskHealth.failing_balance_seconds.
+  Duration failing_balance_{};
+  TimePoint sample_time_ = runtime_.GetTime();
   uint64_t probed_error_count_ = 0;
   TimePoint next_probe_time_;
   bool is_quarantined_ = false;

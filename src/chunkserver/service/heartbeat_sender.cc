@@ -79,7 +79,8 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
            .host_server_count = reply.host_server_count(),
            .rack_server_count = reply.rack_server_count(),
            .is_repair_active = reply.is_repair_active(),
-           .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()}};
+           .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()},
+           .max_failing_balance = reply.max_failing_balance_seconds() * 1s};
   if (reply.has_time_unix_ms()) {
     entry.clock_offset_ms =
         reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());
@@ -97,6 +98,7 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
     }
     view.host_server_count = std::max(view.host_server_count, master.host_server_count);
     view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);
+    view.max_failing_balance = std::max(view.max_failing_balance, master.max_failing_balance);
     // The last reply of a failed leader remains during the failover.
     view.is_repair_active |= master.is_repair_active;
   }

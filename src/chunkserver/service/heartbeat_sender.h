@@ -36,6 +36,7 @@ class HeartbeatSender {
     uint32_t rack_server_count = 0;
     bool is_repair_active = false;
     std::vector<Address> master_addresses;
+    Duration max_failing_balance{};
   };
 
   Task<std::unique_ptr<DatagramSocket>> OpenSocket();

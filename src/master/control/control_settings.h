@@ -42,6 +42,9 @@ struct ControlSettings {
 
   // The time after which the replicas of a disk that is heard but unusable are replaced.
   Duration GetFailureTimeout() const { return std::max<Duration>(2 * dead_timeout, 1min); }
+
+  // The margin keeps a short recovery from ending the drain of a failing disk.
+  Duration GetMaxFailingBalance() const { return GetFailureTimeout() * 5 / 4; }
 };
 
 }  // namespace rackfs

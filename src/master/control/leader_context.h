@@ -62,11 +62,7 @@ class LeaderContext : public ControlEnvironment {
   const ServerTable& GetServers() const { return GetState().GetServers(); }
   const ChunkTable& GetChunks() const { return GetState().GetChunks(); }
   DiskId GetDiskId(DiskIndex disk) const { return GetServers().GetDisk(disk).disk_id; }
-  // A restore repeats log indexes, so placements and deletions are ordered by their epoch first.
-  LogIndex AddEpochToIndex(LogIndex index) const {
-    constexpr int kEpochShift = 56;
-    return LogIndex{GetState().GetEpoch()} << kEpochShift | index;
-  }
+  LogIndex AddEpochToIndex(LogIndex index) const { return GetState().AddEpochToIndex(index); }
   DiskCatalog& GetCatalog() { return catalog_; }
   const DiskCatalog& GetCatalog() const { return catalog_; }
   TimePoint GetTime() const { return runtime.GetTime(); }

@@ -12,6 +12,9 @@ namespace {
 
 constexpr int kGenerationBits = 24;
 constexpr uint32_t kMaxGeneration = (1U << kGenerationBits) - 1;
+// The highest random generation leaves a slot more than four million uses.
+constexpr uint32_t kMinRandomGeneration = 1U << 22;
+constexpr uint32_t kRandomGenerationCount = 1U << 23;
 
 uint32_t GetGeneration(uint32_t tag) { return tag & kMaxGeneration; }
 uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
@@ -35,6 +38,10 @@ void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_me
 }
 
 }  // namespace
+
+bool IsClusterSpecific(ChunkId chunk_id) {
+  return GetGeneration(static_cast<uint32_t>(chunk_id)) >= kMinRandomGeneration;
+}
 
 template <typename Visitor>
 void ChunkTable::VisitIndexEntries(ChunkSlot slot, Visitor visitor) const {
@@ -93,7 +100,8 @@ bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
   return slot < records_.GetSize() && GetTagEpoch(tag) == epoch && tag <= records_[slot].tag;
 }
 
-ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner) {
+ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner,
+                                std::optional<uint64_t> seed) {
   RACKFS_CHECK(disks.size() == kReplicaCount);
   ChunkSlot slot = 0;
   if (reusable_slots_.empty()) {
@@ -105,7 +113,12 @@ ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch
     --unused_slot_count_;
   }
   ChunkRecord& record = records_.GetMutable(slot);
-  record.tag = epoch << kGenerationBits | (GetGeneration(record.tag) + 1);
+  uint32_t generation = GetGeneration(record.tag) + 1;
+  // Clusters that were restored from one backup diverge at the new epoch.
+  if (seed && (generation <= kMinRandomGeneration || GetTagEpoch(record.tag) != epoch)) {
+    generation = kMinRandomGeneration + HashReplica(*seed, slot) % kRandomGenerationCount;
+  }
+  record.tag = epoch << kGenerationBits | generation;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.first_replicas[index] = {.disk_index = disks[index]};
   }

@@ -19,10 +19,14 @@
 namespace rackfs {
 
 // A chunk id is slot (32 bits), epoch (8 bits), generation (24 bits). The slot indexes the table
-// and is reused under a higher generation, so ids sort by slot and never repeat.
+// and is reused under a higher generation or epoch, so ids sort by slot and never repeat.
 using ChunkSlot = uint32_t;
 
 inline ChunkSlot GetChunkSlot(ChunkId chunk_id) { return static_cast<ChunkSlot>(chunk_id >> 32); }
+
+// True if the generation of `chunk_id` descends from a random one, so that another cluster has the
+// same id with a probability of only 2^-23. A replica file names no cluster otherwise.
+bool IsClusterSpecific(ChunkId chunk_id);
 
 inline constexpr uint32_t kMaxEpoch = 255;
 
@@ -121,8 +125,10 @@ class ChunkTable {
   // True if the table has issued `chunk_id` in `epoch`, whether or not the chunk still exists.
   bool WasIssued(ChunkId chunk_id, uint32_t epoch) const;
 
-  // Creates an open, empty chunk on three distinct disks.
-  ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner);
+  // Creates an open, empty chunk on three distinct disks. With a `seed`, its id is
+  // cluster-specific.
+  ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner,
+                      std::optional<uint64_t> seed);
   void RemoveChunk(ChunkId chunk_id);
   void SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c);
   void SealChunk(ChunkId chunk_id);

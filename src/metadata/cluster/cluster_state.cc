@@ -126,7 +126,9 @@ absl::Status ClusterState::AllocateChunks(SessionId session_id, TeamId owner,
       return absl::UnavailableError(
           absl::StrFormat("session has too many open chunks: limit=%d", kMaxOpenChunksPerSession));
     }
-    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_, owner);
+    std::optional<uint64_t> seed;
+    if (HasFeatureLevel(kFeatureLevel3)) seed = history_id_ + static_cast<uint64_t>(time_unix_ms_);
+    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_, owner, seed);
     session_chunks.insert(chunk_id);
     open_chunks_[chunk_id] = session_id;
     proto::AllocatedChunk& chunk = *response.add_chunks();

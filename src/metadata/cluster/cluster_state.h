@@ -111,6 +111,13 @@ class ClusterState {
   uint64_t GetRestoreEpoch() const { return restore_epoch_; }
   // Zero unless a rollback has been accepted at feature level 3.
   int64_t GetEpochStartUnixMs() const { return epoch_start_unix_ms_; }
+  // Of the last command since the state was loaded, or zero.
+  LogIndex GetLogIndex() const { return log_index_; }
+  // A restore repeats log indexes, so placements and deletions are ordered by their epoch first.
+  LogIndex AddEpochToIndex(LogIndex index) const {
+    constexpr int kEpochShift = 56;
+    return LogIndex{epoch_} << kEpochShift | index;
+  }
 
   FeatureLevel GetFeatureLevel() const { return feature_level_; }
   bool HasFeatureLevel(FeatureLevel level) const { return feature_level_ >= level; }

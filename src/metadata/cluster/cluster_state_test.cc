@@ -1,5 +1,7 @@
 #include "metadata/cluster/cluster_state.h"
 
+#include <map>
+
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
@@ -221,6 +223,43 @@ TEST_F(ClusterStateTest, SnapshotIsPointInTimeAndCanonical) {
   EXPECT_EQ(loaded_state.GetChunks().GetInventory(3).digest,
             HashReplica(repaired_chunk_id, kLength));
   EXPECT_TRUE(loaded_state.IsRepairRunning(repaired_chunk_id, 4));
+}
+
+TEST_F(ClusterStateTest, ChunkIdsAreClusterSpecificFromLevel3) {
+  const ChunkId old_chunk_id = CreateSealedChunk();
+  EXPECT_FALSE(IsClusterSpecific(old_chunk_id));
+  DropReference(old_chunk_id);
+  ASSERT_OK(Apply("initialize_cluster {history_id: 7 feature_level: 3}"));
+
+  const ChunkId chunk_id = CreateSealedChunk();
+  EXPECT_TRUE(IsClusterSpecific(chunk_id));
+  EXPECT_EQ(GetChunkSlot(chunk_id), GetChunkSlot(old_chunk_id));
+  EXPECT_TRUE(state_.GetChunks().WasIssued(old_chunk_id, /*epoch=*/0));
+  DropReference(chunk_id);
+  EXPECT_EQ(CreateSealedChunk(), chunk_id + 1);
+}
+
+TEST_F(ClusterStateTest, AbsentDiskGetsThePathThatAMovedDiskHasVacated) {
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 3}"));
+  const auto register_disks = [&](const std::map<std::string, DiskId>& disks) {
+    std::string text = "register_server {name: 's6' rack: 'r6'";
+    for (const auto& [path, id] : disks) {
+      absl::StrAppendFormat(&text, " disks {disk_id: %d path: '%s'}", id, path);
+    }
+    EXPECT_OK(Apply(text + "}"));
+  };
+  const auto get_path = [&](DiskId disk_id) {
+    return state_.GetServers().GetDisk(*state_.GetServers().FindDisk(disk_id)).path;
+  };
+  register_disks({{"a", 10}, {"b", 11}, {"c", 12}});
+  register_disks({{"a", 13}, {"b", 11}, {"c", 12}});
+
+  register_disks({{"a", 11}, {"b", 12}});
+  EXPECT_EQ(get_path(13), "c");
+  EXPECT_EQ(get_path(10), "a");
+
+  register_disks({{"b", 11}, {"c", 12}});
+  EXPECT_EQ(get_path(13), "a");
 }
 
 }  // namespace

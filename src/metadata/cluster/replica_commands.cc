@@ -8,13 +8,21 @@ namespace rackfs {
 
 absl::Status ClusterState::MarkReplicas(const proto::MarkReplicas& command) {
   ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
+  bool was_good = false;
   const auto mark_replica = [&](ChunkId chunk_id, ReplicaState state) {
-    if (!chunks_.FindReplica(chunk_id, disk_index)) return;
+    const std::optional<ReplicaState> old_state = chunks_.FindReplica(chunk_id, disk_index);
+    if (!old_state) return;
+    was_good |= old_state == ReplicaState::kGood;
     SealChunk(chunk_id);
     SetReplicaState(chunk_id, disk_index, state);
   };
   for (const ChunkId id : command.damaged_chunk_ids()) mark_replica(id, ReplicaState::kDamaged);
   for (const ChunkId id : command.missing_chunk_ids()) mark_replica(id, ReplicaState::kMissing);
+  if (was_good && HasFeatureLevel(kFeatureLevel3)) {
+    DiskRecord disk = servers_.GetDisk(disk_index);
+    disk.scrub.bad_replica_unix_ms = time_unix_ms_;
+    servers_.PutDisk(disk_index, std::move(disk));
+  }
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
 // The commands of ClusterState that change servers and disks.
 #include <algorithm>
+#include <utility>
 
 #include "common/status.h"
 #include "metadata/cluster/cluster_state.h"
@@ -24,6 +25,43 @@ std::vector<DiskIndex> ListRackChanges(const ServerTable& servers, const ChunkTa
            chunks.GetInventory(disk).slots.empty();
   });
   return disks;
+}
+
+// A disk counts as replaced when another one has its path. A known disk that `command` moves to the
+// path of an absent one replaces nothing, so the absent disk gets a path that a move has vacated.
+// Returns the new paths.
+absl::btree_map<DiskIndex, std::string> ReassignVacatedPaths(const ServerTable& servers,
+                                                             const proto::RegisterServer& command) {
+  const std::optional<ServerIndex> server_index = servers.FindServer(command.name());
+  if (!server_index) return {};
+  absl::btree_set<DiskIndex> listed_disks;
+  absl::btree_set<std::string> vacated_paths;
+  absl::btree_set<std::string> target_paths;
+  for (const proto::RegisterServer::Disk& listed_disk : command.disks()) {
+    const std::optional<DiskIndex> index = servers.FindDisk(listed_disk.disk_id());
+    if (!index) continue;
+    listed_disks.insert(*index);
+    const DiskRecord& disk = servers.GetDisk(*index);
+    if (disk.server_index != *server_index || disk.path == listed_disk.path()) continue;
+    vacated_paths.insert(disk.path);
+    target_paths.insert(listed_disk.path());
+  }
+  for (const proto::RegisterServer::Disk& disk : command.disks()) vacated_paths.erase(disk.path());
+
+  const std::vector<DiskIndex>& disks = servers.GetServer(*server_index).disks;
+  // The latest disk of each path: the one that was in service, or else the newest.
+  absl::btree_map<std::string, DiskIndex> latest_disks;
+  for (const DiskIndex index : disks) {
+    DiskIndex& latest = latest_disks.try_emplace(servers.GetDisk(index).path, index).first->second;
+    if (servers.GetDisk(latest).is_failed) latest = index;
+  }
+  absl::btree_map<DiskIndex, std::string> new_paths;
+  for (const auto& [path, index] : latest_disks) {
+    if (vacated_paths.empty()) break;
+    if (listed_disks.contains(index) || !target_paths.contains(path)) continue;
+    new_paths[index] = std::move(vacated_paths.extract(vacated_paths.begin()).value());
+  }
+  return new_paths;
 }
 
 }  // namespace
@@ -66,6 +104,13 @@ void ClusterState::MarkRackChanges(const proto::RegisterServer& command) {
 absl::Status ClusterState::RegisterServer(const proto::RegisterServer& command) {
   RETURN_IF_ERROR(ValidateRegistration(command));
   MarkRackChanges(command);
+  if (HasFeatureLevel(kFeatureLevel3)) {
+    for (const auto& [disk_index, path] : ReassignVacatedPaths(servers_, command)) {
+      DiskRecord disk = servers_.GetDisk(disk_index);
+      disk.path = path;
+      UpdateDisk(disk_index, std::move(disk));
+    }
+  }
   const std::optional<ServerIndex> known_index = servers_.FindServer(command.name());
   const ServerIndex server_index = known_index.value_or(servers_.GetServerCount());
   UpdateServer(server_index,
@@ -184,11 +229,11 @@ absl::Status ClusterState::AdvanceScrub(const proto::AdvanceScrub& command) {
   ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
   DiskRecord disk = servers_.GetDisk(disk_index);
   if (command.is_pass_complete()) {
-    disk.scrub = {.pass_start_unix_ms = time_unix_ms_,
-                  .previous_pass_start_unix_ms = disk.scrub.pass_start_unix_ms};
-  } else {
-    disk.scrub.cursor_chunk_id = command.cursor_chunk_id();
+    disk.scrub.previous_pass_start_unix_ms =
+        std::exchange(disk.scrub.pass_start_unix_ms, time_unix_ms_);
   }
+  disk.scrub.cursor_chunk_id = command.is_pass_complete() ? 0 : command.cursor_chunk_id();
+  if (HasFeatureLevel(kFeatureLevel3)) disk.scrub.history = command.history();
   servers_.PutDisk(disk_index, std::move(disk));
   return absl::OkStatus();
 }

@@ -10,6 +10,7 @@
 
 #include "common/copy_on_write.h"
 #include "common/identifiers.h"
+#include "proto/cluster.pb.h"
 
 namespace rackfs {
 
@@ -44,6 +45,10 @@ struct ScrubProgress {
   int64_t pass_start_unix_ms = 0;
   // Every replica of the disk has been written or verified since this time.
   int64_t previous_pass_start_unix_ms = 0;
+  // These are empty below feature level 3.
+  proto::ScrubHistory history;
+  // When a good replica of the disk was last marked damaged or missing.
+  int64_t bad_replica_unix_ms = 0;
 };
 
 struct DiskRecord {

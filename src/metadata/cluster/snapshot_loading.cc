@@ -58,7 +58,8 @@ absl::Status LoadServersAndDisks(const Record& record, ServerTable& servers) {
                      .is_draining = disk.is_draining(),
                      .has_changed_rack = disk.has_changed_rack(),
                      .scrub = {disk.scrub_cursor_chunk_id(), disk.scrub_pass_start_unix_ms(),
-                               disk.previous_scrub_pass_start_unix_ms()}});
+                               disk.previous_scrub_pass_start_unix_ms(), disk.scrub_history(),
+                               disk.bad_replica_unix_ms()}});
   }
   return absl::OkStatus();
 }

@@ -32,6 +32,8 @@ void EncodeDisk(const DiskRecord& disk, Record::Disk& output) {
   output.set_scrub_cursor_chunk_id(disk.scrub.cursor_chunk_id);
   output.set_scrub_pass_start_unix_ms(disk.scrub.pass_start_unix_ms);
   output.set_previous_scrub_pass_start_unix_ms(disk.scrub.previous_pass_start_unix_ms);
+  if (!disk.scrub.history.ranges().empty()) *output.mutable_scrub_history() = disk.scrub.history;
+  output.set_bad_replica_unix_ms(disk.scrub.bad_replica_unix_ms);
 }
 
 uint32_t EncodeReplica(Replica replica) {

@@ -1,7 +1,7 @@
 #include "master/control/inventory/scrubber.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cstdlib>
 
 #include "common/metrics.h"
 
@@ -17,7 +17,17 @@ constexpr uint32_t kMaxRateHalvings = 10;
 // The rest of the period absorbs failovers, restarts and the growth of the inventory.
 constexpr double kPassFraction = 0.8;
 
-// The fraction of that slack by which a pass may fall behind. A repair that outlasts the pass
+// A replica of this age is due, wherever changes of the inventory have moved it in the schedule.
+// The margin over kPassFraction exceeds the imprecision of a VerificationHistory.
+constexpr double kOverdueFraction = 0.85;
+
+// Opening a replica takes about as long as reading this many bytes.
+constexpr double kReplicaCostBytes = 1 * kMiB;
+
+// Bounds the chunk records that one estimate reads.
+constexpr size_t kMaxSampleCount = 1024;
+
+// The fraction of the slack by which a pass may fall behind. A repair that outlasts the pass
 // delays the next one too, so a replica can wait for twice this fraction.
 constexpr double kMaxLagFraction = 0.375;
 
@@ -37,6 +47,9 @@ constexpr int kLogCommandsPerPeriod = 64;
 // Likewise, of the term's duration.
 constexpr int kLogCommandsPerTermAge = 4;
 
+// Returns the first slot that a pass has not visited at `cursor`.
+ChunkSlot GetNextSlot(ChunkId cursor) { return cursor == 0 ? 0 : GetChunkSlot(cursor) + 1; }
+
 }  // namespace
 
 Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget)
@@ -49,7 +62,7 @@ void Scrubber::AddDisk(DiskIndex disk) {
   while (disks_.size() <= disk) {
     queue_.Schedule(disks_.size(),
                     Duration(context_.runtime.GetRandomBelow(GetPollInterval().count())));
-    disks_.emplace_back();
+    disks_.push_back(LoadHistory(disks_.size()));
   }
 }
 
@@ -59,7 +72,7 @@ void Scrubber::NoteBadReplica(DiskIndex disk, ChunkId chunk_id) {
   counter.Increment();
   ++bad_replica_count_;
   AddDisk(context_.GetServers().GetDiskCount() - 1);
-  disks_[disk].expedited_count = context_.GetChunks().GetInventory(disk).slots.size();
+  disks_[disk].bad_replica_unix_ms = context_.liveness.GetClusterTimeMs();
   queue_.Schedule(disk);
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return;
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
@@ -71,28 +84,20 @@ void Scrubber::NoteBadReplica(DiskIndex disk, ChunkId chunk_id) {
 
 Duration Scrubber::GetOldestUnverifiedAge() const {
   const int64_t now_ms = context_.liveness.GetClusterTimeMs();
-  double oldest_age_ms = 0;
+  int64_t oldest_ms = now_ms;
   for (DiskIndex disk = 0; disk < disks_.size(); ++disk) {
-    const size_t replica_count = context_.GetChunks().GetInventory(disk).slots.size();
-    if (replica_count == 0 || !context_.GetServers().IsDiskAvailable(disk)) continue;
-    const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
+    const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(disk).slots;
+    if (slots.empty() || !context_.GetServers().IsDiskAvailable(disk)) continue;
     const DiskProgress& progress = disks_[disk];
-    // Until this leader has visited the disk, the logged cursor stands in for the count.
-    const auto& slots = context_.GetChunks().GetInventory(disk).slots;
-    const double visited_fraction =
-        progress.pass_start_unix_ms == logged.pass_start_unix_ms
-            ? static_cast<double>(progress.visited_count) / static_cast<double>(replica_count)
-            : GetChunkSlot(logged.cursor_chunk_id) / (*slots.rbegin() + 1.0);
-    const double verification_time_ms =
-        std::lerp(static_cast<double>(logged.previous_pass_start_unix_ms),
-                  static_cast<double>(logged.pass_start_unix_ms), std::min(visited_fraction, 1.0));
-    oldest_age_ms = std::max(oldest_age_ms, static_cast<double>(now_ms) - verification_time_ms);
+    // The replica that is visited next has waited longest.
+    auto slot = slots.lower_bound(GetNextSlot(progress.cursor));
+    if (slot == slots.end()) slot = slots.begin();
+    oldest_ms = std::min(oldest_ms, progress.history.GetVerificationUnixMs(*slot));
     for (const auto& [chunk_id, replica] : progress.unverified_replicas) {
-      oldest_age_ms =
-          std::max(oldest_age_ms, static_cast<double>(now_ms - replica.verification_unix_ms));
+      oldest_ms = std::min(oldest_ms, replica.verification_unix_ms);
     }
   }
-  return FromSeconds(oldest_age_ms / 1000);
+  return (now_ms - oldest_ms) * 1ms;
 }
 
 Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
@@ -105,14 +110,13 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   CO_RETURN_IF_ERROR(context_.CheckCallable(disk));
   LoadProgress(disk);
   ExtendYield(disk);
-  const size_t due_count = GetDueCount(disk);
-  if (due_count == 0) co_return absl::OkStatus();
+  std::optional<Batch> batch = SelectBatch(disk);
+  if (!batch) co_return absl::OkStatus();
 
-  Batch batch = SelectBatch(disk, due_count);
-  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch.chunk_ids, GetReadRate(disk)));
-  CO_RETURN_IF_ERROR(co_await RecordProgress(disk, std::move(batch)));
+  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch->chunk_ids, GetReadRate(disk)));
+  CO_RETURN_IF_ERROR(co_await RecordProgress(disk, *std::move(batch)));
   LoadProgress(disk);
-  if (GetDueCount(disk) > 0) queue_.Schedule(disk, 1ms);
+  if (SelectBatch(disk)) queue_.Schedule(disk, 1ms);
   co_return absl::OkStatus();
 }
 
@@ -174,18 +178,20 @@ Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> ch
 }
 
 void Scrubber::NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id) {
-  const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
-  const UnverifiedReplica first = {.verification_unix_ms = logged.previous_pass_start_unix_ms};
+  const UnverifiedReplica first = {
+      .verification_unix_ms = disks_[disk].history.GetVerificationUnixMs(GetChunkSlot(chunk_id))};
   disks_[disk].unverified_replicas.try_emplace(chunk_id, first);
   disks_[disk].urgent_chunk_ids.insert(chunk_id);
 }
 
 Task<absl::Status> Scrubber::RecordProgress(DiskIndex disk, Batch batch) {
   DiskProgress& progress = disks_[disk];
+  progress.history.RecordVerification(
+      GetNextSlot(progress.cursor),
+      batch.is_pass_complete ? VerificationHistory::kLastSlot : GetChunkSlot(batch.cursor),
+      batch.start_unix_ms);
   progress.cursor = batch.cursor;
-  progress.visited_count += batch.visited_count;
-  progress.expedited_count -=
-      std::min(progress.expedited_count, std::max<size_t>(batch.visited_count, 1));
+  progress.visited_cost += batch.visited_cost;
   const TimePoint now = context_.GetTime();
   if (!batch.is_pass_complete && now < progress.next_log_time) co_return absl::OkStatus();
   // The intervals grow with the term, so a short term keeps most of its progress too.
@@ -195,57 +201,127 @@ Task<absl::Status> Scrubber::RecordProgress(DiskIndex disk, Batch batch) {
   command.mutable_advance_scrub()->set_disk_id(context_.GetDiskId(disk));
   command.mutable_advance_scrub()->set_cursor_chunk_id(batch.cursor);
   command.mutable_advance_scrub()->set_is_pass_complete(batch.is_pass_complete);
+  if (context_.GetState().HasFeatureLevel(kFeatureLevel3)) {
+    *command.mutable_advance_scrub()->mutable_history() = SaveHistory(disk);
+  }
   CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
   if (batch.is_pass_complete) disks_[disk].pass_start_unix_ms.reset();
   co_return absl::OkStatus();
 }
 
+Scrubber::DiskProgress Scrubber::LoadHistory(DiskIndex disk) const {
+  const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
+  DiskProgress progress = {.history = VerificationHistory(logged.previous_pass_start_unix_ms),
+                           .bad_replica_unix_ms = logged.bad_replica_unix_ms,
+                           .cursor = logged.cursor_chunk_id};
+  // Below feature level 3, the log has only the starts of two passes.
+  if (progress.cursor != 0) {
+    progress.history.RecordVerification(0, GetChunkSlot(progress.cursor),
+                                        logged.pass_start_unix_ms);
+  }
+  progress.history.LoadRanges(logged.history);
+  for (const auto& replica : logged.history.unverified_replicas()) {
+    progress.unverified_replicas[replica.chunk_id()].verification_unix_ms =
+        replica.verification_unix_ms();
+    progress.urgent_chunk_ids.insert(replica.chunk_id());
+  }
+  return progress;
+}
+
+proto::ScrubHistory Scrubber::SaveHistory(DiskIndex disk) const {
+  proto::ScrubHistory stored;
+  disks_[disk].history.SaveRanges(stored);
+  for (const auto& [chunk_id, replica] : disks_[disk].unverified_replicas) {
+    proto::ScrubHistory::UnverifiedReplica& output = *stored.add_unverified_replicas();
+    output.set_chunk_id(chunk_id);
+    output.set_verification_unix_ms(replica.verification_unix_ms);
+  }
+  return stored;
+}
+
 void Scrubber::LoadProgress(DiskIndex disk) {
   DiskProgress& progress = disks_[disk];
   const ScrubProgress& logged = context_.GetServers().GetDisk(disk).scrub;
-  const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(disk).slots;
-  if (progress.pass_start_unix_ms != logged.pass_start_unix_ms) {
+  const bool is_new_pass = progress.pass_start_unix_ms != logged.pass_start_unix_ms;
+  if (is_new_pass) {
     progress.pass_start_unix_ms = logged.pass_start_unix_ms;
     progress.cursor = logged.cursor_chunk_id;
-  } else if (std::max(slots.size(), progress.counted_size) -
-                 std::min(slots.size(), progress.counted_size) <=
-             slots.size() / 32) {
-    return;
+    progress.lead_seconds = 0;
   }
-  progress.counted_size = slots.size();
-  progress.visited_count =
-      progress.cursor == 0
-          ? 0
-          : std::distance(slots.begin(), slots.upper_bound(GetChunkSlot(progress.cursor)));
+  const double total_cost = GetTotalCost(disk);
+  if (is_new_pass || std::abs(total_cost - progress.estimated_total_cost) > total_cost / 32) {
+    progress.estimated_total_cost = total_cost;
+    progress.visited_cost = EstimateVisitedCost(disk);
+  }
+  // A pass is ahead after a bad replica, after deletions, and after the clocks were set back.
+  const double visited_fraction = std::min(1.0, progress.visited_cost / std::max(total_cost, 1.0));
+  progress.lead_seconds +=
+      std::max(0.0, visited_fraction * GetPassSeconds(disk) - GetElapsedSeconds(disk));
+  // Otherwise the check would not end if the clocks were set back.
+  progress.bad_replica_unix_ms =
+      std::min(progress.bad_replica_unix_ms, context_.liveness.GetClusterTimeMs());
 }
 
-size_t Scrubber::GetDueCount(DiskIndex disk) const {
-  const double due_fraction =
-      std::max(0.0, GetElapsedSeconds(disk) - GetAllowedLagSeconds(disk)) / GetPassSeconds(disk);
-  if (due_fraction >= 1) return kMaxBatchSize;
+std::optional<Scrubber::Batch> Scrubber::SelectBatch(DiskIndex disk) const {
   const DiskProgress& progress = disks_[disk];
-  const auto scheduled_count = static_cast<size_t>(
-      due_fraction * static_cast<double>(context_.GetChunks().GetInventory(disk).slots.size()));
-  const size_t overdue_count = scheduled_count - std::min(scheduled_count, progress.visited_count);
-  return std::min(std::max(overdue_count, progress.expedited_count), kMaxBatchSize);
-}
-
-Scrubber::Batch Scrubber::SelectBatch(DiskIndex disk, size_t due_count) const {
   const ChunkTable& chunks = context_.GetChunks();
   const absl::btree_set<ChunkSlot>& slots = chunks.GetInventory(disk).slots;
-  Batch batch = {.cursor = disks_[disk].cursor};
-  auto slot = batch.cursor == 0 ? slots.begin() : slots.upper_bound(GetChunkSlot(batch.cursor));
+  const double due_fraction =
+      (GetElapsedSeconds(disk) * GetPolicyFraction() - GetAllowedLagSeconds(disk)) /
+      GetPassSeconds(disk);
+  if (slots.empty() && due_fraction < 1) return std::nullopt;
+  const double due_cost = due_fraction * GetTotalCost(disk) - progress.visited_cost;
   double remaining_bytes = ToSeconds(GetMaxPollInterval()) / kBatchesPerPollInterval *
                            static_cast<double>(GetReadRate(disk));
-  for (; slot != slots.end() && batch.visited_count < due_count && remaining_bytes > 0; ++slot) {
+  Batch batch = {.cursor = progress.cursor, .start_unix_ms = context_.liveness.GetClusterTimeMs()};
+  auto slot = slots.lower_bound(GetNextSlot(batch.cursor));
+  for (size_t count = 0; slot != slots.end() && count < kMaxBatchSize && remaining_bytes > 0;
+       ++slot, ++count) {
+    const bool is_scheduled = due_fraction >= 1 || batch.visited_cost + GetCost(*slot) <= due_cost;
+    if (!is_scheduled && !IsOverdue(disk, *slot, batch.start_unix_ms)) break;
     batch.cursor = chunks.GetChunkId(*slot);
-    ++batch.visited_count;
+    batch.visited_cost += GetCost(*slot);
     if (!IsVerifiable(disk, batch.cursor)) continue;
     batch.chunk_ids.push_back(batch.cursor);
     remaining_bytes -= chunks.FindChunk(batch.cursor)->length;
   }
   batch.is_pass_complete = slot == slots.end();
+  if (batch.cursor == progress.cursor && !batch.is_pass_complete) return std::nullopt;
   return batch;
+}
+
+bool Scrubber::IsOverdue(DiskIndex disk, ChunkSlot slot, int64_t now_ms) const {
+  const int64_t verification_ms = disks_[disk].history.GetVerificationUnixMs(slot);
+  // The absolute value keeps a deadline after the clocks were set back.
+  const double age_seconds = static_cast<double>(std::abs(now_ms - verification_ms)) / 1000;
+  return verification_ms < disks_[disk].bad_replica_unix_ms ||
+         age_seconds * GetPolicyFraction() - GetAllowedLagSeconds(disk) >
+             kOverdueFraction * ToSeconds(context_.settings.scrub_period);
+}
+
+double Scrubber::GetCost(ChunkSlot slot) const {
+  const ChunkRecord& chunk = context_.GetChunks().GetRecords()[slot];
+  return kReplicaCostBytes + (chunk.is_sealed ? chunk.length : 0);
+}
+
+double Scrubber::GetTotalCost(DiskIndex disk) const {
+  const DiskInventory& inventory = context_.GetChunks().GetInventory(disk);
+  return kReplicaCostBytes * static_cast<double>(inventory.slots.size()) +
+         static_cast<double>(inventory.sealed_bytes);
+}
+
+double Scrubber::EstimateVisitedCost(DiskIndex disk) const {
+  const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(disk).slots;
+  const auto end = slots.lower_bound(GetNextSlot(disks_[disk].cursor));
+  const size_t stride = slots.size() / kMaxSampleCount + 1;
+  double cost = 0;
+  double sample_cost = 0;
+  size_t index = 0;
+  for (auto slot = slots.begin(); slot != end; ++slot, ++index) {
+    if (index % stride == 0) sample_cost = GetCost(*slot);
+    cost += sample_cost;
+  }
+  return cost;
 }
 
 void Scrubber::AddUrgentReplica(DiskIndex disk, ChunkId chunk_id) {
@@ -278,10 +354,9 @@ double Scrubber::GetAllowedLagSeconds(DiskIndex disk) const {
 }
 
 double Scrubber::GetElapsedSeconds(DiskIndex disk) const {
-  // The absolute value keeps a pass going after the clocks were set back.
-  const int64_t elapsed_ms = std::abs(context_.liveness.GetClusterTimeMs() -
-                                      context_.GetServers().GetDisk(disk).scrub.pass_start_unix_ms);
-  return static_cast<double>(elapsed_ms) / 1000 * GetPolicyFraction();
+  const int64_t elapsed_ms = context_.liveness.GetClusterTimeMs() -
+                             context_.GetServers().GetDisk(disk).scrub.pass_start_unix_ms;
+  return static_cast<double>(elapsed_ms) / 1000 + disks_[disk].lead_seconds;
 }
 
 double Scrubber::GetPassSeconds(DiskIndex disk) const {

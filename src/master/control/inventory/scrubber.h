@@ -8,14 +8,16 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/inventory/replica_checker.h"
+#include "master/control/inventory/verification_history.h"
 #include "master/control/repair/bandwidth_budget.h"
 #include "master/control/work_queue.h"
 
 namespace rackfs {
 
-// Walks the inventory of every disk with VerifyReplicas. A pass is spread evenly over at most 80%
-// of the scrub period from its logged start, so a pass that has fallen behind catches up. While a
-// disk copies replicas or a rack is silent, its pass may fall behind by 3/8 of its slack.
+// Walks the inventory of every disk with VerifyReplicas. The bytes of a pass are spread evenly over
+// at most 80% of the scrub period from its logged start, so a pass that has fallen behind catches
+// up. A replica is also due once its own last verification is 85% of the period old. While a disk
+// copies replicas or a rack is silent, both may be late by 3/8 of the slack.
 class Scrubber {
  public:
   Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget);
@@ -26,8 +28,8 @@ class Scrubber {
   // Verifies the other replicas of the chunk, and then all of `disk`, ahead of schedule.
   void NoteBadReplica(DiskIndex disk, ChunkId chunk_id);
 
-  // Estimates the longest time for which a replica on an available disk has not been verified. It
-  // assumes that the previous pass of each disk advanced evenly.
+  // Returns an upper bound on the time for which a replica on an available disk has been neither
+  // written nor verified.
   Duration GetOldestUnverifiedAge() const;
 
   uint64_t GetBadReplicaCount() const { return bad_replica_count_; }
@@ -41,18 +43,21 @@ class Scrubber {
   };
 
   struct DiskProgress {
-    // Identifies the pass to which the next three fields belong.
+    VerificationHistory history;
+    // The replicas that were last verified before this time are due at once.
+    int64_t bad_replica_unix_ms = 0;
+    // Identifies the pass to which the next four fields belong.
     std::optional<int64_t> pass_start_unix_ms;
     // Ahead of the logged cursor.
     ChunkId cursor = 0;
-    // The replicas up to `cursor`, counted when the disk had `counted_size` replicas.
-    size_t visited_count = 0;
-    size_t counted_size = 0;
+    // The cost of the replicas up to `cursor`, estimated when the total was `estimated_total_cost`.
+    double visited_cost = 0;
+    double estimated_total_cost = 0;
+    // Moves the schedule forward, so that a pass that is ahead of it does not pause.
+    double lead_seconds = 0;
     TimePoint next_log_time = TimePoint::min();
     // Until this time, the pass yields to copies.
     TimePoint yield_end_time = TimePoint::min();
-    // The replicas that are still to be visited ahead of schedule.
-    size_t expedited_count = 0;
     absl::btree_set<ChunkId> urgent_chunk_ids;
     // A subset of `urgent_chunk_ids`.
     absl::btree_map<ChunkId, UnverifiedReplica> unverified_replicas;
@@ -61,7 +66,8 @@ class Scrubber {
   struct Batch {
     std::vector<ChunkId> chunk_ids;
     ChunkId cursor = 0;
-    size_t visited_count = 0;
+    double visited_cost = 0;
+    int64_t start_unix_ms = 0;
     bool is_pass_complete = false;
   };
 
@@ -74,8 +80,16 @@ class Scrubber {
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
   void ExtendYield(DiskIndex disk);
   void LoadProgress(DiskIndex disk);
-  size_t GetDueCount(DiskIndex disk) const;
-  Batch SelectBatch(DiskIndex disk, size_t due_count) const;
+  DiskProgress LoadHistory(DiskIndex disk) const;
+  proto::ScrubHistory SaveHistory(DiskIndex disk) const;
+  // Returns nullopt if nothing is due.
+  std::optional<Batch> SelectBatch(DiskIndex disk) const;
+  // True if the replica in `slot` must not wait for the even schedule.
+  bool IsOverdue(DiskIndex disk, ChunkSlot slot, int64_t now_ms) const;
+  // The disk time of verifications, in bytes.
+  double GetCost(ChunkSlot slot) const;
+  double GetTotalCost(DiskIndex disk) const;
+  double EstimateVisitedCost(DiskIndex disk) const;
   void AddUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   bool IsVerifiable(DiskIndex disk, ChunkId chunk_id) const;
   // The time by which a pass may fall behind.

@@ -203,6 +203,7 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
       reply.set_host_server_count(entry->second.host_server_count);
       reply.set_rack_server_count(entry->second.rack_server_count);
     }
+    reply.set_max_failing_balance_seconds(reply_content_.max_failing_balance / 1s);
     reply.set_is_repair_active(arrivals_.listening_time < repair_announcement_end_);
   }
   socket_->Send(destination,

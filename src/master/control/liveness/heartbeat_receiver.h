@@ -49,6 +49,7 @@ class HeartbeatReceiver {
     std::optional<int64_t> clock_offset_ms;
     int64_t time_uncertainty_ms = 0;
     std::vector<Address> master_addresses;
+    Duration max_failing_balance{};
   };
 
   // The chunkservers on the host and in the rack of one chunkserver, including itself.

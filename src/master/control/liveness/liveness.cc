@@ -312,6 +312,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     reply_content.clock_offset_ms = clock_offsets_.earliest_ms;
     reply_content.time_uncertainty_ms = clock_offsets_.latest_ms - clock_offsets_.earliest_ms;
   }
+  reply_content.max_failing_balance = settings_.GetMaxFailingBalance();
   receiver_.SetReplyContent(std::move(reply_content));
 }
 

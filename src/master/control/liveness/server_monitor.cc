@@ -227,7 +227,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
                              context_.liveness.GetUnreliableServers().contains(disk.server_index);
   // A disk that works at the moment stays in service if writes need its rack.
-  const bool is_evacuated = (TrackFailure(disk_index, is_failing) &&
+  const bool is_evacuated = (TrackFailure(disk_index, is_failing, health) &&
                              (view.condition != DiskCondition::kHealthy ||
                               HasOtherWritableRacks(context_.GetCatalog(), view.rack))) ||
                             is_unreliable;
@@ -261,17 +261,18 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   }
 }
 
-bool ServerMonitor::TrackFailure(DiskIndex disk_index, bool is_failing) {
+bool ServerMonitor::TrackFailure(DiskIndex disk_index, bool is_failing,
+                                 const proto::DiskHealth* health) {
   DiskTimes& times = disk_times_[disk_index];
-  const Duration timeout = context_.settings.GetFailureTimeout();
   const Duration elapsed_time =
       context_.GetTime() - std::exchange(times.refresh_time, context_.GetTime());
   const Duration change =
       std::exchange(times.is_failing, is_failing) ? elapsed_time : -elapsed_time;
-  // The margin keeps a short recovery from ending the drain.
-  times.failing_balance =
-      std::clamp(times.failing_balance + change, Duration(), timeout + timeout / 4);
-  return times.failing_balance > timeout;
+  Duration reported_balance{};
+  if (is_failing && health != nullptr) reported_balance = health->failing_balance_seconds() * 1s;
+  times.failing_balance = std::min(std::max(times.failing_balance + change, reported_balance),
+                                   context_.settings.GetMaxFailingBalance());
+  return times.failing_balance > context_.settings.GetFailureTimeout();
 }
 
 DiskCondition ServerMonitor::GetCondition(DiskIndex disk_index, bool is_working) {

@@ -75,8 +75,8 @@ class ServerMonitor {
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server);
   // Returns true if the disk has been failing for most of the time, for the failure timeout or
-  // more.
-  bool TrackFailure(DiskIndex disk_index, bool is_failing);
+  // more. The chunkserver's `health`, if set, covers the time before this term.
+  bool TrackFailure(DiskIndex disk_index, bool is_failing, const proto::DiskHealth* health);
   DiskCondition GetCondition(DiskIndex disk_index, bool is_working);
   bool IsFailingRequests(ServerIndex server_index);
   Duration GetConfirmedSilence(ServerIndex server_index) const;

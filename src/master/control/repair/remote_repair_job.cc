@@ -75,13 +75,17 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
       context_.AddSealedChunk(chunk_id, *request.mutable_chunks());
     }
   }
-  request.set_has_listed_replicas(std::ranges::all_of(request.chunks(), [&](const auto& chunk) {
+  const auto is_listed = [&](const proto::ChunkSummary& chunk) {
     return context_.GetChunks().FindReplica(chunk.chunk_id(), *task_.destination) ==
            ReplicaState::kDamaged;
+  };
+  request.set_has_listed_replicas(std::ranges::all_of(request.chunks(), [&](const auto& chunk) {
+    return is_listed(chunk) || IsClusterSpecific(chunk.chunk_id());
   }));
   request.set_may_use_reserve(context_.GetCatalog().GetDisk(*task_.destination).is_full);
   // An update keeps the old file, so it would take the reserve for as long as the chunk is lost.
-  const bool allows_update = task_.request.allows_partial_update && request.has_listed_replicas() &&
+  const bool allows_update = task_.request.allows_partial_update &&
+                             std::ranges::all_of(request.chunks(), is_listed) &&
                              !request.may_use_reserve();
   request.set_allows_partial_copy(task_.request.allows_partial_copy || allows_update);
   for (const DiskIndex source : task_.sources) {
@@ -94,7 +98,8 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
     location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
       // A deletion with a length is that of a trimmed replica, which belongs to this cluster.
       const auto deletion = deletions.find(chunk.chunk_id());
-      return !context_.GetChunks().FindReplica(chunk.chunk_id(), source) &&
+      return !IsClusterSpecific(chunk.chunk_id()) &&
+             !context_.GetChunks().FindReplica(chunk.chunk_id(), source) &&
              (deletion == deletions.end() || deletion->second.length == 0);
     }));
   }
