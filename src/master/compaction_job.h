@@ -10,6 +10,11 @@
 
 namespace rackfs {
 
+// Below feature level 3, nothing keeps the source chunks for a master that misses the compaction,
+// so a recovery from it would lose the files. Returns true if `ranges` must wait for such a master.
+// The salvage of a damaged chunk never waits.
+bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges);
+
 // Rewrites file ranges into one new chunk. To the state machine it is an ordinary writer with a
 // session, so the rules that seal a client's chunk, or collect an abandoned one, cover it too.
 //

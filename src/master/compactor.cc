@@ -119,7 +119,7 @@ Task<> Compactor::StartSalvageJob(LeaderTerm& term, CompactionRange range) {
 }
 
 Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
-  if (batch.ranges.empty()) co_return;
+  if (batch.ranges.empty() || MustWaitForMaster(log_, batch.ranges)) co_return;
   LeaderContext& context = term.GetContext();
   const size_t disk_count = context.GetCatalog().GetDiskCount();
   co_await jobs_.WaitForCapacity(std::clamp<size_t>(disk_count / kDisksPerJob, 1, kMaxJobCount));

@@ -174,20 +174,6 @@ def test_backup_outlasts_a_failed_backup_and_a_recovery_at_level_2(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_recovery_from_a_stopped_master_keeps_a_compacted_file_at_level_2(cluster):
-    start_level_2_cluster(cluster)
-    chunk_ids = write_fragmented_log(cluster)
-    survivor = cluster.get_leader()
-    kill_nodes(cluster, name=survivor.name)
-    compact_log(cluster, chunk_ids)
-    wait_for_deletion(cluster, chunk_ids)
-
-    recover_from_survivor(cluster, survivor)
-
-    check_log_content(cluster)
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_restores_with_disjoint_chunkservers_issue_different_keys_at_level_2(cluster, tmp_path):
     start_level_2_cluster(cluster)
     cluster.run_command(*get_backup_command(cluster))
@@ -248,3 +234,39 @@ def test_backup_replaces_an_older_one_after_an_accepted_rollback(cluster):
     result = cluster.try_command(*get_backup_command(cluster))
 
     check_promise(result.returncode == 0, f"the backup failed: {result.stderr.decode()}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_replace_master_refuses_an_unknown_old_name_at_level_2(cluster):
+    start_level_2_cluster(cluster)
+    member = cluster.get_nodes(role="master")[0]
+
+    result = cluster.try_command("replace-master", "misspelt", member.name,
+                                 "--address", member.address, "--rack", member.rack)
+
+    assert result.returncode in (0, 1), result.stderr
+    check_promise(result.returncode != 0, "replace-master succeeded for an unknown master")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_later_backup_outlasts_an_accepted_older_one_and_a_drain(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=2")
+    backup_path = cluster.directory / "backup"
+    cluster.run_command(*get_backup_command(cluster))
+    backup_path.rename(cluster.directory / "older")
+    cluster.write_file("/log", b"".join(RECORDS))
+    [extent] = cluster.get_report("locate", "/log")
+    cluster.run_command(*get_backup_command(cluster))
+    backup_path.rename(cluster.directory / "later")
+    (cluster.directory / "older").rename(backup_path)
+    restore_backup(cluster)
+    drained_nodes = [cluster.get_nodes(name=replica["server"])[0] for replica in extent["replicas"]]
+    for node in drained_nodes:
+        cluster.run_command("drain", node.name)
+    cluster.stop_nodes()
+    empty_disks(drained_nodes)
+    (cluster.directory / "later").rename(backup_path)
+
+    restore_backup(cluster)
+
+    check_log_content(cluster)

@@ -126,6 +126,19 @@ TEST_F(RestoreDataTest, CompactionKeepsTheChunksOfAMasterThatIsDown) {
   EXPECT_EQ(ReadText("/log"), log_text_);
 }
 
+TEST_F(RestoreDataTest, CompactionAtLevel2WaitsForAMasterThatIsDown) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartWithFragmentedLog();
+  ServerNode& survivor = StopFollower();
+  GetWorld().RunFor(2s);
+  SetCompactionRate(1);
+  GetWorld().RunFor(1min);
+  RecoverFrom(survivor);
+  EXPECT_EQ(ReadText("/log"), log_text_);
+  ASSERT_OK(AcceptRestore());
+  CompactLog();
+}
+
 TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {
   StartWithFragmentedLog();
   const std::set<std::string> replicas = ListReplicas(SelectNodes());
