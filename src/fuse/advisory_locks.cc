@@ -69,10 +69,24 @@ absl::StatusOr<LockResult> AdvisoryLocks::SendRequest(const FileLock& lock, Lock
   return result;
 }
 
+void AdvisoryLocks::RemoveIdleOwners() {
+  std::erase_if(owners_, [](const auto& entry) {
+    return entry.second.ranges.empty() && entry.second.uncertain_ranges.empty();
+  });
+}
+
 void AdvisoryLocks::RecordResult(const LockResult& result) {
-  has_owner_ = !owners_.empty();
-  has_lost_locks_ = has_owner_ && (has_lost_locks_ || (has_locks_ && !result.had_locks));
+  has_lost_locks_ |= has_locks_ && !result.had_locks;
   has_locks_ = result.has_locks;
+  // No program unlocks what it was refused, so those ranges must not prolong the loss.
+  if (has_lost_locks_ && !has_locks_) {
+    for (auto& [key, owner] : owners_) owner.uncertain_ranges.clear();
+  }
+  RemoveIdleOwners();
+  has_owner_ = !owners_.empty();
+  if (has_owner_) return;
+  has_lost_locks_ = false;
+  writes_.SetLockSession(0);
 }
 
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& lock,
@@ -87,19 +101,19 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
   Owner& owner = owners_[key];
   if (!is_release) owner.handle_id = handle_id;
   const absl::StatusOr<LockResult> reply = SendRequest(lock, {}, start_time);
-  // A lock with an unknown outcome must be released too.
-  if (reply.ok() ? !reply->conflicting_lock : !is_release) {
+  if (reply.ok() && !reply->conflicting_lock) {
     RemoveRange(lock, owner.ranges);
+    RemoveRange(lock, owner.uncertain_ranges);
     if (!is_release) owner.ranges[lock.first_byte] = lock.last_byte;
+  } else if (!is_release && GetReason(reply.status()) == ErrorReason::kOutcomeUnknown) {
+    // Such a lock must be released too.
+    RemoveRange(lock, owner.uncertain_ranges);
+    owner.uncertain_ranges[lock.first_byte] = lock.last_byte;
   }
-  if (owner.ranges.empty()) owners_.erase(key);
+  RemoveIdleOwners();
   ASSIGN_OR_RETURN(const LockResult result, reply);
   RecordResult(result);
-  if (owners_.empty()) {
-    writes_.SetLockSession(0);
-  } else if (!is_release) {
-    writes_.SetLockSession(result.session_id);
-  }
+  if (!owners_.empty() && !is_release) writes_.SetLockSession(result.session_id);
   return result.conflicting_lock;
 }
 

@@ -38,8 +38,10 @@ class AdvisoryLocks {
   struct Owner {
     // The descriptor through which it has last set a lock.
     uint64_t handle_id = 0;
-    // The last byte of each range that it may have locked, by the first byte. They do not overlap.
+    // The last byte of each range that it has locked, by the first byte. They do not overlap.
     std::map<uint64_t, uint64_t> ranges;
+    // The same for the requests with an unknown outcome, which the program has seen fail.
+    std::map<uint64_t, uint64_t> uncertain_ranges;
   };
 
   absl::StatusOr<std::optional<FileLock>> SendLock(const FileLock& lock, uint64_t handle_id,
@@ -50,6 +52,7 @@ class AdvisoryLocks {
   absl::StatusOr<LockResult> SendRequest(const FileLock& lock, LockOptions options,
                                          TimePoint start_time)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RemoveIdleOwners() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;

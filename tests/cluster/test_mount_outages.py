@@ -115,6 +115,24 @@ def test_released_range_lock_does_not_outlive_its_session(memory_cluster, tmp_pa
         os.fsync(descriptor)
 
 
+def test_refused_lock_does_not_prolong_the_loss_of_another(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
+    with (run_mount_process(memory_cluster, tmp_path / "paused") as process,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          open_descriptor(tmp_path / "paused/file", os.O_CREAT | os.O_RDWR) as holder,
+          open_descriptor(tmp_path / "paused/file", os.O_RDWR) as contender,
+          open_descriptor(other_mount / "file", os.O_RDWR) as other_descriptor):
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with pause_process(process):
+            fcntl.flock(other_descriptor, fcntl.LOCK_EX)
+            fcntl.flock(other_descriptor, fcntl.LOCK_UN)
+        assert get_errno(fcntl.flock, contender, fcntl.LOCK_SH) == errno.ENOLCK
+        fcntl.flock(holder, fcntl.LOCK_UN)
+
+        assert os.pread(contender, 1, 0) == b""
+        fcntl.flock(contender, fcntl.LOCK_SH)
+
+
 def test_write_back_does_not_wait_for_another_file(memory_cluster, tmp_path):
     file_count = 20
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
