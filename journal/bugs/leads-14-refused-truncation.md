@@ -4,8 +4,9 @@
 
 **Cause.** The mount truncated first and cleared the mode bit second, and reported the second refusal.
 
-**Fix.** The attributes change first.
+**Fix.** The attributes change before a file shrinks. At first they also did before it grew, so a truncation above the quota cleared the bit; growth now comes first.
 
-**Test.** `test_refused_truncation_of_a_set_user_id_file_keeps_its_data`.
+**Test.** `test_refused_truncation_of_a_set_user_id_file_keeps_its_data` and `test_only_a_successful_truncation_clears_the_set_user_id_bit`.
 
-**Cost and limits.** A truncation that is refused after that has cleared the bit. One atomic mutation would need a new log command.
+**Cost and limits.** They remain two mutations. If a retention lock, a withdrawn grant or an outage falls between them, the call fails with the bit cleared or the
+file extended, but no data removed.

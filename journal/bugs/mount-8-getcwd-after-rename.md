@@ -16,3 +16,6 @@ for the repair.
 **Failed attempts.** The first version also reacted to the lookups of probes. A model that reviewed it rotated three directories, and the
 probes started each other until there were 1,500 threads (review2-1). A node now has one such probe at a time;
 `test_rotation_of_entered_directories_starts_few_threads` shows it.
+
+**What remains.** `test_current_directory_never_appears_removed_during_a_rename` is an expected failure. `fuse_dentry_revalidate` unlinks the dentry after every reply but the same
+node, `ENOMEM` or `EINTR`. The first would find a name that the masters have already removed, and the others would fail an ordinary `stat`, so neither was built.

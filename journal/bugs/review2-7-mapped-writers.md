@@ -18,3 +18,6 @@ slowest in 0.8 s.
 **Failed attempts.** The test still failed in 3 of 48 runs, after a first write of 1.8 s. Giving each probe a name of its own changed
 nothing, because a blocked first lookup holds up all others in its directory. The mount now looks up the hidden name when a file is mapped.
 Doing that only once it was also writable still left 7 slow runs of 112. The stall can return if the kernel evicts that name.
+
+**What remains.** `test_sendfile_returns_no_old_page_while_two_mounts_write_and_map` is an expected failure. No remedy was built. Failing the blocked read can give `SIGBUS`.
+`POSIX_FADV_DONTNEED` skips mapped pages, a smaller size discards the private copies of mappings, and a notification for the other pages can block while it holds the device.

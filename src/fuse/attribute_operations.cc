@@ -1,6 +1,7 @@
 // The operations of FileSystem on attributes.
 #include <cerrno>
 #include <string_view>
+#include <utility>
 
 #include <absl/time/clock.h>
 
@@ -74,7 +75,12 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   const bool is_truncation = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode, is_truncation);
   if (is_truncation && file != nullptr) {
-    if (!is_from_program) return absl::PermissionDeniedError("truncation by the kernel");
+    if (!is_from_program) {
+      // The parts of the write that have succeeded have not raised its size.
+      sizes_.RecordKernelSize(inode, values->st_size);
+      SynchronizeSize(nodes_.GetFileId(inode), [](const absl::Status& /*status*/) {});
+      return absl::PermissionDeniedError("truncation by the kernel");
+    }
     RETURN_IF_ERROR(FlushWrites(descriptors_.GetHandle(*file)));
   } else {
     DrainWrites(inode);
@@ -88,15 +94,19 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     // The kernel leaves the time of a truncation to the file system.
     if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
   }
-  // The kernel adds a mode to a truncation to clear the set-user-ID bit. That comes first, so that
-  // no refusal follows the removal of data.
+  // The kernel adds a mode to a truncation to clear the set-user-ID bit. No refusal may follow the
+  // removal of data, and a quota, which refuses only growth, must leave the bit.
+  const bool is_growth = changes_size && std::cmp_greater(values->st_size, info.size);
+  if (is_growth) {
+    ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
+  }
   FileUpdate update = BuildUpdate(*values, field_mask);
   if (!update.set_attributes.empty() || update.modification_time_unix_ns) {
     ASSIGN_OR_RETURN(info, WaitForNode(client_.UpdateFile(reference, std::move(update))));
   } else if (!changes_size) {
     ASSIGN_OR_RETURN(info, WaitForNode(client_.GetFileInfo(reference)));
   }
-  if (changes_size) {
+  if (changes_size && !is_growth) {
     ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
   }
   // A recall after this point must wait until the kernel has applied the reply.

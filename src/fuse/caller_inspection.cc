@@ -37,6 +37,8 @@ constexpr int kMaxCallPollCount = 2500;
 constexpr Duration kCallPollPeriod = 200us;
 
 constexpr size_t kReadBytes = 4096;
+// The system call of Linux 6.6.
+constexpr int kFchmodat2Number = 452;
 
 // Returns nullopt after a timeout, or if no thread can be started. `inspect` can outlive the call.
 template <typename Inspection>
@@ -63,14 +65,7 @@ std::string GetThreadFilePath(pid_t thread_id, const std::string& name) {
 
 // Returns an empty string after an error.
 std::string ReadThreadFile(pid_t thread_id, const std::string& name) {
-  const PrivateDescriptor file(AT_FDCWD, GetThreadFilePath(thread_id, name), O_RDONLY);
-  std::string content;
-  std::array<char, kReadBytes> buffer{};
-  while (true) {
-    const int64_t size = syscall(SYS_read, file.GetValue(), buffer.data(), buffer.size());
-    if (size <= 0) return content;
-    content.append(buffer.data(), size);
-  }
+  return ReadPrivateFile(GetThreadFilePath(thread_id, name));
 }
 
 // Follows a link of /proc. AT_STATX_DONT_SYNC sends no request to the file system of its target.
@@ -127,6 +122,16 @@ struct SystemCall {
                                [&](int number) { return state == std::to_string(number); });
   }
   bool IsSplice() const { return IsAnyOf({SYS_sendfile, SYS_splice, SYS_copy_file_range}); }
+  // Within these calls, overlayfs copies a file of a lower directory up.
+  bool MayCopyUp() const {
+    return IsAnyOf({SYS_openat,       SYS_openat2,      SYS_truncate,  SYS_fchmod,
+                    SYS_fchmodat,     kFchmodat2Number, SYS_fchown,    SYS_fchownat,
+                    SYS_utimensat,    SYS_renameat,     SYS_renameat2, SYS_linkat,
+                    SYS_setxattr,     SYS_lsetxattr,    SYS_fsetxattr, SYS_removexattr,
+                    SYS_lremovexattr, SYS_fremovexattr, SYS_open,      SYS_creat,
+                    SYS_chmod,        SYS_chown,        SYS_lchown,    SYS_utime,
+                    SYS_utimes,       SYS_rename,       SYS_link});
+  }
   int GetDescriptor() const { return static_cast<int>(arguments[0]); }
 
   // The number of the call in which the thread is blocked, "-1" if it is blocked outside of one,
@@ -252,8 +257,9 @@ bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
     const SystemCall call = WaitForBlockedCall(thread_id);
     // The mappings show the device of an overlay instead, but only a page fault blocks outside of
     // a system call.
-    return is_listed ? !call.IsSplice()
-                     : call.state == "-1" || call.IsAnyOf({SYS_execve, SYS_execveat});
+    return is_listed
+               ? !call.IsSplice()
+               : call.state == "-1" || call.IsAnyOf({SYS_execve, SYS_execveat}) || call.MayCopyUp();
   };
   return RunInspection(inspect).value_or(true);
 }

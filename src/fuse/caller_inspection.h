@@ -28,9 +28,9 @@ struct FileIdentity {
 bool IsIoWorker(pid_t thread_id);
 
 // Returns true if the thread has a memory mapping of `file` and is not blocked in sendfile(),
-// splice() or copy_file_range(), or if it is blocked in a page fault or execve(). Returns false if
-// this process may not read its mappings, and true after a timeout, because mmap() holds their
-// lock. The system call needs ptrace permission.
+// splice() or copy_file_range(), or if it is blocked in a page fault, in execve() or in a call that
+// can copy a file up to an overlay. Returns false if this process may not read its mappings, and
+// true after a timeout, because mmap() holds their lock. The system call needs ptrace permission.
 bool IsReadingMapping(pid_t thread_id, FileIdentity file);
 
 // Returns true if an io_uring of the thread has a read or write of `file`, or of a registered file,

@@ -216,7 +216,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   const auto send_reply = [=, this, file_id = descriptor.file->file_id,
                            is_page_read = file->lock_owner == 0](std::vector<Buffer> data) {
     if (is_page_read) {
-      ReplyToPageRead(request, file_id, inode, size, std::move(data));
+      ReplyToPageRead(request, file_id, inode, offset, size, std::move(data));
     } else {
       ReplyWithData(request, std::move(data));
     }
@@ -239,10 +239,12 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
 
 // A short read of pages lowers the kernel's size, and so would end an extension.
 void FileSystem::ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode,
-                                 size_t size, std::vector<Buffer> parts) {
+                                 uint64_t offset, size_t size, std::vector<Buffer> parts) {
   size_t missing_bytes = size;
   for (const Buffer& part : parts) missing_bytes -= part.size();
   const bool is_extended = missing_bytes > 0 && sizes_.PreserveExtension(file_id, inode);
+  if (missing_bytes > 0 && !is_extended)
+    sizes_.RecordKernelSize(inode, offset + size - missing_bytes);
   // The kernel would keep a page after the end as zeros. After an error it reads single pages.
   if (is_extended && std::cmp_greater_equal(missing_bytes, getpagesize())) {
     ReplyWithError(request, absl::OutOfRangeError("a page is after the end of the file"));
@@ -292,15 +294,17 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
                           "an append began while the size was unknown: offset=%d", offset)),
                       ErrorReason::kFileChanged);
   }
+  const bool may_be_size = match != SizeMatch::kNone && match != SizeMatch::kUnlikely;
   if ((open_flags & O_APPEND) != 0) {
     if (match == SizeMatch::kExact) return WritePlacement();
     const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
     if (flags && (*flags & kNoAppendFlag) != 0) return WritePlacement{.offset = offset};
-    if (flags || match != SizeMatch::kNone) return WritePlacement();
+    if (flags || may_be_size) return WritePlacement();
+    if (match == SizeMatch::kNone) return WritePlacement{.offset = offset};
     return absl::InvalidArgumentError(
         absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
   }
-  bool may_be_append = match != SizeMatch::kNone;
+  bool may_be_append = may_be_size;
   // In these cases `expects_no_data` would refuse ordinary writes too.
   if (match == SizeMatch::kOutdated || (may_be_append && !has_feature_level_2_)) {
     const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
@@ -319,16 +323,18 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   const bool may_extend =
       (file->flags & O_APPEND) != 0 || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
-  bool may_be_asynchronous = false;
+  WriteKind kind = WriteKind::kLikelySynchronous;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
+    const SizeMatch match = sizes_.MatchSize(inode, offset, size);
     ASSIGN_OR_RETURN(const WritePlacement placement,
-                     GetWritePlacement(descriptor, thread_id, file->flags, offset,
-                                       sizes_.MatchSize(inode, offset, size)));
+                     GetWritePlacement(descriptor, thread_id, file->flags, offset, match));
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
-    may_be_asynchronous = guard.MayBeAsynchronous(file->flags);
+    const bool may_be_asynchronous = guard.MayBeAsynchronous(file->flags);
+    if (may_be_asynchronous) kind = WriteKind::kLikelyAsynchronous;
+    if (match == SizeMatch::kExact && !placement.offset) kind = WriteKind::kExactAppend;
     // The kernel can send an asynchronous write after the flush of the close() that followed it.
     if (descriptor.may_be_closed && may_be_asynchronous) {
       descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
@@ -343,7 +349,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
 
   const uint64_t file_id = descriptor.file->file_id;
   const auto send_reply = [=, this] {
-    if (!sizes_.RecordWriteReply(inode, offset + size, may_be_asynchronous) && !may_extend) {
+    if (!sizes_.RecordWriteReply(inode, offset + size, kind) && !may_extend) {
       fuse_reply_write(request, size);
       return;
     }
@@ -462,7 +468,7 @@ absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_
                                        dev_t device) {
   device_ = device;
   sizes_.SetDevice(fuse_session_fd(session));
-  probe_.SetMountPath(std::move(mount_path));
+  probe_.SetMount(std::move(mount_path), device);
   if (has_feature_level_2_) {
     if (const absl::Status status = watchdog_.Start(fuse_session_fd(session)); !status.ok()) {
       spdlog::warn("the kernel will use old sizes and pages while this process is stopped: {}",

@@ -154,8 +154,8 @@ class FileSystem {
   // or locked may be lost then.
   absl::Status CheckHistory(const Descriptor& descriptor) const;
   absl::Status FlushForRead(const Descriptor& descriptor, fuse_ino_t inode, bool is_page_read);
-  void ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode, size_t size,
-                       std::vector<Buffer> parts);
+  void ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode, uint64_t offset,
+                       size_t size, std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
   absl::Status FlushWrites(const Descriptor& descriptor) const;
 

@@ -2,11 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <optional>
+#include <vector>
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_split.h>
 
 #include "fuse/private_descriptors.h"
 
@@ -16,6 +21,29 @@ namespace {
 absl::Status MakeProbeError(const char* call_name) {
   return absl::InternalError(absl::StrFormat(
       "cannot update the kernel's cache: %s failed with errno %d", call_name, errno));
+}
+
+bool IsOnDevice(const PrivateDescriptor& directory, dev_t device) {
+  struct statx attributes = {};
+  return statx(directory.GetValue(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0,
+               &attributes) == 0 &&
+         makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == device;
+}
+
+// Returns the mount points of the root directory of `device`.
+std::vector<std::string> ListMountPaths(dev_t device) {
+  const std::string device_field = absl::StrFormat("%d:%d", major(device), minor(device));
+  const std::string table = ReadPrivateFile("/proc/thread-self/mountinfo");
+  std::vector<std::string> paths;
+  for (const auto line : absl::StrSplit(table, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    std::string path;
+    if (fields.size() > 4 && fields[2] == device_field && fields[3] == "/" &&
+        absl::CUnescape(fields[4], &path)) {
+      paths.push_back(std::move(path));
+    }
+  }
+  return paths;
 }
 
 }  // namespace
@@ -42,22 +70,42 @@ bool KernelProbe::IsProbeThread(pid_t thread_id) {
   return thread_ids_.contains(thread_id);
 }
 
-absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path,
-                                               ProbeCall call) const {
+void KernelProbe::SetMount(std::string mount_path, dev_t device) {
+  const MutexLock lock(mutex_);
+  mount_path_ = std::move(mount_path);
+  device_ = device;
+}
+
+std::string KernelProbe::GetMountPath() {
+  const MutexLock lock(mutex_);
+  return mount_path_;
+}
+
+absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path, ProbeCall call) {
   if (!DetachDescriptorTable()) return MakeProbeError("close_range");
   // Together, the two paths can exceed PATH_MAX.
-  const PrivateDescriptor root(AT_FDCWD, mount_path_, O_PATH);
-  if (!root.IsValid()) return MakeProbeError("open");
+  std::optional<PrivateDescriptor> root(std::in_place, AT_FDCWD, GetMountPath(), O_PATH);
+  if (!IsOnDevice(*root, device_)) {
+    for (const std::string& mount_path : ListMountPaths(device_)) {
+      if (!IsOnDevice(root.emplace(AT_FDCWD, mount_path, O_PATH), device_)) continue;
+      const MutexLock lock(mutex_);
+      mount_path_ = mount_path;
+      break;
+    }
+    if (!IsOnDevice(*root, device_)) {
+      return absl::InternalError("cannot update the kernel's cache: no path leads to the mount");
+    }
+  }
   const std::string path = relative_path.substr(relative_path.empty() ? 0 : 1);
   if (call == ProbeCall::kLookUp) {
     struct statx attributes = {};
-    if (statx(root.GetValue(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) {
+    if (statx(root->GetValue(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) {
       return MakeProbeError("statx");
     }
     return attributes.stx_size;
   }
   const bool drops_pages = call == ProbeCall::kDropPages;
-  const PrivateDescriptor file(root.GetValue(), path,
+  const PrivateDescriptor file(root->GetValue(), path,
                                O_RDONLY | (drops_pages ? kDropPagesFlag : 0));
   if (!file.IsValid()) return MakeProbeError("open");
   if (drops_pages) return 0;

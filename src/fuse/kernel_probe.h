@@ -35,8 +35,8 @@ enum class ProbeCall {
 // Thread ownership: thread-safe. Lifetime: call Stop() after the unmount, which ends every probe.
 class KernelProbe {
  public:
-  // Must precede the first probe. `mount_path` is absolute.
-  void SetMountPath(std::string mount_path) { mount_path_ = std::move(mount_path); }
+  // Must precede the first probe. `mount_path` is absolute, and `device` is its st_dev.
+  void SetMount(std::string mount_path, dev_t device);
 
   // The paths of this class begin with "/", which is the root of the mount.
   static std::string GetNodePath(uint64_t node_id);
@@ -53,12 +53,14 @@ class KernelProbe {
   void Stop() { tasks_.Stop(); }
 
  private:
-  absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, ProbeCall call) const;
+  absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, ProbeCall call);
+  std::string GetMountPath();
 
-  std::string mount_path_;
-  BackgroundTasks tasks_;
+  dev_t device_ = 0;
   Mutex mutex_;
   std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);
+  std::string mount_path_ ABSL_GUARDED_BY(mutex_);
+  BackgroundTasks tasks_;
 };
 
 }  // namespace rackfs

@@ -32,12 +32,13 @@ bool HasLapsed(const std::weak_ptr<ReadDelegation>& weak_delegation) {
 
 void KernelSizes::Node::AddPossibleSize(uint64_t size, bool is_extended) {
   min_size = std::min(min_size, size);
+  guaranteed_size = std::min(guaranteed_size, size);
   max_size = std::max(max_size, size);
   if (is_extended) min_extended_size = std::min(min_extended_size, size);
 }
 
 void KernelSizes::Node::SetOnlySize(uint64_t size, bool is_extended) {
-  min_size = max_size = size;
+  min_size = max_size = guaranteed_size = size;
   min_extended_size = is_extended ? size : std::numeric_limits<uint64_t>::max();
 }
 
@@ -235,17 +236,17 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
   if (file != nullptr && file->is_extended && offset == file->GetExactSize()) {
     return SizeMatch::kPossible;
   }
-  if (offset < node.min_size || offset > node.max_size) return SizeMatch::kNone;
-  if (offset >= node.min_extended_size) return SizeMatch::kExtended;
+  if (offset < node.guaranteed_size || offset > node.max_size) return SizeMatch::kNone;
+  if (offset < node.min_size) return SizeMatch::kUnlikely;
   SizeMatch match = node.min_size == node.max_size ? SizeMatch::kExact : SizeMatch::kPossible;
   if (offset < node.verified_size && match == SizeMatch::kPossible) match = SizeMatch::kOutdated;
+  if (offset >= node.min_extended_size) match = SizeMatch::kExtended;
   // The next part of an asynchronous write can precede the reply to this one.
   node.max_size = std::max(node.max_size, offset + write_length);
   return match;
 }
 
-bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset,
-                                   bool may_be_asynchronous) {
+bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset, WriteKind kind) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   const File* const file = FindFile(node.attributes.st_ino);
@@ -253,13 +254,25 @@ bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset,
   // one.
   const bool may_keep_size =
       file != nullptr && file->extension_sequence > 0 && node.min_size < end_offset &&
-      (may_be_asynchronous ||
+      (kind == WriteKind::kLikelyAsynchronous ||
        TimePoint::clock::now() < file->extension_change_time + kMaxWriteDelay);
   if (may_keep_size) node.uncertain_sequence = ++sequence_;
+  if (kind == WriteKind::kExactAppend)
+    node.guaranteed_size = std::max(node.guaranteed_size, end_offset);
   node.min_size = std::max(node.min_size, end_offset);
   node.max_size = std::max(node.max_size, end_offset);
   change_.notify_all();
   return may_keep_size || (file != nullptr && file->is_extended);
+}
+
+void KernelSizes::RecordKernelSize(uint64_t node_id, uint64_t size) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  File* const file = FindFile(node.attributes.st_ino);
+  node.guaranteed_size = std::min(node.guaranteed_size, size);
+  if (file == nullptr || size >= node.min_size) return;
+  node.AddPossibleSize(size, /*is_extended=*/false);
+  RecordSizeChange(*file);
 }
 
 void KernelSizes::AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset,

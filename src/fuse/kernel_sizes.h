@@ -28,7 +28,10 @@ using RollbackCounter = std::function<uint64_t()>;
 
 // How an offset in a request relates to the kernel's size of the file when it created the request.
 enum class SizeMatch {
+  // The kernel cannot have had that size.
   kNone,
+  // It has not, if it has raised its size for each write that the mount has answered.
+  kUnlikely,
   kExact,
   // The offset is one of several possible sizes.
   kPossible,
@@ -36,6 +39,13 @@ enum class SizeMatch {
   kOutdated,
   // The offset can be an extended size, and so is not the end of the file.
   kExtended,
+};
+
+enum class WriteKind {
+  // An append at the only possible size, for which the kernel waits even if it is asynchronous.
+  kExactAppend,
+  kLikelySynchronous,
+  kLikelyAsynchronous,
 };
 
 // Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
@@ -104,7 +114,9 @@ class KernelSizes {
   SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
   // Precedes the successful reply to a write that ends at `end_offset`.
   // Returns true if an extension requires Synchronize() first.
-  bool RecordWriteReply(uint64_t node_id, uint64_t end_offset, bool may_be_asynchronous);
+  bool RecordWriteReply(uint64_t node_id, uint64_t end_offset, WriteKind kind);
+  // Records a size that the kernel has, or is about to take, without a reply with attributes.
+  void RecordKernelSize(uint64_t node_id, uint64_t size);
 
   // The progress of the WriteQueue. An append has no `offset`.
   void AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset, uint64_t length);
@@ -137,6 +149,8 @@ class KernelSizes {
     struct stat attributes = {};
     uint64_t min_size = std::numeric_limits<uint64_t>::max();
     uint64_t max_size = 0;
+    // Like `min_size`, but raised only for the writes after which the kernel must raise its size.
+    uint64_t guaranteed_size = std::numeric_limits<uint64_t>::max();
     // The lowest possible size that is an extended one.
     uint64_t min_extended_size = std::numeric_limits<uint64_t>::max();
     size_t locked_request_count = 0;

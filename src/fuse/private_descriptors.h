@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdint>
 #include <string>
 
 // After SIGKILL, the kernel ends the pending FUSE requests only when the FUSE device is closed. A
@@ -36,5 +38,17 @@ class PrivateDescriptor {
  private:
   const int value_;
 };
+
+// Reads through a PrivateDescriptor. Returns an empty string after an error.
+inline std::string ReadPrivateFile(const std::string& path) {
+  const PrivateDescriptor file(AT_FDCWD, path, O_RDONLY);
+  std::string content;
+  std::array<char, 4096> buffer{};
+  while (true) {
+    const int64_t size = syscall(SYS_read, file.GetValue(), buffer.data(), buffer.size());
+    if (size <= 0) return content;
+    content.append(buffer.data(), size);
+  }
+}
 
 }  // namespace rackfs

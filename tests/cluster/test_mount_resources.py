@@ -21,6 +21,32 @@ def test_program_runs_through_an_overlay(mount, tmp_path):
     assert run_program("unshare", "--mount", "sh", "-c", script, cwd=tmp_path) == b"text\n"
 
 
+@pytest.mark.root
+def test_overlay_copies_files_up(mount, tmp_path):
+    content = generate_bytes(MIB + 1)
+    for name in ("appended", "changed", "renamed"):
+        (mount / name).write_bytes(content)
+    script = f"""mkdir layers overlay; mount -t tmpfs tmpfs layers; mkdir layers/upper layers/work
+        mount -t overlay -o lowerdir={mount},upperdir=layers/upper,workdir=layers/work x overlay
+        cd overlay; printf x >>appended; chmod 600 changed; mv renamed moved
+        cd ../layers/upper; cat appended changed moved"""
+    output = run_program("unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
+    assert output == content + b"x" + content + content
+
+
+def test_mount_follows_the_rename_of_its_parent(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"first,")
+    (tmp_path / "old").mkdir()
+    with run_mount_process(shared_cluster, tmp_path / "old/mount", "--path", directory):
+        assert (tmp_path / "old/mount/file").read_bytes() == b"first,"
+        (tmp_path / "old").rename(tmp_path / "new name")
+        try:
+            shared_cluster.run_command("append", "-", f"{directory}/file", stdin=b"second")
+            assert (tmp_path / "new name/mount/file").read_bytes() == b"first,second"
+        finally:
+            (tmp_path / "new name").rename(tmp_path / "old")
+
+
 @pytest.mark.timed
 def test_idle_descriptors_hold_no_read_ahead(shared_cluster, directory, tmp_path):
     content = generate_bytes(4 * MIB)

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import stat
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -215,3 +216,37 @@ def test_truncation_from_another_pid_namespace_succeeds(shared_cluster, director
         # At a normal exit, LeakSanitizer would need the /proc of its own namespace.
         process.kill()
         process.wait()
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("initial_size", [0, 11], ids=["appended", "existing"])
+def test_write_without_append_needs_no_ptrace_permission(shared_cluster, directory, tmp_path,
+                                                         initial_size):
+    content = b"header,body"
+    shared_cluster.write_file(f"{directory}/file", content[:initial_size])
+    client = CommandLine(shared_cluster.config_file)
+    client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
+    with (run_mount(client, tmp_path / "mount", "--path", directory) as mount,
+          open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND) as descriptor):
+        os.write(descriptor, content[initial_size:])
+        try:
+            os.pwritev(descriptor, [b"HEADER"], 0, RWF_NOAPPEND)
+        except NotImplementedError:
+            pytest.skip("needs Linux 6.9")
+        os.write(descriptor, b",tail")
+    assert shared_cluster.read_file(f"{directory}/file") == b"HEADER,body,tail"
+
+
+@pytest.mark.root
+def test_only_a_successful_truncation_clears_the_set_user_id_bit(shared_cluster, add_team,
+                                                                 tmp_path):
+    team, client = add_team()
+    shared_cluster.run_command("team", "quota", team, "--bytes=1MiB")
+    client.write_file(f"/{team}/file", b"content")
+    with run_mount(client, tmp_path / "mount", f"--path=/{team}") as mount:
+        for size, expected in (("2M", (1, 7, 0o4755)), ("9", (0, 9, 0o755)), ("3", (0, 3, 0o755))):
+            (mount / "file").chmod(0o4755)
+            exit_status = subprocess.call(["setpriv", "--bounding-set=-fsetid", "truncate",
+                                           f"--size={size}", mount / "file"])
+            attributes = (mount / "file").stat()
+            assert (exit_status, attributes.st_size, stat.S_IMODE(attributes.st_mode)) == expected

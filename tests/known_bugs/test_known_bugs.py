@@ -21,7 +21,6 @@ TIMEOUT_SECONDS = 420
 DETERMINISTIC_SCRIPTS = [
     "fsck_misses_files_during_changes.py",
     "status_overstates_with_released_leader.py",
-    "overlay_on_mount_crashes_programs.py",
     "known_k2_released_put_overwrites_repetition.py",
     "concatenation_refuses_long_paths.py",
 ]

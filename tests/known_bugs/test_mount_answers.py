@@ -1,16 +1,25 @@
 """Calls on a connected mount that Linux answers without a request (docs/mount.md)."""
 
+import contextlib
 import errno
 import fcntl
+import itertools
+import mmap
 import os
+import subprocess
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import io_uring
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import CommandLine
+from local_cluster import MIB, CommandLine
 from mounts import open_descriptor, run_mount
+from test_mount_liveness import SCAN_PROGRAM
+from test_mount_races import repeat_call
+from test_s3_limits import RACE_SECONDS
 
 pytestmark = pytest.mark.known_bug
 
@@ -98,3 +107,43 @@ def test_descriptor_link_follows_the_rename_of_another_client(shared_cluster, di
 
         target = os.readlink(link)
     check_promise(target == str(mount / "new"), f"{link} names {target}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_current_directory_never_appears_removed_during_a_rename(mount, other_mount):
+    (mount / "0").mkdir()
+    paths = set()
+    deadline = time.monotonic() + RACE_SECONDS
+    with (subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=mount / "0") as process,
+          repeat_call(lambda: paths.add(os.readlink(f"/proc/{process.pid}/cwd")))):
+        for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+            with repeat_call((mount / str(index)).exists):
+                os.rename(other_mount / str(index), other_mount / str(index + 1))
+            check_promise(not any(path.endswith(" (deleted)") for path in paths.copy()),
+                          f"the current directory appeared removed in rename {index}")
+
+
+@pytest.mark.root
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_sendfile_returns_no_old_page_while_two_mounts_write_and_map(mount, other_mount):
+    (mount / "file").write_bytes(bytes(4 * MIB))
+    offset = 4 * MIB - 8
+    deadline = time.monotonic() + RACE_SECONDS
+    with contextlib.ExitStack() as stack:
+        for mount_point in (mount, other_mount):
+            scanner = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", SCAN_PROGRAM, mount_point / "file"], stdout=subprocess.PIPE))
+            stack.callback(scanner.kill)
+            scanner.stdout.readline()
+        local, remote = (stack.enter_context(open_descriptor(path / "file", os.O_RDWR | os.O_SYNC))
+                         for path in (mount, other_mount))
+        mapping = stack.enter_context(mmap.mmap(local, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
+        assert mapping[offset] == 0
+        copy = os.memfd_create("copy")
+        stack.callback(os.close, copy)
+        stack.enter_context(repeat_call(lambda: os.pwrite(local, b"x", 0)))
+        for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+            expected = index.to_bytes(8)
+            os.pwrite(remote, expected, offset)
+            assert os.sendfile(copy, local, offset, 8) == 8
+            check_promise(os.pread(copy, 8, 8 * index) == expected, f"write {index} was missed")

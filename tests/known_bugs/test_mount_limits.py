@@ -1,12 +1,10 @@
-"""Limits of the mount below feature level 3, without ptrace permission, and of truncations."""
+"""Limits of the mount below feature level 3 and without ptrace permission."""
 
 import contextlib
 import errno
 import itertools
 import os
 import random
-import stat
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,7 +13,7 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import CommandLine
 from mounts import open_descriptor, run_mount
-from test_mount_writes import RWF_NOAPPEND
+from test_mount_races import repeat_call
 from test_s3_limits import RACE_SECONDS, start_upgraded_cluster
 
 pytestmark = pytest.mark.known_bug
@@ -60,43 +58,29 @@ def test_directory_that_escapes_a_replacing_rename_at_level_2_stays_usable(clust
 
 
 @pytest.mark.root
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_write_without_append_needs_no_ptrace_permission(shared_cluster, directory, tmp_path):
-    (tmp_path / "probe").touch()
-    with open_descriptor(tmp_path / "probe", os.O_WRONLY | os.O_APPEND) as descriptor:
-        try:
-            os.pwritev(descriptor, [b"probe"], 0, RWF_NOAPPEND)
-        except (NotImplementedError, OSError):
-            pytest.skip("needs Linux 6.9")
-    shared_cluster.write_file(f"{directory}/file", b"header,body")
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_overwrite_of_an_append_needs_no_ptrace_permission(shared_cluster, directory, mount,
+                                                           tmp_path):
+    (mount / "file").write_bytes(bytes(8))
     client = CommandLine(shared_cluster.config_file)
     client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
-    with (run_mount(client, tmp_path / "mount", "--path", directory) as mount,
-          open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND) as descriptor):
+    stale_offsets = []
+
+    def overwrite_byte(offset):
         try:
-            os.pwritev(descriptor, [b"HEADER"], 0, RWF_NOAPPEND)
+            with open_descriptor(tmp_path / "writer/file", os.O_WRONLY | os.O_SYNC) as descriptor:
+                os.pwrite(descriptor, b"b", offset)
         except OSError as error:
-            assert error.errno == errno.EINVAL
+            assert error.errno == errno.ESTALE
+            stale_offsets.append(offset)
 
-    content = shared_cluster.read_file(f"{directory}/file")
-    check_promise(content == b"HEADER,body", f"RWF_NOAPPEND at offset 0 left {content!r}")
-
-
-@pytest.mark.root
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_refused_truncation_keeps_the_set_user_id_bit(cluster, tmp_path):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.run_command("team", "add", "team", "--client-config", tmp_path / "team.toml")
-    cluster.run_command("team", "quota", "team", "--bytes=1MiB")
-    client = CommandLine(tmp_path / "team.toml")
-    client.write_file("/team/file", b"content")
-    with run_mount(client, tmp_path / "mount", "--path=/team") as mount:
-        (mount / "file").chmod(0o4755)
-
-        result = subprocess.run(["setpriv", "--bounding-set=-fsetid", "truncate", "--size=2M",
-                                 mount / "file"], check=False)
-
-        mode = stat.S_IMODE((mount / "file").stat().st_mode)
-    assert result.returncode == 1
-    assert client.read_file("/team/file") == b"content"
-    check_promise(mode == 0o4755, f"a truncation above the quota changed mode 4755 to {mode:o}")
+    with (run_mount(client, tmp_path / "writer", "--path", directory) as writer,
+          open_descriptor(writer / "file", os.O_RDONLY),
+          open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as appender,
+          contextlib.ExitStack() as stack):
+        for _ in range(4):
+            stack.enter_context(repeat_call(lambda: overwrite_byte(0)))
+        for offset in range(8, 308):
+            os.write(appender, b"a")
+            overwrite_byte(offset)
+            check_promise(not stale_offsets, f"overwrites gave ESTALE at offsets {stale_offsets}")
