@@ -61,8 +61,8 @@ class RpcServer::ConnectionSet {
     }
     const auto position = connections_.insert(
         connections_.end(),
-        std::make_shared<ServerConnection>(runtime_, methods_, admission_, std::move(stream),
-                                           *principal, connection_id));
+        std::make_shared<ServerConnection>(runtime_, methods_, admission_, input_limiter_,
+                                           std::move(stream), *principal, connection_id));
     if (!has_slot) {
       (*position)->StartClosing();
     } else if (!principal->is_server) {
@@ -125,6 +125,7 @@ class RpcServer::ConnectionSet {
   RpcServerOptions options_;
   const MethodTable& methods_;
   AdmissionPools& admission_;
+  InputLimiter input_limiter_{runtime_};
   std::unique_ptr<Listener> listener_;
   ConnectionList connections_;
   // The admitted connections of clients, by team and connection id.

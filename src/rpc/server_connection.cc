@@ -48,11 +48,13 @@ struct ServerConnection::Call {
 };
 
 ServerConnection::ServerConnection(Runtime& runtime, const MethodTable& methods,
-                                   AdmissionPools& admission, std::shared_ptr<Stream> stream,
-                                   Principal principal, uint64_t connection_id)
+                                   AdmissionPools& admission, InputLimiter& input_limiter,
+                                   std::shared_ptr<Stream> stream, Principal principal,
+                                   uint64_t connection_id)
     : runtime_(runtime),
       methods_(methods),
       admission_(admission),
+      input_limiter_(input_limiter),
       stream_(std::move(stream)),
       principal_(principal),
       connection_id_(connection_id),
@@ -109,6 +111,11 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
     co_return absl::InvalidArgumentError(
         absl::StrFormat("expected a request frame: kind=%d", static_cast<int>(prefix.kind)));
   }
+  while (!principal_.is_server &&
+         !input_limiter_.TryChargeRequest(principal_.team_id, prefix.header_bytes)) {
+    co_await input_limiter_.WaitForTurn(principal_.team_id);
+  }
+  if (is_closed_) co_return absl::OkStatus();
   const size_t body_bytes = prefix.header_bytes + prefix.payload_bytes;
   if (closing_deadline_ != kNoDeadline) co_return co_await reader_.SkipBytes(body_bytes);
 

@@ -6,6 +6,7 @@
 
 #include "rpc/admission_controller.h"
 #include "rpc/frame_reader.h"
+#include "rpc/input_limiter.h"
 #include "rpc/invocation.h"
 #include "runtime/synchronization.h"
 
@@ -19,11 +20,12 @@ absl::Status ParseRequest(const Principal& principal, const MethodHandler& metho
 // The server side of one authenticated connection.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: its coroutines hold a shared_ptr to it.
-// `methods` and `admission` must outlive it.
+// `methods`, `admission` and `input_limiter` must outlive it.
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(Runtime& runtime, const MethodTable& methods, AdmissionPools& admission,
-                   std::shared_ptr<Stream> stream, Principal principal, uint64_t connection_id);
+                   InputLimiter& input_limiter, std::shared_ptr<Stream> stream, Principal principal,
+                   uint64_t connection_id);
   ~ServerConnection();
 
   // Serves requests until the connection is closed. Handlers that have started keep running.
@@ -58,6 +60,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Runtime& runtime_;
   const MethodTable& methods_;
   AdmissionPools& admission_;
+  InputLimiter& input_limiter_;
   std::shared_ptr<Stream> stream_;
   Principal principal_;
   uint64_t connection_id_;
