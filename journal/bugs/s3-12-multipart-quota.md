@@ -13,6 +13,9 @@ which must survive a failure of that attempt and is charged as trash from then o
 and what its sources were charged, so neither rule lets a team publish beyond its quota. Exempting the new attempt instead was rejected
 without being built: each successful repetition would then need another command to end the exemption.
 
+One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
+charges the excess as trash first. That was checked by a script with part copies under an exact quota, which takes 30 s and is not in CI.
+
 **Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object`,
 `QuotaChargeTest.PartCountsAsAFileOnlyWhenItIsPublished` and `QuotaChargeTest.ReplacedPartIsChargedAsTrash`.
 

@@ -138,7 +138,12 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
   // One command discards at most kMaxPartNumber files, and the rest follow it.
   std::vector<uint64_t>& file_ids = listing.file_ids;
   file_ids.insert(file_ids.begin(), upload.record.file_id);
-  file_ids.resize(std::min(file_ids.size(), kMaxPartNumber));
+  if (file_ids.size() > kMaxPartNumber) {
+    // After a failure, the completion needs quota for those files too.
+    ChargePartsAsTrash(context.client, upload, {file_ids.begin() + kMaxPartNumber, file_ids.end()})
+        .IgnoreError();
+    file_ids.resize(kMaxPartNumber);
+  }
   absl::StatusOr<FileInfo> file =
       context.client.Concatenate(std::move(sources), target, file_ids).Get();
   if (absl::IsDataLoss(file.status()))

@@ -239,6 +239,15 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
   return listing;
 }
 
+absl::Status ChargePartsAsTrash(Client& client, const Upload& upload,
+                                std::vector<uint64_t> file_ids) {
+  return CreateKeyedFile(client, upload,
+                         {.key = GetAttemptPrefix(upload, 0) + GenerateIdentifier(),
+                          .is_part = true,
+                          .replaced_file_ids = std::move(file_ids)})
+      .status();
+}
+
 absl::Status DiscardParts(Client& client, const Upload& upload) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids,
                    ListFileIds(client, GetPartPrefix(upload)));

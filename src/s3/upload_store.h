@@ -69,6 +69,11 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
                                             uint64_t start_number = 0,
                                             uint64_t max_count = kMaxPartNumber);
 
+// From feature level 3 on, lets the object use the quota of the attempts `file_ids` before they are
+// discarded. Adds an empty attempt at part zero, which no listing of parts includes.
+absl::Status ChargePartsAsTrash(Client& client, const Upload& upload,
+                                std::vector<uint64_t> file_ids);
+
 // Discards every attempt at every part. Call it after the record of `upload` has been discarded:
 // an attempt that begins later discards itself.
 absl::Status DiscardParts(Client& client, const Upload& upload);
