@@ -6,6 +6,7 @@
 
 **Fix.** The bounds are updated once, with the same resulting state, and a request costs one more unit for every eight levels.
 
-**Test.** No regression test, because only a time bound would show it. The script does.
+**Test.** `NamespaceTest.CreationOfParentsDoesNotUpdateAllAncestorsForEach` compares the CPU time of one request for 128 levels with that of 128
+requests: about 0.04 with the fix, and 2.4 without. The cost in the fair queue has no test.
 
 **Cost and limits.** The totals of the ancestors are still updated for each parent.

@@ -7,6 +7,6 @@
 
 **Fix.** It no longer does, and a refused removal of a parent is repeated within the timeout.
 
-**Test.** No regression test; the script now lists no key.
+**Test.** `test_overloaded_batch_deletes_leave_no_directory_below_level_3`, on the stored clusters.
 
 **Cost and limits.** A gateway that is killed below level 3 still leaves them.

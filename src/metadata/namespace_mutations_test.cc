@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <ctime>
+
 #include "common/path.h"
 #include "metadata/state_fixture.h"
 
@@ -107,6 +110,30 @@ TEST_F(NamespaceTest, LargeTrashIsListedAndPurgedInPages) {
   EXPECT_EQ(Mutate("purge_trash {path: '/'}").value().purged_count(), 500U);
   FinishMaintenance();
   EXPECT_EQ(GetChunkCount(), 1U);
+}
+
+// Compares the least CPU times of two ways to create one path, so the machine's load has no effect.
+TEST_F(NamespaceTest, CreationOfParentsDoesNotUpdateAllAncestorsForEach) {
+  const auto measure_creation = [&](size_t levels_per_request) {
+    const std::clock_t start = std::clock();
+    std::string path;
+    for (size_t depth = 1; depth <= kMaxPathDepth; ++depth) {
+      path += "/d";
+      if (depth % levels_per_request != 0) continue;
+      EXPECT_OK(Mutate(StrFormat("create_directory {path: '%s' create_parents: true}", path)));
+    }
+    const std::clock_t duration = std::clock() - start;
+    EXPECT_OK(Mutate("remove {path: '/d' recursive: true purge: true}"));
+    FinishMaintenance();
+    return duration;
+  };
+  std::clock_t combined_time = measure_creation(kMaxPathDepth);
+  std::clock_t separate_time = measure_creation(1);
+  for (int count = 0; count < 10; ++count) {
+    combined_time = std::min(combined_time, measure_creation(kMaxPathDepth));
+    separate_time = std::min(separate_time, measure_creation(1));
+  }
+  EXPECT_LT(combined_time * 2, separate_time);
 }
 
 TEST_F(NamespaceTest, PurgeOfLargeTreeTakesEffectAtOnceAndFreesItInSteps) {

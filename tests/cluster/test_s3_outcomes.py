@@ -320,6 +320,37 @@ def test_upload_needs_only_the_quota_of_its_object(shared_cluster, gateway, add_
     assert (usage["used_bytes"], usage["used_files"], usage["trash_bytes"]) == (10 * MIB, 1, 0)
 
 
+def test_overloaded_batch_deletes_leave_no_directory_below_level_3(stored_cluster):  # noqa: F811
+    batch_count, names = 12, [f"{index // 50}/{index % 50}" for index in range(1000)]
+    stored_cluster.start_nodes()
+    for path in ("/bucket", "/tree"):
+        stored_cluster.run_command("mkdir", path)
+
+    def delete_batch(index):
+        # Together the batches exceed the gateway's backlog, so it refuses some keys.
+        keys = [f"{index}/{name}" for name in names]
+        while keys:
+            try:
+                response = s3.delete_objects(Bucket="bucket", Delete={
+                    "Quiet": True, "Objects": [{"Key": key} for key in keys]})
+            except s3.exceptions.ClientError as refusal:
+                assert refusal.response["Error"]["Code"] == "SlowDown"
+                continue
+            assert {error["Code"] for error in response.get("Errors", [])} <= {"SlowDown"}
+            keys = [error["Key"] for error in response.get("Errors", [])]
+
+    with Gateway(stored_cluster) as gateway, ThreadPoolExecutor(batch_count) as executor:
+        s3 = gateway.create_client()
+        for name in names[:50]:
+            s3.put_object(Bucket="tree", Key=name)
+        for index in range(1, 20):
+            stored_cluster.run_command("snapshot", "/tree/0", f"/tree/{index}")
+        for index in range(batch_count):
+            stored_cluster.run_command("snapshot", "/tree", f"/bucket/{index}")
+        list(executor.map(delete_batch, range(batch_count)))
+    assert stored_cluster.list_names("/bucket") == []
+
+
 def test_directory_key_needs_level_2_and_deletes_work_at_any_level(stored_cluster):  # noqa: F811
     stored_cluster.start_nodes()
     stored_cluster.run_command("mkdir", "/bucket")
