@@ -43,6 +43,9 @@ uint64_t GetGuaranteedClientRate(uint64_t bandwidth);
 // Returns an upper estimate of the bytes on the network for one transfer of `payload_bytes`.
 uint64_t EstimateWireBytes(uint64_t payload_bytes);
 
+// Returns what a limiter is charged for `retransmitted_bytes` of TCP payload.
+uint64_t EstimateRetransmissionBytes(uint64_t retransmitted_bytes);
+
 // Returns the bytes of the whole blocks that a read of this range of a chunk must verify.
 uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length);
 

@@ -34,10 +34,7 @@ Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, T
       co_await completion_.Wait(std::min(start_time, deadline));
       continue;
     }
-    next_start_time_ =
-        std::max(next_start_time_, runtime_.GetTime() - kBurstDuration) +
-        FromSeconds(static_cast<double>(bytes) / static_cast<double>(limit_.bytes_per_second));
-    counted_bytes_ += bytes;
+    StartTransfer(bytes);
     record_wait();
     co_return Permit(this, Completer{bytes});
   }
@@ -45,6 +42,12 @@ Task<absl::StatusOr<RateLimiter::Permit>> RateLimiter::Acquire(uint64_t bytes, T
   co_return absl::DeadlineExceededError(
       absl::StrFormat("deadline passed while pacing: bytes=%d bytes_per_second=%d", bytes,
                       limit_.bytes_per_second));
+}
+
+void RateLimiter::ChargeBytes(uint64_t bytes) {
+  if (limit_.bytes_per_second == 0 || bytes == 0) return;
+  StartTransfer(bytes);
+  CompleteTransfer(bytes);
 }
 
 Task<> RateLimiter::WaitUntilIdle(TimePoint deadline) {
@@ -63,6 +66,10 @@ TimePoint RateLimiter::GetStartTime(uint64_t bytes) {
     counted_bytes_ -= completions_.front().bytes;
     completions_.pop_front();
   }
+  if (limit_.max_running_bytes > 0 && running_bytes_ > 0 &&
+      running_bytes_ + bytes > limit_.max_running_bytes) {
+    return kNoDeadline;
+  }
   if (limit_.window_bytes == 0 || counted_bytes_ == 0 ||
       counted_bytes_ + bytes <= limit_.window_bytes) {
     return next_start_time_;
@@ -70,7 +77,16 @@ TimePoint RateLimiter::GetStartTime(uint64_t bytes) {
   return completions_.empty() ? kNoDeadline : completions_.front().expiry;
 }
 
+void RateLimiter::StartTransfer(uint64_t bytes) {
+  next_start_time_ =
+      std::max(next_start_time_, runtime_.GetTime() - kBurstDuration) +
+      FromSeconds(static_cast<double>(bytes) / static_cast<double>(limit_.bytes_per_second));
+  counted_bytes_ += bytes;
+  running_bytes_ += bytes;
+}
+
 void RateLimiter::CompleteTransfer(uint64_t bytes) {
+  running_bytes_ -= bytes;
   if (limit_.window_bytes > 0) {
     drain_time_ =
         std::max(drain_time_, runtime_.GetTime()) +

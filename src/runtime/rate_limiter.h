@@ -16,6 +16,8 @@ struct RateLimit {
   uint64_t bytes_per_second = 0;
   // The bound on the bytes transferred in any one-second window. Zero for none.
   uint64_t window_bytes = 0;
+  // The bound on the bytes of running transfers, unless only one runs. Zero for none.
+  uint64_t max_running_bytes = 0;
   // False in clients, which may fork while another thread holds the lock of the histogram.
   bool records_wait_time = true;
 };
@@ -46,6 +48,10 @@ class RateLimiter {
   // above `window_bytes` gets a window to itself.
   Task<absl::StatusOr<Permit>> Acquire(uint64_t bytes, TimePoint deadline);
 
+  // Counts `bytes` that have already been transferred without a permit, which delays later
+  // transfers.
+  void ChargeBytes(uint64_t bytes);
+
   // Waits until the time that the granted transfers take at the limiter's rate has passed, and
   // until transfers that completed together average out to `window_bytes` per second. Another
   // limiter can then take over the rate without exceeding a window that spans both.
@@ -64,6 +70,7 @@ class RateLimiter {
 
   // Returns the earliest time at which a transfer of `bytes` might start.
   TimePoint GetStartTime(uint64_t bytes);
+  void StartTransfer(uint64_t bytes);
   void CompleteTransfer(uint64_t bytes);
 
   Runtime& runtime_;
@@ -76,6 +83,7 @@ class RateLimiter {
   std::deque<Completion> completions_;
   // The bytes of running transfers and of `completions_`.
   uint64_t counted_bytes_ = 0;
+  uint64_t running_bytes_ = 0;
 };
 
 }  // namespace rackfs

@@ -30,7 +30,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "writer_stays_on_slow_link.py",
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",
-    "repair_exceeds_link_cap.py",
 ]
 
 

@@ -98,6 +98,15 @@ TEST_F(RackRepairTest, StaysInsideTheCapsOfASlowerHostAndASlowerUplink) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RackRepairTest, StaysInsideTheCapOfUplinksDespiteRetransmissions) {
+  StartWithBandwidth(kSlowUplinks);
+  for (const ServerNode* node : SelectNodes()) {
+    node->host->GetInterface().retransmitted_fraction = 0.2;
+  }
+  MeasureRackRepair();
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+}
+
 TEST_F(RackRepairTest, ExceedsTheCapWithoutPacing) {
   options_.master.control.enable_pacing = options_.chunkserver.enable_pacing = false;
   StartWithBandwidth(kSlowUplinks);

@@ -115,13 +115,15 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     co_return reply;
   }
   if (!range.ok()) co_return ConvertReadError(*disk, range.status());
-  // A retransmitted segment has crossed the host link twice.
-  const uint64_t sent_bytes =
-      range->data.size() + server_.client_traffic_limiter.TakeAssuredRetransmittedBytes();
+  const uint64_t retransmitted_bytes = context.retransmission_meter->TakeBytes();
+  server_.egress_cap.ChargeBytes(EstimateRetransmissionBytes(retransmitted_bytes));
   const auto egress_permit =
-      co_await server_.egress_cap.Acquire(EstimateWireBytes(sent_bytes), context.deadline);
+      co_await server_.egress_cap.Acquire(EstimateWireBytes(range->data.size()), context.deadline);
   CO_RETURN_IF_ERROR(egress_permit.status());
-  co_return MakeReadReply(*disk, header.chunk_id(), header.offset(), *std::move(range));
+  Message<proto::ReadChunkResponse> reply =
+      MakeReadReply(*disk, header.chunk_id(), header.offset(), *std::move(range));
+  reply.header.set_retransmitted_bytes(retransmitted_bytes);
+  co_return reply;
 }
 
 }  // namespace rackfs

@@ -85,7 +85,8 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
                          .length = static_cast<uint32_t>(committed.length()),
                          .is_sealed = true};
   const std::string path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom());
-  RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, deadline_);
+  RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, request_limiter_,
+                        deadline_);
   const std::optional<uint64_t> initial_generation = disk_.store.FindGeneration(name.chunk_id);
   co_await sources.AddLocalReplica(committed);
 

@@ -20,8 +20,13 @@ bool IsTransient(const absl::Status& status) {
 }  // namespace
 
 RepairSources::RepairSources(ServerContext& server, ServedDisk& disk, ChunkId chunk_id,
-                             std::vector<RemoteSource>& remote_sources, TimePoint deadline)
-    : server_(server), disk_(disk), chunk_id_(chunk_id), deadline_(deadline) {
+                             std::vector<RemoteSource>& remote_sources,
+                             RateLimiter& request_limiter, TimePoint deadline)
+    : server_(server),
+      disk_(disk),
+      chunk_id_(chunk_id),
+      request_limiter_(request_limiter),
+      deadline_(deadline) {
   for (RemoteSource& remote : remote_sources) sources_.push_back({.remote = &remote});
 }
 
@@ -165,6 +170,10 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     unreadable_end = std::min(unreadable_end, offset + GetBlockLength(offset, length));
   }
   CO_RETURN_IF_ERROR(reply.status());
+  // The rate of the request is what the leader has reserved on each link of the path.
+  const uint64_t extra_bytes = EstimateRetransmissionBytes(reply->header.retransmitted_bytes());
+  request_limiter_.ChargeBytes(extra_bytes);
+  server_.ingress_cap.ChargeBytes(extra_bytes);
   if (reply->header.unreadable_end() > offset) {
     unreadable_end = std::min(unreadable_end, reply->header.unreadable_end());
     co_return absl::DataLossError(

@@ -28,11 +28,13 @@ struct ChunkFragment {
 
 // The replicas from which one chunk can be copied, in order of preference.
 //
-// Lifetime: `server`, `disk` and `remote_sources` must outlive it, and it must outlive its calls.
+// Lifetime: the arguments of the constructor must outlive it, and it must outlive its calls.
 class RepairSources {
  public:
+  // The caller paces its reads with `request_limiter`, to which this adds their retransmissions.
   RepairSources(ServerContext& server, ServedDisk& disk, ChunkId chunk_id,
-                std::vector<RemoteSource>& remote_sources, TimePoint deadline);
+                std::vector<RemoteSource>& remote_sources, RateLimiter& request_limiter,
+                TimePoint deadline);
 
   // Makes the files on the destination disk the first sources, and lets the other sources use their
   // duplicates that match `committed`.
@@ -93,6 +95,7 @@ class RepairSources {
   ServerContext& server_;
   ServedDisk& disk_;
   const ChunkId chunk_id_;
+  RateLimiter& request_limiter_;
   const TimePoint deadline_;
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;

@@ -83,7 +83,8 @@ Task<> ReplicaAssembler::FetchPieces(Buffer data) {
 Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer output,
                                     RateLimiter::Permit permit) {
   std::vector<RemoteSource> remote_sources = {{piece.source()}};
-  RepairSources sources(server_, disk_, piece.chunk_id(), remote_sources, deadline_);
+  RepairSources sources(server_, disk_, piece.chunk_id(), remote_sources, request_limiter_,
+                        deadline_);
   if (piece.has_required_chunk()) {
     remote_sources.front().location.set_is_suspect(true);
     sources.RequireCommittedChecksums(piece.required_chunk());

@@ -36,6 +36,8 @@ struct NetworkInterface {
   NetworkLink ingress;
   // Added to the latency of everything that the host sends or receives.
   Duration extra_latency{0};
+  // This fraction of the stream bytes for the host crosses the links twice.
+  double retransmitted_fraction = 0;
   bool is_powered = true;
   // Drops all traffic to and from other hosts.
   bool is_isolated = false;

@@ -130,6 +130,7 @@ TransportState StreamEndpoint::GetTransportState() const {
   if (is_closed_) return {};
   const std::shared_ptr<StreamEndpoint> peer = peer_.lock();
   return {.unsent_bytes = untransmitted_bytes_ + pending_write_.GetByteCount(),
+          .retransmitted_bytes = retransmitted_bytes_,
           .acknowledged_bytes = delivered_bytes_,
           .received_bytes = received_bytes_,
           .round_trip_time = transit_time_ + (peer ? peer->transit_time_ : Duration::zero())};
@@ -188,7 +189,11 @@ void StreamEndpoint::TransmitSegment() {
     const size_t byte_count = std::min(untransmitted_bytes_, kMaxSegmentBytes);
     untransmitted_bytes_ -= byte_count;
     has_sent_end_ = byte_count == 0;
-    const auto transmission = fabric_.Transmit(interface_, *peer_interface_, byte_count);
+    const auto repeated_bytes = static_cast<size_t>(static_cast<double>(byte_count) *
+                                                    peer_interface_->retransmitted_fraction);
+    retransmitted_bytes_ += repeated_bytes;
+    const auto transmission =
+        fabric_.Transmit(interface_, *peer_interface_, byte_count + repeated_bytes);
     next_transmission_time_ = transmission.departure_time;
     segments_in_flight_.push_back({events.GetTime(), transmission.arrival_time, byte_count});
     if (segments_in_flight_.size() == 1) ScheduleDelivery(transmission.arrival_time);

@@ -96,6 +96,7 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
   // Of the last delivered segment.
   Duration transit_time_{};
   uint64_t delivered_bytes_ = 0;
+  uint64_t retransmitted_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   bool is_transmission_scheduled_ = false;
 

@@ -1,0 +1,30 @@
+# Repair exceeded 25% of a link with packet loss
+
+**Found by** the run on [100 machines](../hundred-machines.md), with up to 26.0%, and by a model that tested repair (`repair_exceeds_link_cap.py`).
+
+**How it showed.** With 5% loss on oversubscribed uplinks, 18 links were above the cap, with up to 25.75%.
+
+**Cause.** Retransmissions were charged only to the source's host, so no reservation on an uplink saw them. They are also known only afterwards:
+a stalled connection could hold a whole second of requests, which then crossed the links at once, with their retransmissions on top.
+
+**Fix.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, four times, to the rate of the copy,
+which is what the leader has reserved on every link of the path. A copy has at most a third of a second of its rate outstanding.
+
+| Charge for a retransmitted byte | Outstanding | Peak in each run, % | Idle CPU, % |
+|---|---|---|---|
+| None | 1 s | **25.75** | 64 |
+| 2 | 1 s | **25.78**, **25.20** | 62, 6 |
+| 4 | 1 s | **25.08**, **25.45** | 64, 6 |
+| 6 | 1 s | 22.80, **25.55**, 21.19, 24.84 | 6 to 50 |
+| 2 | 1/4 s | 23.58, 23.67, 23.98 | 18 to 50 |
+| 3 | 1/4 s | 22.61, 22.62, 22.77 | 19 to 50 |
+| 4 (chosen) | 1/3 s | 22.28, 22.31, 22.61 | 18 to 50 |
+
+I expected the charge alone to suffice. It did not at any factor.
+
+**Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
+bound on outstanding bytes.
+
+**Cost.** With 5% loss the script's repair took 17 to 20 s, and 18 s before. Without loss, `repair_benchmark` is unchanged for `testbed` and `slow-syncs`.
+
+**Not covered.** The run on 100 separate machines was not repeated. A source of an earlier release reports no retransmissions.
