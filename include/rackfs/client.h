@@ -120,7 +120,7 @@ class Client {
   // final name. A descriptor may be a pipe, and stays open.
 
   // Fails with ErrorReason::kFileChanged if a regular source file changes during the upload. The
-  // modification time defaults to that of a regular source file. With `overwrite`, such a source
+  // modification time defaults to that of a regular source file. With `overwrite`, any source
   // has the same error if `target.path` names another file at the end than at the start.
   //
   // Success advances the position of a descriptor. No error is retryable once a pipe was read.
@@ -167,6 +167,7 @@ class Client {
   // have no good replica. Returns DataLoss if one of those cannot be read.
   Future<absl::StatusOr<FileChecksum>> ComputeChecksum(FileReference file, FileRange range = {});
   Future<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
+  // If the file is rewritten meanwhile, the rest of it is checked in the new version.
   Future<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
 
   // Teams. CreateTeam(), RemoveTeam(), SetQuota() and GetAccessKey() need the administrator's key;

@@ -6,4 +6,5 @@
 
 **Fix.** When it is loaded, the library tells OpenSSL not to register that handler, and creates the logger.
 
-**Test.** `global_client_crashes_at_exit.py` passes. The suite has no test for it.
+**Test.** `global_client_crashes_at_exit.py` passes. `HostProcessTest.TlsIsUsableInTheDestructorOfAGlobal` checks the state of OpenSSL in an
+earlier exit handler.

@@ -14,4 +14,8 @@ range, the client cuts it at a version that it names.
 **Test.** `test_transfer_fidelity.py`, `reader_validity_test.cc`, `DownloadToAnInvalidDescriptorFails` and
 `ErrorOfAFlushWithoutDataIsFinal`. Only the script covers the hole, the time and the reasons.
 
-**Cost and limits.** A concatenation of 10,000 sources with long paths still exceeds the size limit of a mutation, and is refused.
+**Long paths.** 10,000 sources with long paths still exceeded the size limit of a mutation. The client now looks such paths up, and sends
+each file's id with a SHA-256 of its path, which the log compares with the file's current path. After a mismatch it looks them up again.
+Ids alone were rejected: the result could then have the content of a source that had been replaced before it appeared. This needs feature
+level 3, and costs one query for each path (`PathsMayExceedTheSizeOfAMutationFromLevel3On`,
+`ConcatenationRefusesAResolvedPathThatNamesAnotherFile`).

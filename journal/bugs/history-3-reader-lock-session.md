@@ -5,8 +5,9 @@ next holder.
 
 **Cause.** Readers, streams and downloads rebuilt their reference from the file id alone.
 
-**Fix.** They keep the conditions of the caller's reference.
+**Fix.** They keep the conditions of the caller's reference. `ListDirectory`, whose request has no such field, checks the session with a
+second query after the listing, which also works with 0.2.0 masters.
 
-**Test.** `ClientCoreTest.ReaderFailsOnceItsLockSessionHasExpired`.
+**Test.** `ClientCoreTest.ReaderFailsOnceItsLockSessionHasExpired` and `ListingFailsOnceItsLockSessionHasExpired`.
 
-**Cost and limits.** `ListDirectory` still ignores `lock_session_id`, for which its request has no field.
+**Cost.** One more query for each page of a listing with a `lock_session_id`.

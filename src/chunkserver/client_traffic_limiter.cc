@@ -230,14 +230,20 @@ bool ClientTrafficLimiter::IsActive() const {
   return guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
 }
 
-Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices() {
-  if (probe_count_ >= kMaxProbeCount) {
+Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices(TeamId team_id) {
+  const auto entry = team_probe_counts_.find(team_id);
+  const uint64_t team_count = entry == team_probe_counts_.end() ? 0 : entry->second;
+  if (probe_count_ + team_count >= kMaxProbeCount) {
     co_return MakeOverloadedError(
-        absl::StrFormat("too many pending link probes: limit=%d", kMaxProbeCount), kWindowDuration);
+        absl::StrFormat("too many pending link probes: probe_count=%d team_probe_count=%d",
+                        probe_count_, team_count),
+        kWindowDuration);
   }
   ++probe_count_;
+  ++team_probe_counts_[team_id];
   co_await slice_mutex_.Acquire();
   --probe_count_;
+  if (--team_probe_counts_[team_id] == 0) team_probe_counts_.erase(team_id);
   co_return absl::OkStatus();
 }
 

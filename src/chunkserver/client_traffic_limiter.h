@@ -4,6 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
+#include "common/identifiers.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -40,8 +43,8 @@ class ClientTrafficLimiter {
   bool IsActive() const;
 
   // Waits as long as a new slice would wait behind the others. Returns an error with kOverloaded
-  // if kMaxProbeCount calls are waiting.
-  Task<absl::Status> WaitForQueuedSlices();
+  // if `team_id` has half of the kMaxProbeCount waiting calls that the other teams leave.
+  Task<absl::Status> WaitForQueuedSlices(TeamId team_id);
 
   // Returns the bytes that assured streams have retransmitted during repair since the last call.
   uint64_t TakeAssuredRetransmittedBytes();
@@ -63,6 +66,7 @@ class ClientTrafficLimiter {
   Semaphore slice_mutex_;
   // The pending calls of WaitForQueuedSlices().
   uint64_t probe_count_ = 0;
+  absl::btree_map<TeamId, uint64_t> team_probe_counts_;
   // The streams that are waiting for the rest of a payload.
   uint64_t receiver_count_ = 0;
   // The assured streams that may have unacknowledged payload.

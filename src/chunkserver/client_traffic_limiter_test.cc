@@ -141,15 +141,17 @@ TEST_F(ClientTrafficLimiterTest, RefusesProbesBeyondTheLimitUntilTheWaitingOnesC
   Runtime& runtime = process_.GetRuntime();
   StartTask(runtime, stream_->Write({payload_}));
   world_.RunFor(1ms);
-  for (uint64_t count = 1; count < ClientTrafficLimiter::kMaxProbeCount; ++count) {
-    StartTask(runtime, limiter_.WaitForQueuedSlices());
+  for (uint64_t count = 1; count < ClientTrafficLimiter::kMaxProbeCount / 2; ++count) {
+    StartTask(runtime, limiter_.WaitForQueuedSlices(/*team_id=*/1));
   }
-  const auto last_probe = StartTask(runtime, limiter_.WaitForQueuedSlices());
-  EXPECT_EQ(GetReason(world_.RunTask(process_, limiter_.WaitForQueuedSlices())),
+  const auto last_probe = StartTask(runtime, limiter_.WaitForQueuedSlices(/*team_id=*/1));
+  EXPECT_EQ(GetReason(world_.RunTask(process_, limiter_.WaitForQueuedSlices(/*team_id=*/1))),
             ErrorReason::kOverloaded);
   EXPECT_FALSE(last_probe.IsSet());
+  const auto other_probe = StartTask(runtime, limiter_.WaitForQueuedSlices(/*team_id=*/2));
+  EXPECT_EQ(world_.RunTask(process_, other_probe.TakeValue()), absl::OkStatus());
   EXPECT_TRUE(world_.RunUntil([&] { return last_probe.IsSet(); }, 20ms));
-  EXPECT_OK(world_.RunTask(process_, limiter_.WaitForQueuedSlices()));
+  EXPECT_OK(world_.RunTask(process_, limiter_.WaitForQueuedSlices(/*team_id=*/1)));
 }
 
 TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/administration.pb.h"
+#include "proto/master.pb.h"
 #include "rackfs/client.h"
 
 // The administration RPCs, for the command line. They need the administrator's key.
@@ -13,6 +14,10 @@ Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
                                                          proto::DrainRequest request);
 Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
     Client& client, proto::AdministrationRequest request);
+
+// Needs no particular key.
+Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
+                                                         proto::ListMovedFiles listing);
 
 // Returns the members that a master last reported, or the configured ones. Needs no particular key,
 // and does not block.

@@ -252,6 +252,12 @@ Future<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
   return loop.StartOperation(loop.GetCore().GetClusterStatus(std::move(request)));
 }
 
+Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
+                                                         proto::ListMovedFiles listing) {
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  return loop.StartOperation(loop.GetCore().ListMovedFiles(std::move(listing)));
+}
+
 std::vector<std::string> GetMasterAddresses(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetMasterAddresses();
 }

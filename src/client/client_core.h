@@ -15,6 +15,7 @@
 #include "client/file_gaps.h"
 #include "client/write/write_tuning.h"
 #include "proto/administration.pb.h"
+#include "proto/master.pb.h"
 #include "rackfs/buffer.h"
 #include "rackfs/client_config.h"
 #include "rackfs/read_delegation.h"
@@ -157,6 +158,7 @@ class ClientCore {
   std::vector<std::string> GetMasterAddresses() const;
   Task<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
       proto::GetClusterStatusRequest request);
+  Task<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(proto::ListMovedFiles listing);
   Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(proto::DrainRequest request);
   Task<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
       proto::AdministrationRequest request);

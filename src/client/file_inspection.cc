@@ -40,6 +40,27 @@ Task<absl::StatusOr<std::vector<ExtentPart>>> TakeParts(ExtentCache& extents, ui
   co_return parts;
 }
 
+// As TakeParts(), but if the file has been rewritten, it replaces `extents` with the current
+// version. Returns no part at the end of that.
+Task<absl::StatusOr<std::vector<ExtentPart>>> TakeCurrentParts(
+    ClientContext& context, std::shared_ptr<ExtentCache>& extents, uint64_t& offset, uint64_t end,
+    uint64_t max_length) {
+  const uint64_t start = offset;
+  auto parts =
+      co_await TakeParts(*extents, offset, std::min(end, extents->GetFileInfo().size), max_length);
+  if (GetReason(parts.status()) != ErrorReason::kFileChanged) co_return parts;
+  offset = start;
+  CO_ASSIGN_OR_RETURN(
+      extents, co_await ExtentCache::Open(context, extents->GetReference(), {start, end - start},
+                                          /*include_replica_details=*/true));
+  // Another lookup could find yet another version.
+  uint64_t cached_end = start;
+  while (const ExtentPointer extent = extents->FindExtent(cached_end)) {
+    cached_end = GetExtentEnd(*extent);
+  }
+  co_return co_await TakeParts(*extents, offset, cached_end, max_length);
+}
+
 uint64_t GetChunkOffset(const ExtentPart& part) {
   return part.extent->extent().chunk_offset() + part.range.offset - part.extent->file_offset();
 }
@@ -240,14 +261,14 @@ Task<absl::StatusOr<FileLayout>> ClientCore::LocateFile(FileReference file, File
 }
 
 Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckOptions options) {
-  CO_ASSIGN_OR_RETURN(
-      const auto extents,
-      co_await ExtentCache::Open(*context_, file, {}, /*include_replica_details=*/true));
+  CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, file, {},
+                                                               /*include_replica_details=*/true));
   FileCheck check{.file = extents->GetFileInfo()};
   const uint64_t max_length = options.verify_data ? kMaxVerifiedBytes : kToEndOfFile;
   for (uint64_t offset = 0; offset < check.file.size;) {
-    CO_ASSIGN_OR_RETURN(const auto parts,
-                        co_await TakeParts(*extents, offset, check.file.size, max_length));
+    CO_ASSIGN_OR_RETURN(const auto parts, co_await TakeCurrentParts(*context_, extents, offset,
+                                                                    check.file.size, max_length));
+    if (parts.empty()) break;
     std::vector<Task<std::vector<ReplicaProblem>>> tasks;
     tasks.reserve(parts.size());
     for (const ExtentPart& part : parts) {

@@ -40,6 +40,26 @@ TEST_F(FileInspectionTest, VerificationNamesDamagedAndLostRanges) {
   EXPECT_THAT(check.lost_ranges, ElementsAre(FileRange{2 * kMiB, kBlockBytes}));
 }
 
+Task<> OverwriteUntilStopped(ClientCore& client, const bool& is_stopped) {
+  while (!is_stopped) EXPECT_OK(co_await client.WriteAt("/long", 0, Buffer::CopyFrom("new")));
+}
+
+TEST_F(FileInspectionTest, VerificationReachesTheEndOfAFileThatIsBeingOverwritten) {
+  std::vector<ConcatenationSource> sources(200, {"/file", {0, 1000}});
+  sources.push_back({"/file", {2 * kMiB, kBlockBytes}});
+  ASSERT_OK(RunTask(core_.Concatenate(sources, {.path = "/long"})));
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, 2 * kMiB + 5, index);
+  bool is_stopped = false;
+  client_.process->GetRuntime().Spawn(OverwriteUntilStopped(core_, is_stopped));
+
+  const auto check = RunTask(core_.CheckFile("/long", {.verify_data = true}));
+  is_stopped = true;
+  world_.RunFor(1s);
+
+  ASSERT_OK(check);
+  EXPECT_THAT(check->lost_ranges, ElementsAre(FileRange{200'000, kBlockBytes}));
+}
+
 TEST_F(FileInspectionTest, CheckReportsReplicasOnASilentServer) {
   const ReplicaInfo replica = LocateExtents("/file").at(0).replicas.at(0);
   world_.GetHost(replica.server_name).CutPower();

@@ -4,9 +4,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <thread>
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 
 #include "common/buffer_pool.h"
 #include "rackfs/client.h"
@@ -30,6 +32,21 @@ TEST(HostProcessTest, ChildOfAForkCanUseTheBufferPool) {
     ASSERT_EQ(waitpid(child, &status, 0), child);
     ASSERT_EQ(status, 0);
   }
+}
+
+// The handler stands for the destructor of a global Client, which is registered before the first
+// connection initializes OpenSSL.
+[[noreturn]] void ExitAfterUsingTls() {
+  if (std::atexit([] { _exit(OPENSSL_init_ssl(0, nullptr) == 1 ? 0 : 1); }) != 0) _exit(2);
+  if (OPENSSL_init_ssl(0, nullptr) != 1) _exit(2);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the process has one thread.
+  std::exit(2);
+}
+
+TEST(HostProcessTest, TlsIsUsableInTheDestructorOfAGlobal) {
+  // Starts a new process, in which no other test has initialized OpenSSL.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(ExitAfterUsingTls(), testing::ExitedWithCode(0), "");
 }
 
 TEST(HostProcessTest, CreationWithoutDescriptorsIsAnError) {

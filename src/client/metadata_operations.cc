@@ -4,6 +4,7 @@
 
 #include "client/client_context.h"
 #include "client/client_core.h"
+#include "client/concatenation_request.h"
 #include "client/masters/delegation_holder.h"
 #include "client/proto_conversion.h"
 
@@ -61,29 +62,11 @@ proto::MutationRequest MakeConcatenation(const std::vector<ConcatenationSource>&
     *encoded.mutable_file() = EncodeFileReference(source.file);
     encoded.set_offset(source.range.offset);
     if (source.range.length != kToEndOfFile) encoded.set_length(source.range.length);
+    encoded.set_cuts_range(source.range != FileRange());
     if (source.expected_version) encoded.set_expected_version(*source.expected_version);
   }
   operation.mutable_discarded_file_ids()->Add(discarded_file_ids.begin(), discarded_file_ids.end());
   return request;
-}
-
-// The masters refuse a range that exceeds its file, whereas a FileRange is cut at the end.
-Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
-                                                  proto::MutationRequest request) {
-  absl::StatusOr<FileInfo> result = co_await MutateForFile(context, request);
-  if (!absl::IsOutOfRange(result.status())) co_return result;
-  for (proto::Concatenate::Source& source : *request.mutable_concatenate()->mutable_sources()) {
-    if (source.offset() == 0 && !source.has_length()) continue;
-    proto::QueryRequest query;
-    *query.mutable_get_file_info()->mutable_file() = source.file();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(query)));
-    const uint64_t size = response.file().size();
-    if (source.offset() <= size && source.length() <= size - source.offset()) continue;
-    source.set_offset(std::min(source.offset(), size));
-    source.clear_length();
-    if (!source.has_expected_version()) source.set_expected_version(response.file().version());
-  }
-  co_return co_await MutateForFile(context, std::move(request));
 }
 
 }  // namespace
@@ -104,7 +87,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::GetFileInfo(FileReference file,
 Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(FileReference directory,
                                                          ListOptions options) {
   proto::QueryRequest request;
-  request.mutable_list_directory()->set_path(std::move(directory.path));
+  request.mutable_list_directory()->set_path(directory.path);
   request.mutable_list_directory()->set_directory_id(directory.file_id);
   EncodeListOptions(options, *request.mutable_list_directory());
   if (options.tree) {
@@ -112,7 +95,12 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListDirectory(FileReference directory
     tree.set_delimiter(std::move(options.tree->delimiter));
     tree.set_marker_attribute(std::move(options.tree->marker_attribute));
   }
-  return QueryListPage(*context_, std::move(request));
+  CO_ASSIGN_OR_RETURN(ListPage page, co_await QueryListPage(*context_, std::move(request)));
+  // A session that exists after the listing has existed during it.
+  if (directory.lock_session_id != 0) {
+    CO_RETURN_IF_ERROR((co_await GetFileInfo(std::move(directory))).status());
+  }
+  co_return page;
 }
 
 Task<absl::StatusOr<DirectoryChanges>> ClientCore::ListDirectoryChanges(uint64_t directory_id,
@@ -134,6 +122,14 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListPathEntries(uint64_t file_id) {
   proto::QueryRequest request;
   request.mutable_list_path_entries()->set_file_id(file_id);
   return QueryListPage(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<proto::MovedFiles>> ClientCore::ListMovedFiles(proto::ListMovedFiles listing) {
+  proto::QueryRequest request;
+  *request.mutable_list_moved_files() = std::move(listing);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->masters.SendQuery(std::move(request)));
+  co_return response.moved_files();
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateDirectory(std::string path,

@@ -10,6 +10,7 @@
 #include "master/feature_check.h"
 #include "metadata/client_commands.h"
 #include "protocol/master_methods.h"
+#include "protocol/mutation_size.h"
 #include "protocol/request_batch.h"
 #include "rpc/field_count.h"
 
@@ -17,9 +18,6 @@ namespace rackfs {
 namespace {
 
 constexpr uint32_t kMaxAllocationCount = 256;
-
-// Leaves room for the command's envelope below the limit of the log.
-constexpr size_t kMaxMutationBytes = 3 * kMiB;
 
 // The cost is the number of operations. The window is shorter than that of the credits, so a team
 // that uses its credits has requests waiting here, and gets its share.

@@ -17,6 +17,10 @@ void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
     mutation.mutable_create_staging_file()->clear_is_part();
     mutation.mutable_create_staging_file()->clear_replaced_file_ids();
   }
+  if (mutation.has_concatenate()) {
+    for (auto& source : *mutation.mutable_concatenate()->mutable_sources())
+      source.clear_cuts_range();
+  }
   if (!mutation.has_remove()) return;
   mutation.mutable_remove()->clear_expected_file_id();
   mutation.mutable_remove()->clear_removes_empty_parents();

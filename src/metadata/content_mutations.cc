@@ -6,6 +6,7 @@
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
 #include "metadata/request_checks.h"
+#include "protocol/mutation_size.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -44,6 +45,36 @@ bool IsSameRange(const Extent& extent, const proto::Extent& expected) {
   return extent.GetChunkId() == expected.chunk_id() &&
          extent.GetChunkOffset() == expected.chunk_offset() &&
          extent.GetLength() == expected.length();
+}
+
+absl::Status MakeStalePathError(FileId file_id) {
+  return MakeFileChangedError(
+      absl::StrFormat("a source was moved after its lookup: file_id=%d", file_id));
+}
+
+absl::StatusOr<proto::FileReference> GetSourceReference(const Tables& tables,
+                                                        const proto::Concatenate::Source& source) {
+  if (!source.has_resolved_path()) return source.file();
+  proto::FileReference reference;
+  reference.set_file_id(source.resolved_path().file_id());
+  if (!FindLiveInode(tables, reference.file_id())) return MakeStalePathError(reference.file_id());
+  return reference;
+}
+
+absl::Status CheckResolvedPath(const Tables& tables, const ResolvedFile& file,
+                               const proto::Concatenate::ResolvedPath& path) {
+  if (file.state != InodeState::kLinked) return MakeStalePathError(path.file_id());
+  PathComponents components;
+  InodeSlot slot = file.slot;
+  for (; slot != kRootSlot && tables.inodes.GetFileId(slot) != path.directory_id();
+       slot = tables.inodes[slot].parent) {
+    components.push_back(tables.inodes[slot].name);
+  }
+  std::ranges::reverse(components);
+  const bool has_directory =
+      path.directory_id() == 0 || tables.inodes.GetFileId(slot) == path.directory_id();
+  if (has_directory && ComputePathDigest(components) == path.digest()) return absl::OkStatus();
+  return MakeStalePathError(path.file_id());
 }
 
 }  // namespace
@@ -239,26 +270,32 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(
   RETURN_IF_ERROR(CheckItemCount("sources", request.sources_size()));
   ConcatenationPlan plan;
   for (const proto::Concatenate::Source& source : request.sources()) {
+    ASSIGN_OR_RETURN(const proto::FileReference reference, GetSourceReference(tables_, source));
     ASSIGN_OR_RETURN(const ResolvedFile file,
-                     ResolveFile(tables_, caller_, source.file(), proto::ACCESS_LEVEL_READ));
+                     ResolveFile(tables_, caller_, reference, proto::ACCESS_LEVEL_READ));
+    if (source.has_resolved_path()) {
+      RETURN_IF_ERROR(CheckResolvedPath(tables_, file, source.resolved_path()));
+    }
     const FileContent& content = tables_.inodes[file.slot].GetFile();
     if (source.has_expected_version() && source.expected_version() != content.version) {
       return MakeFileChangedError(
           absl::StrFormat("%s has changed: expected_version=%d actual_version=%d",
-                          DescribeFile(source.file()), source.expected_version(), content.version));
+                          DescribeFile(reference), source.expected_version(), content.version));
     }
     if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
-      RETURN_IF_ERROR(CheckSourceNotSymlink(tables_, file.slot, source.file()));
+      RETURN_IF_ERROR(CheckSourceNotSymlink(tables_, file.slot, reference));
     }
     const uint64_t size = content.extents.GetSize();
-    if (source.offset() > size || source.length() > size - source.offset()) {
+    if (!source.cuts_range() &&
+        (source.offset() > size || source.length() > size - source.offset())) {
       return absl::OutOfRangeError(
           absl::StrFormat("the range exceeds %s: offset=%d length=%d size=%d",
-                          DescribeFile(source.file()), source.offset(), source.length(), size));
+                          DescribeFile(reference), source.offset(), source.length(), size));
     }
-    const uint64_t length = source.has_length() ? source.length() : size - source.offset();
+    const uint64_t offset = std::min(source.offset(), size);
+    const uint64_t length = std::min(source.has_length() ? source.length() : size, size - offset);
     RETURN_IF_ERROR(CheckFileRange(plan.size, length));
-    tables_.extents.PlanRange(content.extents, source.offset(), length, plan);
+    tables_.extents.PlanRange(content.extents, offset, length, plan);
     RETURN_IF_ERROR(CheckSegmentCount(plan.segment_count));
     if (plan.copied_extent_count > kMaxCopiedExtents) {
       return absl::InvalidArgumentError(absl::StrFormat(

@@ -37,6 +37,8 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.ChunkSummary.keeps_later_bytes",
     "rackfs.proto.ClusterCommand.record_restore",
     "rackfs.proto.Commit.receipts",
+    "rackfs.proto.Concatenate.Source.cuts_range",
+    "rackfs.proto.Concatenate.Source.resolved_path",
     "rackfs.proto.CreateStagingFile.is_part",
     "rackfs.proto.CreateStagingFile.replaced_file_ids",
     "rackfs.proto.DiscardStagingFiles.required_file_id",

@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "metadata/file_info.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/moved_files.h"
 #include "metadata/resolution.h"
 #include "metadata/tree_listing.h"
 #include "proto/metadata_snapshot.pb.h"
@@ -336,6 +337,9 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::Query
       return query.ListDirectoryChanges(request.list_directory_changes());
     case Request::kListPathEntries:
       return query.ListPathEntries(request.list_path_entries());
+    case Request::kListMovedFiles:
+      return ListMovedFiles(tables, caller, request.list_moved_files(),
+                            *response.mutable_moved_files());
     case Request::kLookupExtents:
       return query.LookupExtents(request.lookup_extents());
     case Request::kListStagingFiles:

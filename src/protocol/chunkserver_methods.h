@@ -19,6 +19,9 @@ inline constexpr Method<proto::ProbeLinkRequest, proto::ProbeLinkResponse> kProb
     304, "ProbeLink", MethodAccess::kClientExempt};
 inline constexpr Method<proto::AcquireCreditRequest, proto::AcquireCreditResponse>
     kAcquireCreditMethod{305, "AcquireCredit", MethodAccess::kClientExempt};
+// Returns the payload, so that a client can time the link. From release 0.3.0 on.
+inline constexpr Method<google::protobuf::Empty, proto::EchoPayloadResponse> kEchoPayloadMethod{
+    306, "EchoPayload", MethodAccess::kClient};
 
 inline constexpr Method<proto::GetRegistrationRequest, proto::GetRegistrationResponse>
     kGetRegistrationMethod{310, "GetRegistration", MethodAccess::kServer};

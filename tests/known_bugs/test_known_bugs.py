@@ -19,15 +19,12 @@ TIMEOUT_SECONDS = 420
 
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
-    "fsck_misses_files_during_changes.py",
     "status_overstates_with_released_leader.py",
     "known_k2_released_put_overwrites_repetition.py",
-    "concatenation_refuses_long_paths.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
-    "writer_stays_on_slow_link.py",
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",
 ]

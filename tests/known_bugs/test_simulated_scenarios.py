@@ -37,12 +37,6 @@ def test_repair_uses_at_most_a_quarter_of_a_disk_in_every_second(measure_scenari
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_link_probes_of_one_team_leave_room_for_another(measure_scenario):
-    refusal_count = measure_scenario("LinkProbesOfTwoTeams", "refused_probe_count")
-    check_promise(refusal_count == 0, "the only link probe of a team was refused")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 @pytest.mark.parametrize("operation", ["Write", "Rename"])
 def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, operation):
     """Without the reader, the scenario asserts that the operation takes under 0.1 s."""

@@ -134,9 +134,9 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 }
 
 Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
-    ServerContext& server, RpcServer& rpc_server, RequestContext /*context*/,
+    ServerContext& server, RpcServer& rpc_server, RequestContext context,
     Message<proto::ProbeLinkRequest> request) {
-  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices());
+  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices(context.team_id));
   Message<proto::ProbeLinkResponse> reply;
   reply.header.set_uplink_cost_us(server.uplink_cost / 1us);
   if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
@@ -150,6 +150,15 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
   co_return reply;
 }
 
+// The reply shares the memory of the request, which admission control has charged.
+Task<absl::StatusOr<Message<proto::EchoPayloadResponse>>> EchoPayload(
+    ServerContext& server, RequestContext /*context*/, Message<google::protobuf::Empty> request) {
+  Message<proto::EchoPayloadResponse> reply{.payload = std::move(request.payload)};
+  reply.header.set_client_bytes(server.client_reads.GetBytes() + server.client_writes.GetBytes());
+  reply.header.set_bandwidth(server.options.bandwidth.host_bandwidth);
+  co_return reply;
+}
+
 }  // namespace
 
 void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
@@ -159,6 +168,7 @@ void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
                              EstimateCheckBytes);
   rpc_server.RegisterHandler(kProbeLinkMethod,
                              std::bind_front(ProbeLink, std::ref(server), std::ref(rpc_server)));
+  rpc_server.RegisterHandler(kEchoPayloadMethod, std::bind_front(EchoPayload, std::ref(server)));
 }
 
 Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,

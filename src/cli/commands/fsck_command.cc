@@ -4,11 +4,10 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/remote_path.h"
+#include "cli/commands/file_traversal.h"
 #include "cli/commands/replica_report.h"
 #include "cli/parallel_jobs.h"
 #include "common/mutex.h"
-#include "common/path.h"
 #include "common/status.h"
 #include "common/units.h"
 
@@ -16,21 +15,6 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kJobCount = 16;
-
-struct FileName {
-  // For a file in the trash, the path at the time of its deletion.
-  std::string path;
-  // The trash entry that contains the file.
-  std::optional<uint64_t> trash_id;
-  // The file is an unfinished upload to `path`.
-  bool is_upload = false;
-};
-
-std::string FormatFileName(const FileName& name) {
-  if (name.is_upload) return name.path + " (unfinished upload)";
-  if (!name.trash_id) return name.path;
-  return absl::StrFormat("%s (in trash entry %d)", name.path, *name.trash_id);
-}
 
 Json ConvertRangesToJson(const std::vector<FileRange>& ranges) {
   Json result = Json::array();
@@ -142,91 +126,38 @@ class FsckReport {
   Json affected_files_ ABSL_GUARDED_BY(mutex_) = Json::array();
 };
 
-// Checks trees of files in parallel.
-class TreeChecker {
- public:
-  TreeChecker(Client& client, CheckOptions options, FsckReport& report)
-      : client_(client), options_(options), report_(report) {}
+absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
+                       const FileName& name, uint64_t file_id) {
+  const auto check = client.CheckFile(FileReference::FromId(file_id), options).Get();
+  if (check.ok()) report.AddCheck(name, *check);
+  // A file can be purged after it was listed.
+  if (absl::IsNotFound(check.status())) return absl::OkStatus();
+  return AddContext(check.status(), FormatFileName(name));
+}
 
-  // Checks what is at or below `path`, what was deleted there, and what is being uploaded there.
-  absl::Status CheckPath(const std::string& path) {
-    const absl::StatusOr<FileInfo> root = client_.GetFileInfo(path).Get();
-    if (!root.ok() && !absl::IsNotFound(root.status())) return root.status();
-    if (root.ok()) RETURN_IF_ERROR(AddTree({.path = path}, *root));
-    bool is_found = root.ok();
-    for (std::optional<std::string> page_token = ""; page_token;) {
-      ASSIGN_OR_RETURN(const TrashPage page, client_.ListTrash(path, *page_token).Get());
-      for (const TrashEntry& entry : page.entries) {
-        RETURN_IF_ERROR(AddTree({entry.path, entry.trash_id}, entry.file));
-        is_found = true;
-      }
-      page_token = page.next_page_token;
-    }
-    if (root.ok()) RETURN_IF_ERROR(AddUploads(path));
-    return is_found ? jobs_.Finish() : root.status();
+absl::Status CheckPath(Client& client, const std::string& path, CheckOptions options,
+                       bool is_json) {
+  FsckReport report(is_json);
+  ParallelJobs jobs(kJobCount);
+  const auto add_check = [&](const FileName& name, uint64_t file_id) {
+    return jobs.AddJob(
+        [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });
+  };
+  ASSIGN_OR_RETURN(const bool is_complete, VisitStoredFiles(client, path, add_check));
+  // The files that could be checked are reported even if others could not.
+  absl::Status omission = jobs.Finish();
+  if (!absl::IsUnknown(omission)) RETURN_IF_ERROR(omission);
+  if (omission.ok() && !is_complete) {
+    omission = absl::FailedPreconditionError(absl::StrFormat(
+        "%s changed during the check, which can have missed moved files; repeat it without such "
+        "changes, or after upgrading all masters to 0.3.0",
+        path));
   }
-
- private:
-  // An entry can be purged after it was listed.
-  static absl::Status IgnorePurge(const absl::Status& status, const FileName& name) {
-    return absl::IsNotFound(status) ? absl::OkStatus() : AddContext(status, FormatFileName(name));
-  }
-
-  // The check continues, so that it stays usable during an upgrade.
-  static absl::Status ReportUnlistedFiles(const std::string& description) {
-    PrintError("not checked, because a master of version 0.1.0 cannot list it: " + description);
-    return absl::OkStatus();
-  }
-
-  absl::Status AddTree(const FileName& name, const FileInfo& root) {
-    if (!root.is_directory) {
-      return jobs_.AddJob(std::bind_front(&TreeChecker::CheckFile, this, name, root.file_id));
-    }
-    const FileReference directory =
-        name.trash_id ? FileReference::FromId(root.file_id) : FileReference(name.path);
-    for (std::optional<std::string> start_after = ""; start_after;) {
-      const auto page = client_.ListDirectory(directory, {*start_after}).Get();
-      // A master of version 0.1.0 ignores the id, and refuses the empty path.
-      if (name.trash_id && absl::IsInvalidArgument(page.status())) {
-        return ReportUnlistedFiles(FormatFileName(name));
-      }
-      if (!page.ok()) return name.trash_id ? IgnorePurge(page.status(), name) : page.status();
-      for (const FileInfo& entry : page->entries) {
-        RETURN_IF_ERROR(
-            AddTree({AppendPathComponent(name.path, entry.name), name.trash_id}, entry));
-      }
-      start_after = page->next_start_after;
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status AddUploads(const std::string& path) {
-    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
-    const std::string prefix = components.empty() ? "" : JoinPath(components) + "/";
-    for (std::optional<uint64_t> start_after = 0; start_after;) {
-      const absl::StatusOr<UploadPage> page = client_.ListUploads(*start_after).Get();
-      if (absl::IsUnimplemented(page.status())) return ReportUnlistedFiles("unfinished uploads");
-      RETURN_IF_ERROR(page.status());
-      for (const UploadEntry& entry : page->entries) {
-        if (!(entry.target_path + "/").starts_with(prefix)) continue;
-        RETURN_IF_ERROR(AddTree({.path = entry.target_path, .is_upload = true}, entry.file));
-      }
-      start_after = page->next_start_after;
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status CheckFile(const FileName& name, uint64_t file_id) {
-    const auto check = client_.CheckFile(FileReference::FromId(file_id), options_).Get();
-    if (check.ok()) report_.AddCheck(name, *check);
-    return IgnorePurge(check.status(), name);
-  }
-
-  Client& client_;
-  const CheckOptions options_;
-  FsckReport& report_;
-  ParallelJobs jobs_{kJobCount};
-};
+  absl::Status loss = report.FinishReport();
+  if (loss.ok()) return omission;
+  if (!omission.ok()) PrintError(std::string(omission.message()));
+  return loss;
+}
 
 }  // namespace
 
@@ -237,9 +168,7 @@ void AddFsckCommand(Command& root) {
   const auto& is_deep = command.AddFlag("--deep", "Read and verify every replica now");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) {
-    FsckReport report(is_json);
-    RETURN_IF_ERROR(TreeChecker(client, {.verify_data = is_deep}, report).CheckPath(path));
-    return report.FinishReport();
+    return CheckPath(client, path, {.verify_data = is_deep}, is_json);
   });
 }
 

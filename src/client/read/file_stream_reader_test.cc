@@ -1,5 +1,6 @@
 #include "chunkserver/replica/replica_format.h"
 #include "client/testing.h"
+#include "client/write/write_pipeline.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -73,6 +74,37 @@ TEST_F(ClientCoreTest, ExtentThatMatchesOnlyItsBlockChecksumsIsDataLoss) {
 
   EXPECT_TRUE(absl::IsDataLoss(status)) << status;
   EXPECT_THAT(std::string(status.message()), ::testing::HasSubstr("committed checksum"));
+}
+
+// The chunk has its committed checksum, so the chunkservers serve it and only the client can
+// object.
+TEST_F(ClientCoreTest, ClientComparesAnExtentWithItsCommittedChecksum) {
+  const AccessKey key = RunTask(core_.CreateAccessKey("admin")).value();
+  auto& context = client_.process->CreateComponent<ClientContext>(
+      core_.GetRuntime(), ClientConfig{.masters = core_.GetMasterAddresses(),
+                                       .access_key = key.access_key,
+                                       .secret_key = key.secret_key,
+                                       .encryption = cluster_.GetOptions().use_encryption});
+  const Buffer data = GenerateData(100);
+  proto::MutationRequest request;
+  proto::Commit& commit = *request.mutable_commit();
+  commit.mutable_create()->set_path("/file");
+  ASSERT_OK(RunTask(WriteAtomically(context, {data}, commit)));
+  commit.mutable_create()->set_path("/mismatch");
+  proto::ChunkSummary& chunk = *commit.add_chunks();
+  chunk.set_chunk_id(LocateExtents("/file").at(0).chunk_id);
+  chunk.set_length(data.size());
+  chunk.set_crc32c(ComputeCrc32c(data.GetView()));
+  proto::Extent& extent = *commit.add_extents();
+  extent.set_chunk_id(chunk.chunk_id());
+  extent.set_length(data.size() / 2);
+  extent.set_crc32c(chunk.crc32c());
+  ASSERT_OK(RunTask(context.session.ApplyMutation(request)));
+
+  const absl::Status status = RunTask(core_.ReadFile("/mismatch")).status();
+
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+  EXPECT_THAT(std::string(status.message()), ::testing::HasSubstr("actual_crc32c"));
 }
 
 TEST_F(FileStreamReaderTest, IdleStreamsDoNotBlockOthers) {

@@ -54,6 +54,20 @@ TEST_F(ClientCoreTest, ReaderFailsOnceItsLockSessionHasExpired) {
   EXPECT_TRUE(absl::IsAborted(RunTask(reader->Read(0, 100)).status()));
 }
 
+TEST_F(ClientCoreTest, ListingFailsOnceItsLockSessionHasExpired) {
+  WriteRandomFile("/file", 100);
+  FileReference root =
+      FileReference::FromId(RunTask(core_.CreateDirectory("/root")).value().file_id);
+  root.lock_session_id =
+      RunTask(core_.SetLock("/file", {.mode = LockMode::kShared})).value().session_id;
+  ASSERT_OK(RunTask(core_.ListDirectory(root)));
+  client_.process->Pause();
+  world_.RunFor(3 * cluster_.GetOptions().master.session_timeout);
+  client_.process->Resume();
+
+  EXPECT_TRUE(absl::IsAborted(RunTask(core_.ListDirectory(root)).status()));
+}
+
 TEST_F(ClientCoreTest, ConcatenationCutsARangeAtTheEndOfItsFile) {
   const Buffer data = WriteRandomFile("/file", 100);
 

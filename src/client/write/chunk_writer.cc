@@ -6,6 +6,7 @@
 
 #include "client/client_context.h"
 #include "client/write/frame_delivery.h"
+#include "client/write/link_check.h"
 #include "common/coverage_probe.h"
 #include "common/crc32c.h"
 #include "protocol/block_checksums.h"
@@ -23,6 +24,10 @@ constexpr Duration kWriteCallTimeout = 30s;
 // A new write fails with a refusal that it cannot retry within this fraction of its timeout.
 constexpr int kRefusalTimeDivisor = 4;
 
+// A frame without an acknowledgement for this long causes a link check.
+constexpr Duration kLateFrameTime = 2s;
+constexpr Duration kLinkMonitorInterval = 500ms;
+
 }  // namespace
 
 ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
@@ -31,6 +36,7 @@ ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
       chunk_(std::move(chunk)),
       session_id_(context.session.GetSessionId()),
       allocation_time_(allocation_time),
+      accepts_slow_link_(context.write_health.HasSlowLink(chunk_.replicas())),
       sender_wakeup_(context.runtime),
       window_bytes_(context.write_tuning.chain_window_bytes),
       progress_time_(context.runtime.GetTime()) {}
@@ -125,6 +131,7 @@ Task<> ChunkWriter::SendBurst() {
       send_window_bytes_ += frame->data.size();
     }
     sent_length_ = frame->GetEnd();
+    frame->send_time = context_.runtime.GetTime();
     is_last_frame_fanned_out_ = ShouldFanOut(*frame);
     proto::WriteChunkRequest request;
     request.set_is_fan_out(is_last_frame_fanned_out_);
@@ -138,7 +145,31 @@ Task<> ChunkWriter::SendBurst() {
     ++context_.pending_frame_count;
     context_.runtime.Spawn(
         SendFrame(shared_from_this(), frame, std::move(request), bytes_in_flight));
+    if (!accepts_slow_link_ && !std::exchange(is_link_monitor_running_, true)) {
+      context_.runtime.Spawn(RunLinkMonitor(shared_from_this()));
+    }
   }
+}
+
+Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
+  WriteHealth& health = context_.write_health;
+  do {
+    co_await context_.runtime.Sleep(kLinkMonitorInterval);
+    if (HasLateFrame() && !health.HasSlowLink(chunk_.replicas()) && health.TryStartLinkCheck()) {
+      health.FinishLinkCheck(co_await FindSlowLink(context_, chunk_.replicas()));
+    }
+    if (HasLateFrame() && health.HasSlowLink(chunk_.replicas())) {
+      Abandon(absl::UnavailableError("a link of the chain is far below its rate"));
+    }
+  } while (status_.ok() && pending_call_count_ > 0);
+  is_link_monitor_running_ = false;
+}
+
+bool ChunkWriter::HasLateFrame() const {
+  const auto frame =
+      std::ranges::lower_bound(frames_, acknowledged_length_, {}, &ChunkFrame::offset);
+  return frame != frames_.end() && (*frame)->offset < sent_length_ &&
+         context_.runtime.GetTime() - (*frame)->send_time >= kLateFrameTime;
 }
 
 Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {

@@ -28,6 +28,8 @@ struct ChunkFrame {
   Buffer data;
   uint64_t offset = 0;
   bool may_defer_sync = true;
+  // Of the latest transmission.
+  TimePoint send_time;
   std::vector<uint32_t> block_crc32cs;
   uint32_t crc32c = 0;
   // Of the chunk up to the end of this frame.
@@ -38,7 +40,8 @@ struct ChunkFrame {
 
 // Sends frames down the replica chain of one open chunk, in order. An offset is assigned only once,
 // and after any failure other than an overload refusal the chunk takes no more frames. It has no
-// timeout for queueing: the servers report a stalled disk, and the RPC layer a silent server.
+// timeout for queueing: the servers report a stalled disk, the RPC layer a silent server, and a
+// link check a slow link.
 //
 // Thread ownership: belongs to the runtime. Lifetime: owned by shared_ptr.
 class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
@@ -86,6 +89,9 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // `bytes_in_flight` is the result of SendWindow::AcquireBytes(), or zero for an exempt frame.
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, std::shared_ptr<ChunkFrame> frame,
                    proto::WriteChunkRequest request, uint64_t bytes_in_flight);
+  // Runs while frames await their reply.
+  Task<> RunLinkMonitor(std::shared_ptr<ChunkWriter> self);
+  bool HasLateFrame() const;
   void ReleaseSendWindow(uint64_t byte_count);
   void HandleAcknowledgement(uint64_t end_offset, bool is_durable);
   void HandleSlowDisks(const proto::WriteChunkResponse& reply);
@@ -96,6 +102,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   const proto::AllocatedChunk chunk_;
   const SessionId session_id_;
   const TimePoint allocation_time_;
+  // The masters had no chain without a link that was known to be slow, so this one is kept.
+  const bool accepts_slow_link_;
   ConditionVariable sender_wakeup_;
   ConditionVariable* observer_ = nullptr;
   absl::Status status_;
@@ -129,6 +137,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   std::optional<bool> is_congested_;
 
   bool is_sender_running_ = false;
+  bool is_link_monitor_running_ = false;
   bool is_continuation_ = false;
   TimePoint progress_time_;
   // Set from a refusal until all calls have returned.

@@ -1,5 +1,6 @@
 // Writes that are slow but advance must finish, and excess ones must be refused early.
 
+#include <tuple>
 #include <vector>
 
 #include "client/testing.h"
@@ -42,6 +43,63 @@ TEST_F(SlowClientLinkTest, FilesThatWaitForTheSendWindowDoNotTimeOut) {
 
   for (const Upload& upload : uploads) EXPECT_OK(WaitForResult(upload));
 }
+
+// The parameters are the index of the slow replica in its chain, and whether it receives slowly or
+// sends slowly.
+class DegradedLinkTest : public ClientCoreTest,
+                         public testing::WithParamInterface<std::tuple<size_t, bool>> {
+ protected:
+  explicit DegradedLinkTest(size_t rack_count = 5) : ClientCoreTest(MakeRacks(rack_count)) {}
+
+  static SimulatedClusterOptions MakeRacks(size_t rack_count) {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.rack_count = rack_count;
+    options.chunkservers_per_rack = 1;
+    options.bandwidth.host_bandwidth = 12'500'000;
+    return options;
+  }
+
+  // Slows a link of the chain that the next write uses, and returns the seconds of that write.
+  double WriteOverSlowLink(const Buffer& data) {
+    WriteRandomFile("/first", 100);
+    const auto [replica_index, is_ingress] = GetParam();
+    NetworkInterface& interface =
+        world_.GetHost(LocateExtents("/first").at(0).replicas.at(replica_index).server_name)
+            .GetInterface();
+    (is_ingress ? interface.ingress : interface.egress).bytes_per_second = 250'000;
+    const TimePoint start_time = world_.GetTime();
+    EXPECT_OK(RunTask(core_.WriteFile({.path = "/file"}, data)));
+    return GetSecondsSince(start_time);
+  }
+};
+
+TEST_P(DegradedLinkTest, WriterLeavesTheChain) {
+  const Buffer data = GenerateData(16 * kMiB);
+
+  // The slow chain needs 67 s.
+  EXPECT_LT(WriteOverSlowLink(data), 30);
+
+  ExpectContent("/file", data.GetView());
+}
+
+INSTANTIATE_TEST_SUITE_P(, DegradedLinkTest,
+                         testing::Combine(testing::Range<size_t>(0, kReplicaCount),
+                                          testing::Bool()));
+
+class UnavoidableLinkTest : public DegradedLinkTest {
+ protected:
+  UnavoidableLinkTest() : DegradedLinkTest(/*rack_count=*/3) {}
+};
+
+TEST_P(UnavoidableLinkTest, WriterResendsOnlyOnce) {
+  const Buffer data = GenerateData(32 * kMiB);
+
+  WriteOverSlowLink(data);
+
+  EXPECT_LT(GetClientInterface().egress.transferred_bytes, data.size() * 3 / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnavoidableLinkTest, testing::Values(std::tuple(1, true)));
 
 class SlowServerLinkTest : public ClientCoreTest {
  protected:

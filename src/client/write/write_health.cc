@@ -13,6 +13,9 @@ constexpr size_t kMaxAvoidedDiskCount = 256;
 constexpr Duration kMinStallTimeout = 1s;
 constexpr Duration kMaxStallTimeout = 16s;
 
+constexpr Duration kMinLinkCheckInterval = 2s;
+constexpr int kLinkCheckTimeDivisor = 10;
+
 }  // namespace
 
 void WriteHealth::RecordChain(const ReplicaLocations& replicas) {
@@ -46,6 +49,31 @@ void WriteHealth::RecordStall(DiskId disk_id) {
 
 Duration WriteHealth::GetStallTimeout() const {
   return stall_time_ > runtime_.GetTime() - kDiskAvoidanceTime ? stall_timeout_ : kMinStallTimeout;
+}
+
+bool WriteHealth::TryStartLinkCheck() {
+  if (runtime_.GetTime() < next_link_check_time_) return false;
+  link_check_time_ = runtime_.GetTime();
+  next_link_check_time_ = kNoDeadline;
+  return true;
+}
+
+void WriteHealth::FinishLinkCheck(std::optional<DiskId> slow_disk_id) {
+  const TimePoint now = runtime_.GetTime();
+  next_link_check_time_ = now + kMinLinkCheckInterval;
+  if (!slow_disk_id) {
+    next_link_check_time_ += kLinkCheckTimeDivisor * (now - link_check_time_);
+    return;
+  }
+  RecordDiskFailure(*slow_disk_id);
+  disks_[*slow_disk_id].slow_link_end = now + kDiskAvoidanceTime;
+}
+
+bool WriteHealth::HasSlowLink(const ReplicaLocations& replicas) const {
+  return std::ranges::any_of(replicas, [&](const proto::ReplicaLocation& replica) {
+    const auto disk = disks_.find(replica.disk_id());
+    return disk != disks_.end() && disk->second.slow_link_end > runtime_.GetTime();
+  });
 }
 
 bool WriteHealth::HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const {

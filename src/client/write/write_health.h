@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,13 @@ class WriteHealth {
   // The duration of a disk operation at which its server fails the writes of this client.
   Duration GetStallTimeout() const;
 
+  // One link check runs at a time, and those without a result take a small part of the time.
+  bool TryStartLinkCheck();
+  // Avoids `slow_disk_id`.
+  void FinishLinkCheck(std::optional<DiskId> slow_disk_id);
+  // Returns true if one of `replicas` is avoided because of its link.
+  bool HasSlowLink(const ReplicaLocations& replicas) const;
+
   // Returns true if one of `replicas` is avoided because of a failure at or after `time`.
   bool HasFailedSince(const ReplicaLocations& replicas, TimePoint time) const;
   std::vector<DiskId> GetAvoidedDisks() const;
@@ -48,6 +56,7 @@ class WriteHealth {
   struct Disk {
     std::string rack;
     Avoidance avoidance;
+    TimePoint slow_link_end = TimePoint::min();
   };
 
   void ExtendAvoidance(Avoidance& avoidance, Duration duration);
@@ -59,6 +68,8 @@ class WriteHealth {
   TimePoint last_avoidance_end_ = TimePoint::min();
   TimePoint stall_time_ = TimePoint::min();
   Duration stall_timeout_{};
+  TimePoint link_check_time_;
+  TimePoint next_link_check_time_ = TimePoint::min();
 };
 
 }  // namespace rackfs

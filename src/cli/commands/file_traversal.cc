@@ -1,0 +1,156 @@
+#include "cli/commands/file_traversal.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include "cli/commands/remote_path.h"
+#include "cli/output.h"
+#include "client/administration.h"
+#include "common/path.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+class FileTraversal {
+ public:
+  FileTraversal(Client& client, const std::string& path, const FileVisitor& visit_file)
+      : client_(client), path_(path), visit_file_(visit_file) {}
+
+  absl::StatusOr<bool> VisitFiles() {
+    proto::ListMovedFiles request;
+    request.set_path(path_);
+    const absl::StatusOr<proto::MovedFiles> start = ListMovedFiles(client_, request).Get();
+    if (!absl::IsUnimplemented(start.status())) RETURN_IF_ERROR(start.status());
+    ASSIGN_OR_RETURN(const size_t digest, WalkPath());
+    if (root_.ok() && !root_->is_directory) return true;
+    if (start.ok()) {
+      request.set_after_version(start->current_version());
+      if (root_.ok()) request.set_directory_id(root_->file_id);
+      const absl::Status status = VisitMovedFiles(request);
+      if (!absl::IsUnimplemented(status)) {
+        RETURN_IF_ERROR(status);
+        return FinishTraversal(/*is_complete=*/true);
+      }
+    }
+    // If no directory has changed between two walks, the first one has seen a single state.
+    is_first_walk_ = false;
+    ASSIGN_OR_RETURN(const size_t second_digest, WalkPath());
+    return FinishTraversal(digest == second_digest);
+  }
+
+ private:
+  absl::StatusOr<bool> FinishTraversal(bool is_complete) const {
+    if (!is_found_) return root_.status();
+    return is_complete;
+  }
+
+  // Returns a hash of the entries, and of the modification times of the directories.
+  absl::StatusOr<size_t> WalkPath() {
+    digest_ = 0;
+    root_ = client_.GetFileInfo(path_).Get();
+    if (!absl::IsNotFound(root_.status())) RETURN_IF_ERROR(root_.status());
+    if (root_.ok()) RETURN_IF_ERROR(WalkTree({.path = path_}, *root_));
+    for (std::optional<std::string> page_token = ""; page_token;) {
+      ASSIGN_OR_RETURN(const TrashPage page, client_.ListTrash(path_, *page_token).Get());
+      for (const TrashEntry& entry : page.entries) {
+        RETURN_IF_ERROR(WalkTree({entry.path, entry.trash_id}, entry.file));
+      }
+      page_token = page.next_page_token;
+    }
+    if (root_.ok() && is_first_walk_) RETURN_IF_ERROR(VisitUploads());
+    return digest_;
+  }
+
+  absl::Status WalkTree(const FileName& name, const FileInfo& root) {
+    is_found_ = true;
+    digest_ =
+        absl::HashOf(digest_, root.file_id, root.is_directory ? root.modification_time_unix_ns : 0);
+    if (!root.is_directory) return VisitFile(name, root.file_id);
+    // A master of version 0.1.0 ignores the id, and refuses the empty path.
+    FileReference directory = FileReference::FromId(root.file_id);
+    if (!name.trash_id) directory.path = name.path;
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      const auto page = client_.ListDirectory(directory, {*start_after}).Get();
+      if (name.trash_id && absl::IsInvalidArgument(page.status())) {
+        return ReportUnlistedFiles(FormatFileName(name));
+      }
+      // The directory has been purged since it was listed.
+      if (absl::IsNotFound(page.status())) break;
+      RETURN_IF_ERROR(page.status());
+      for (const FileInfo& entry : page->entries) {
+        RETURN_IF_ERROR(
+            WalkTree({AppendPathComponent(name.path, entry.name), name.trash_id}, entry));
+      }
+      start_after = page->next_start_after;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status VisitUploads() {
+    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path_));
+    const std::string prefix = components.empty() ? "" : JoinPath(components) + "/";
+    for (std::optional<uint64_t> start_after = 0; start_after;) {
+      const absl::StatusOr<UploadPage> page = client_.ListUploads(*start_after).Get();
+      if (absl::IsUnimplemented(page.status())) return ReportUnlistedFiles("unfinished uploads");
+      RETURN_IF_ERROR(page.status());
+      for (const UploadEntry& entry : page->entries) {
+        if (!(entry.target_path + "/").starts_with(prefix)) continue;
+        RETURN_IF_ERROR(
+            VisitFile({.path = entry.target_path, .is_upload = true}, entry.file.file_id));
+      }
+      start_after = page->next_start_after;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status VisitMovedFiles(proto::ListMovedFiles request) {
+    do {
+      ASSIGN_OR_RETURN(const proto::MovedFiles page, ListMovedFiles(client_, request).Get());
+      for (const proto::MovedFiles::Entry& entry : page.entries()) {
+        is_found_ = true;
+        FileName name = {.path = entry.path()};
+        if (entry.has_trash_id()) name.trash_id = entry.trash_id();
+        RETURN_IF_ERROR(VisitFile(name, entry.file_id()));
+      }
+      request.set_cursor(page.next_cursor());
+    } while (request.cursor() != 0);
+    return absl::OkStatus();
+  }
+
+  absl::Status VisitFile(const FileName& name, uint64_t file_id) {
+    return visited_ids_.insert(file_id).second ? visit_file_(name, file_id) : absl::OkStatus();
+  }
+
+  // The traversal continues, so that it stays usable during an upgrade.
+  absl::Status ReportUnlistedFiles(const std::string& description) const {
+    if (is_first_walk_) {
+      PrintError("not checked, because a master of version 0.1.0 cannot list it: " + description);
+    }
+    return absl::OkStatus();
+  }
+
+  Client& client_;
+  const std::string& path_;
+  const FileVisitor& visit_file_;
+  absl::StatusOr<FileInfo> root_;
+  absl::flat_hash_set<uint64_t> visited_ids_;
+  size_t digest_ = 0;
+  bool is_found_ = false;
+  bool is_first_walk_ = true;
+};
+
+}  // namespace
+
+std::string FormatFileName(const FileName& name) {
+  if (name.is_upload) return name.path + " (unfinished upload)";
+  if (!name.trash_id) return name.path;
+  return absl::StrFormat("%s (in trash entry %d)", name.path, *name.trash_id);
+}
+
+absl::StatusOr<bool> VisitStoredFiles(Client& client, const std::string& path,
+                                      const FileVisitor& visit_file) {
+  return FileTraversal(client, path, visit_file).VisitFiles();
+}
+
+}  // namespace rackfs

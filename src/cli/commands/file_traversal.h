@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "rackfs/client.h"
+
+namespace rackfs {
+
+struct FileName {
+  // For a file in the trash, the path at the time of its deletion.
+  std::string path;
+  // The trash entry that contains the file.
+  std::optional<uint64_t> trash_id;
+  // The file is an unfinished upload to `path`.
+  bool is_upload = false;
+};
+
+std::string FormatFileName(const FileName& name);
+
+// An error ends the traversal.
+using FileVisitor = std::function<absl::Status(const FileName& name, uint64_t file_id)>;
+
+// Calls `visit_file` once for each file that is at or below `path`, was deleted there, or is being
+// uploaded there, however the files are renamed, removed and restored meanwhile. Returns false if
+// it may have missed one, which takes such a change and masters before release 0.3.0.
+absl::StatusOr<bool> VisitStoredFiles(Client& client, const std::string& path,
+                                      const FileVisitor& visit_file);
+
+}  // namespace rackfs

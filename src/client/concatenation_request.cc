@@ -1,0 +1,151 @@
+#include "client/concatenation_request.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include <absl/strings/numbers.h>
+
+#include "client/proto_conversion.h"
+#include "common/path.h"
+#include "protocol/mutation_size.h"
+
+namespace rackfs {
+namespace {
+
+// The fields that the session adds to a request.
+constexpr size_t kSessionFieldBytes = 33;
+constexpr size_t kMaxConcurrentLookupCount = 16;
+
+using FileIdsByPath = std::map<std::string, FileId>;
+
+// Replaces each id. `file_ids` must outlive the task.
+Task<absl::Status> LookUpFileIds(ClientContext& context, FileIdsByPath& file_ids) {
+  for (auto entry = file_ids.begin(); entry != file_ids.end();) {
+    std::vector<Task<absl::StatusOr<proto::QueryResponse>>> lookups;
+    for (auto next = entry; next != file_ids.end() && lookups.size() < kMaxConcurrentLookupCount;
+         ++next) {
+      proto::QueryRequest query;
+      query.mutable_get_file_info()->mutable_file()->set_path(next->first);
+      lookups.push_back(context.masters.SendQuery(std::move(query), {.is_continuation = true}));
+    }
+    for (const auto& response : co_await WaitForAll(context.runtime, std::move(lookups))) {
+      CO_RETURN_IF_ERROR(response.status());
+      (entry++)->second = response->file().file_id();
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// A master has resolved `path`, which may be relative, to `file_id`.
+absl::StatusOr<proto::Concatenate::ResolvedPath> EncodeResolvedPath(std::string path,
+                                                                    FileId file_id) {
+  proto::Concatenate::ResolvedPath resolved;
+  resolved.set_file_id(file_id);
+  const size_t slash = path.find('/');
+  if (FileId directory_id = 0;
+      path.starts_with('@') && absl::SimpleAtoi(path.substr(1, slash - 1), &directory_id)) {
+    resolved.set_directory_id(directory_id);
+    path = slash == std::string::npos ? "/" : path.substr(slash);
+  }
+  ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
+  resolved.set_digest(ComputePathDigest(components));
+  return resolved;
+}
+
+absl::StatusOr<proto::MutationRequest> ReplacePaths(proto::MutationRequest request,
+                                                    const FileIdsByPath& file_ids) {
+  for (proto::Concatenate::Source& source : *request.mutable_concatenate()->mutable_sources()) {
+    if (source.file().file_id() == 0) {
+      const std::string& path = source.file().path();
+      ASSIGN_OR_RETURN(*source.mutable_resolved_path(),
+                       EncodeResolvedPath(path, file_ids.at(path)));
+    }
+    source.mutable_file()->clear_path();
+  }
+  return request;
+}
+
+// Sends the digests of paths that are too long in total, with the same effect.
+Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& context,
+                                                                proto::MutationRequest request) {
+  if (request.ByteSizeLong() + kSessionFieldBytes <= kMaxMutationBytes) {
+    co_return co_await context.session.ApplyMutation(std::move(request));
+  }
+  FileIdsByPath file_ids;
+  for (const proto::Concatenate::Source& source : request.concatenate().sources()) {
+    if (source.file().file_id() == 0) file_ids[source.file().path()] = 0;
+  }
+  CO_RETURN_IF_ERROR(co_await LookUpFileIds(context, file_ids));
+  const TimePoint deadline = context.GetDeadline();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(proto::MutationRequest compact_request, ReplacePaths(request, file_ids));
+    auto response = co_await context.session.ApplyMutation(std::move(compact_request));
+    const absl::Status& status = response.status();
+    // A leader before release 0.3.0 sees sources with empty paths.
+    if (absl::IsInvalidArgument(status)) {
+      co_return AddContext(status, absl::StrFormat("a concatenation whose paths total over %d "
+                                                   "bytes needs feature level 3 (`rackfs "
+                                                   "raise-feature-level`)",
+                                                   kMaxMutationBytes));
+    }
+    if (GetReason(status) != ErrorReason::kFileChanged) co_return response;
+    const FileIdsByPath earlier_ids = file_ids;
+    CO_RETURN_IF_ERROR(co_await LookUpFileIds(context, file_ids));
+    if (file_ids == earlier_ids) co_return response;
+    if (context.runtime.GetTime() >= deadline) {
+      co_return MakeTimeoutError(context.config.timeout,
+                                 absl::UnavailableError("the sources keep being replaced"));
+    }
+  }
+}
+
+// Cuts each range of `request` at the end of a version that it then names. Returns the versions of
+// the sources with a range. `request` must outlive the task.
+Task<absl::StatusOr<std::vector<uint64_t>>> CutRanges(ClientContext& context,
+                                                      proto::Concatenate& request) {
+  std::vector<uint64_t> versions;
+  for (proto::Concatenate::Source& source : *request.mutable_sources()) {
+    if (!source.cuts_range()) continue;
+    proto::QueryRequest query;
+    *query.mutable_get_file_info()->mutable_file() = source.file();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(query)));
+    versions.push_back(response.file().version());
+    const uint64_t size = response.file().size();
+    if (source.offset() <= size && source.length() <= size - source.offset()) continue;
+    source.set_offset(std::min(source.offset(), size));
+    source.clear_length();
+    if (!source.has_expected_version()) source.set_expected_version(response.file().version());
+  }
+  co_return versions;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
+                                                  proto::MutationRequest request) {
+  auto response = co_await SendConcatenation(context, request);
+  const TimePoint deadline = context.GetDeadline();
+  std::vector<uint64_t> previous_versions;
+  // Below feature level 3, the masters refuse a range that exceeds its file.
+  for (bool needs_cut = absl::IsOutOfRange(response.status()); needs_cut;) {
+    proto::MutationRequest cut_request = request;
+    CO_ASSIGN_OR_RETURN(std::vector<uint64_t> versions,
+                        co_await CutRanges(context, *cut_request.mutable_concatenate()));
+    // If no source has changed, the error concerns a condition of the caller.
+    if (versions == previous_versions) break;
+    if (context.runtime.GetTime() >= deadline) {
+      co_return MakeTimeoutError(context.config.timeout,
+                                 absl::UnavailableError("the sources keep changing"));
+    }
+    previous_versions = std::move(versions);
+    response = co_await SendConcatenation(context, std::move(cut_request));
+    needs_cut = absl::IsOutOfRange(response.status()) ||
+                GetReason(response.status()) == ErrorReason::kFileChanged;
+  }
+  CO_RETURN_IF_ERROR(response.status());
+  co_return DecodeFileInfo(response->file());
+}
+
+}  // namespace rackfs

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "client/client_context.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+// Applies a concatenation, also if its paths exceed the size limit of a mutation, and cuts its
+// ranges at every feature level.
+Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
+                                                  proto::MutationRequest request);
+
+}  // namespace rackfs
