@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <deque>
-#include <optional>
+#include <vector>
 
 #include "common/constants.h"
 #include "common/server_identity.h"
@@ -67,7 +67,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
       : limiter_(limiter), stream_(std::move(stream)) {}
 
   Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) override {
-    if (!IsLimited()) {
+    if (is_assured_ || !(limiter_.IsActive() || limiter_.AreReceiveWindowsShared())) {
       if (std::exchange(has_window_limit_, false)) stream_->LimitReceiveWindow(0);
     } else if (minimum_bytes >= kMinLimitedBytes) {
       return ReadWithinWindow(std::move(destination), minimum_bytes);
@@ -78,13 +78,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
     if (limiter_.guaranteed_bytes_per_second_ == 0) return stream_->Write(std::move(parts));
     DetectLoss();
-    if (CountBytes(parts) >= kMinLimitedBytes) {
-      if (!is_assured_) return WriteSlices(std::move(parts));
-      if (!retransmitted_bytes_) {
-        retransmitted_bytes_ = GetTransportState().retransmitted_bytes;
-        limiter_.assured_senders_.push_back(weak_from_this());
-      }
-    }
+    if (!is_assured_ && CountBytes(parts) >= kMinLimitedBytes) return WriteSlices(std::move(parts));
     return stream_->Write(std::move(parts));
   }
 
@@ -99,17 +93,6 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   void LimitReceiveWindow(uint64_t byte_count) override { stream_->LimitReceiveWindow(byte_count); }
   const std::string& GetIdentity() const override { return stream_->GetIdentity(); }
 
-  // Adds the bytes retransmitted since the last call to `byte_count`. Returns true if no more can
-  // follow before the next write.
-  bool CollectRetransmittedBytes(uint64_t& byte_count) {
-    const TransportState state = GetTransportState();
-    const uint64_t previous_bytes = retransmitted_bytes_.value_or(0);
-    byte_count += std::max(state.retransmitted_bytes, previous_bytes) - previous_bytes;
-    retransmitted_bytes_ = state.retransmitted_bytes;
-    if (state.unsent_bytes + state.unacknowledged_segment_count == 0) retransmitted_bytes_.reset();
-    return !retransmitted_bytes_;
-  }
-
  private:
   bool IsLimited() const { return !is_assured_ && limiter_.IsActive(); }
 
@@ -117,12 +100,23 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const std::shared_ptr<LimitedStream> self = shared_from_this();
     has_window_limit_ = true;
     ++limiter_.receiver_count_;
-    stream_->LimitReceiveWindow(std::max(
-        2 * limiter_.GetWindowBytes() / (limiter_.IsOverloaded() ? limiter_.receiver_count_ : 1),
-        kMinWindowSegmentCount * GetTransportState().segment_bytes));
-    absl::StatusOr<size_t> result = co_await stream_->Read(std::move(destination), minimum_bytes);
+    size_t total_bytes = 0;
+    absl::StatusOr<size_t> result = 0;
+    // The kernel overwrites the limit when it tunes the buffer, and for a long read.
+    while (result.ok() && total_bytes < minimum_bytes) {
+      const uint64_t share_count =
+          limiter_.AreReceiveWindowsShared() ? limiter_.receiver_count_ : 1;
+      const uint64_t window_bytes =
+          std::max(2 * limiter_.GetWindowBytes() / share_count,
+                   kMinWindowSegmentCount * GetTransportState().segment_bytes);
+      stream_->LimitReceiveWindow(window_bytes);
+      result = co_await stream_->Read(destination.Slice(total_bytes),
+                                      std::min(minimum_bytes - total_bytes, window_bytes));
+      total_bytes += result.value_or(0);
+    }
     --limiter_.receiver_count_;
-    co_return result;
+    CO_RETURN_IF_ERROR(result.status());
+    co_return total_bytes;
   }
 
   Task<absl::Status> WriteSlices(std::vector<Buffer> parts) {
@@ -198,7 +192,8 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     const TransportState state = GetTransportState();
     if (now < sample_time_ + kMaxSampleInterval &&
         state.lost_segment_count >= lost_segment_count_ + kMinLostSegmentCount) {
-      limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes);
+      limiter_.RecordLoss((state.lost_segment_count - lost_segment_count_) * state.segment_bytes,
+                          is_assured_);
     }
     sample_time_ = now;
     lost_segment_count_ = state.lost_segment_count;
@@ -212,14 +207,10 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   bool has_window_limit_ = false;
   TimePoint sample_time_ = TimePoint::min();
   uint64_t lost_segment_count_ = 0;
-  // Set while the stream is in `assured_senders_`.
-  std::optional<uint64_t> retransmitted_bytes_;
 };
 
 void ClientTrafficLimiter::SetGuaranteedRate(uint64_t guaranteed_bytes_per_second) {
   guaranteed_bytes_per_second_ = guaranteed_bytes_per_second;
-  // Releases the entries of closed streams on a server that is not a source of repair.
-  if (guaranteed_bytes_per_second == 0) TakeAssuredRetransmittedBytes();
 }
 
 std::shared_ptr<Stream> ClientTrafficLimiter::WrapStream(std::shared_ptr<Stream> stream) {
@@ -247,25 +238,30 @@ Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices(TeamId team_id) {
   co_return absl::OkStatus();
 }
 
-uint64_t ClientTrafficLimiter::TakeAssuredRetransmittedBytes() {
-  uint64_t byte_count = 0;
-  std::erase_if(assured_senders_, [&](const std::weak_ptr<LimitedStream>& sender) {
-    const std::shared_ptr<LimitedStream> stream = sender.lock();
-    return !stream || stream->CollectRetransmittedBytes(byte_count);
-  });
-  return byte_count;
-}
-
-void ClientTrafficLimiter::RecordLoss(uint64_t byte_count) {
+void ClientTrafficLimiter::RecordLoss(uint64_t byte_count, bool is_assured) {
   if (guaranteed_bytes_per_second_ == 0) return;
   const TimePoint now = runtime_.GetTime();
   loss_drain_time_ = std::max(loss_drain_time_, now) +
                      FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
                                  static_cast<double>(guaranteed_bytes_per_second_));
-  if (is_uplink_oversubscribed_) active_until_ = now + kActiveDuration;
+  if (is_uplink_oversubscribed_ || is_assured) active_until_ = now + kActiveDuration;
   if (loss_drain_time_ <= now + kHeavyLossDrainTime) return;
   loss_drain_time_ = now + kHeavyLossDrainTime;
   overloaded_until_ = active_until_ = now + kActiveDuration;
+}
+
+void ClientTrafficLimiter::RecordIncomingLoss(uint64_t byte_count) {
+  const TimePoint now = runtime_.GetTime();
+  if (byte_count == 0) return;
+  // A single retransmission may be a tail loss probe.
+  if (now < std::exchange(incoming_loss_time_, now) + kMaxSampleInterval) {
+    incoming_loss_until_ = now + kActiveDuration;
+  }
+}
+
+bool ClientTrafficLimiter::AreReceiveWindowsShared() const {
+  return IsOverloaded() ||
+         (guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < incoming_loss_until_);
 }
 
 bool ClientTrafficLimiter::IsOverloaded() const {

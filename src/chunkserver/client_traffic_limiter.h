@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -14,7 +13,8 @@
 namespace rackfs {
 
 // Keeps the client traffic of a chunkserver from overflowing the FIFO queues that it shares with
-// repair. It is active only while repair runs and this server has recently lost packets.
+// repair. It is active only while repair runs and this server has recently lost packets. If a
+// repair has lost packets on their way to this server, the streams share their receive windows.
 //
 // While it is active, the streams that are not assured send in slices. A stream's next slice starts
 // when at most half of the last one is unacknowledged, or after a timeout that guarantees a rate.
@@ -32,7 +32,8 @@ class ClientTrafficLimiter {
   // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
   void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);
 
-  // Unless the uplink is oversubscribed, only heavy loss activates the limiter.
+  // Unless the uplink is oversubscribed, only heavy loss or that of an assured stream activates
+  // the limiter.
   void SetUplinkOversubscribed(bool is_oversubscribed) {
     is_uplink_oversubscribed_ = is_oversubscribed;
   }
@@ -42,18 +43,20 @@ class ClientTrafficLimiter {
 
   bool IsActive() const;
 
+  // Call with the bytes that a source has retransmitted to this server. A receiver sees no loss
+  // itself, so this is the only evidence that uploads overflow a queue in front of it.
+  void RecordIncomingLoss(uint64_t byte_count);
+
   // Waits as long as a new slice would wait behind the others. Returns an error with kOverloaded
   // if `team_id` has half of the kMaxProbeCount waiting calls that the other teams leave.
   Task<absl::Status> WaitForQueuedSlices(TeamId team_id);
 
-  // Returns the bytes that assured streams have retransmitted during repair since the last call.
-  uint64_t TakeAssuredRetransmittedBytes();
-
  private:
   class LimitedStream;
 
-  void RecordLoss(uint64_t byte_count);
+  void RecordLoss(uint64_t byte_count, bool is_assured);
   bool IsOverloaded() const;
+  bool AreReceiveWindowsShared() const;
   uint64_t GetWindowBytes() const;
 
   Runtime& runtime_;
@@ -63,14 +66,14 @@ class ClientTrafficLimiter {
   TimePoint loss_drain_time_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();
   TimePoint overloaded_until_ = TimePoint::min();
+  TimePoint incoming_loss_time_ = TimePoint::min();
+  TimePoint incoming_loss_until_ = TimePoint::min();
   Semaphore slice_mutex_;
   // The pending calls of WaitForQueuedSlices().
   uint64_t probe_count_ = 0;
   absl::btree_map<TeamId, uint64_t> team_probe_counts_;
   // The streams that are waiting for the rest of a payload.
   uint64_t receiver_count_ = 0;
-  // The assured streams that may have unacknowledged payload.
-  std::vector<std::weak_ptr<LimitedStream>> assured_senders_;
 };
 
 }  // namespace rackfs

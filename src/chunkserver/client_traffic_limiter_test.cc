@@ -16,6 +16,8 @@ constexpr uint64_t kGuaranteedRate = kMiB;
 // Records what is written, and reports `state`.
 struct FakeStream : Stream {
   Task<absl::StatusOr<size_t>> Read(Buffer /*destination*/, size_t minimum_bytes) override {
+    // As the kernel's buffer tuning can.
+    if (resets_window) read_windows.push_back(std::exchange(window_bytes, 0));
     co_return minimum_bytes;
   }
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
@@ -31,6 +33,9 @@ struct FakeStream : Stream {
   std::string written_bytes;
   uint64_t window_bytes = 0;
   std::string identity;
+  bool resets_window = false;
+  // The limit at the start of each read, if `resets_window` is set.
+  std::vector<uint64_t> read_windows;
 };
 
 class ClientTrafficLimiterTest : public ::testing::Test {
@@ -163,14 +168,42 @@ TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {
   EXPECT_EQ(fake_->window_bytes, 0);
 }
 
-TEST_F(ClientTrafficLimiterTest, AssuredStreamIsUnlimitedAndItsRetransmissionsAreCountedOnce) {
+TEST_F(ClientTrafficLimiterTest, RenewsTheLimitOfTheReceiveWindowDuringALongRead) {
+  ActivateLimiter();
+  fake_->resets_window = true;
+  EXPECT_EQ(world_.RunTask(process_, stream_->Read(payload_, 64 * kKiB)).value_or(0), 64 * kKiB);
+  EXPECT_EQ(fake_->read_windows, std::vector<uint64_t>(4, 16 * kKiB));
+}
+
+TEST_F(ClientTrafficLimiterTest, RepeatedIncomingLossLimitsOnlyTheReceiveWindows) {
+  const auto measure_window_after_loss = [&](uint64_t byte_count) {
+    world_.RunFor(600ms);
+    limiter_.RecordIncomingLoss(byte_count);
+    EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
+    return fake_->window_bytes;
+  };
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  EXPECT_EQ(measure_window_after_loss(1000), 0);
+  EXPECT_EQ(measure_window_after_loss(0), 0);
+  EXPECT_EQ(measure_window_after_loss(1000), 0);
+  EXPECT_EQ(measure_window_after_loss(1000), 16 * kKiB);
+  EXPECT_EQ(MeasureWriteMs(*stream_), 0);
+  world_.RunFor(30s);
+  EXPECT_EQ(measure_window_after_loss(0), 0);
+}
+
+TEST_F(ClientTrafficLimiterTest, LightLossOfAnAssuredStreamActivatesItBehindAnyUplink) {
+  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  limiter_.SetUplinkOversubscribed(false);
+  stream_->MarkAsAssured();
+  LoseSegments(10);
+  EXPECT_TRUE(limiter_.IsActive());
+}
+
+TEST_F(ClientTrafficLimiterTest, AssuredStreamIsUnlimited) {
   ActivateLimiter();
   stream_->MarkAsAssured();
-  fake_->state.retransmitted_bytes = 500;
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  fake_->state.retransmitted_bytes += 3000;
-  EXPECT_EQ(limiter_.TakeAssuredRetransmittedBytes(), 3000);
-  EXPECT_EQ(limiter_.TakeAssuredRetransmittedBytes(), 0);
 }
 
 }  // namespace

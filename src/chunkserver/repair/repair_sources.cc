@@ -174,6 +174,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   const uint64_t extra_bytes = EstimateRetransmissionBytes(reply->header.retransmitted_bytes());
   request_limiter_.ChargeBytes(extra_bytes);
   server_.ingress_cap.ChargeBytes(extra_bytes);
+  server_.client_traffic_limiter.RecordIncomingLoss(reply->header.retransmitted_bytes());
   if (reply->header.unreadable_end() > offset) {
     unreadable_end = std::min(unreadable_end, reply->header.unreadable_end());
     co_return absl::DataLossError(

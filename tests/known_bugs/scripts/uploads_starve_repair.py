@@ -1,9 +1,8 @@
-"""Uploads that saturate the host links make a repair take several times its bound.
+"""Uploads that saturate the host links make a short repair exceed its bound.
 
 Six racks of two servers on correctly configured 40 Mbit/s links with FIFO queues of 20 ms.
 `clients=80` loops run `rackfs put` of 4 MiB files while a rack is lost; with `reads`, they run
-`rackfs cat`. The limit is the bound for an even spread plus one more copy, which covers any
-unevenness of this placement. `control` has no clients.
+`rackfs cat`. The limit is the bound for an even spread. `control` has no clients.
 """
 
 import collections
@@ -75,7 +74,7 @@ def check_promise(directory):
     seconds = time.monotonic() - fault_time
     stop_event.set()
     return (
-        seconds <= bound_seconds + copy_seconds,
+        seconds <= bound_seconds,
         (
             f"repair_seconds={seconds:.1f} bound_seconds={bound_seconds:.1f} chunks={chunk_count} "
             f"failed_copies={len(lab.read_logs('repair failed'))} "

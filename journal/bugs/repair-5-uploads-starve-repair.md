@@ -1,0 +1,33 @@
+# Small uploads starved repair
+
+**Found by** a model that tested repair and overload (`uploads_starve_repair.py`).
+
+**How it showed.** Beside 80 loops of `put` on FIFO links, a repair took 36 to 51 s against a bound of 26 s. The
+[credits for small uploads](repair-1-concurrent-small-uploads.md) had reduced that to about 30 s, but not for uploads under 1 MiB.
+
+**Cause.** Uploads overflowed the queue in front of a destination, which sees no loss itself, and so did not limit them. Where the limit was active, it
+leaked: it was set once for a read of a whole frame, and `ss` showed windows of over 1 MB on such connections. A source ignored light loss
+unless its uplink was oversubscribed, although 1% is enough to keep one connection below the rate of a copy.
+
+**Fix.** A destination shares the receive windows of its uploads once [its sources report](K17-retransmissions-exceed-link-cap.md) retransmissions twice within a
+second, and renews the limit for each window that it reads. Any loss on a repair's connection activates the source's limit.
+
+| Uploads | Mean duration of a copy over its nominal one: without the two triggers; with them | Repair time minus the bound, s |
+|---|---|---|
+| None | 1.02 | -0.8 |
+| 4 MiB | 1.18; 1.13, 1.13 | 0.6; 1.1, 0.3 |
+| 512 KiB | 1.44; 1.23, 1.17 | 4.1; 2.4, 0.7 |
+| 4 MiB, oversubscribed uplinks | 1.16; 1.09, 1.16 | 2.0; -1.3, 2.5 |
+
+The nodes ran at niceness -15, with 0 to 14% idle CPU. At the default priority the same build varied between 1.1 and 2.9, which misled me at first.
+
+**Failed attempts.** Four or eight connections for each copy, to get several flows' shares, showed no gain, but were measured only at the default priority.
+Limiting all clients during every repair gave 1.06 for 4 MiB. I rejected it, because that limit [raised the p99](../oversubscribed-uplinks.md) of the main job by 70%.
+
+**Remains.** The limits start only after loss, and a window that is already open cannot be withdrawn. So a short repair still misses its bound by up
+to 10%. The script allowed one more copy than the bound, and passed in all six runs. The project's version now allows none.
+
+**Tests.** `ClientTrafficLimiterTest`: `RenewsTheLimitOfTheReceiveWindowDuringALongRead`, `RepeatedIncomingLossLimitsOnlyTheReceiveWindows` and
+`LightLossOfAnAssuredStreamActivatesItBehindAnyUplink`. The simulated network has no queues that drop packets.
+
+**Cost.** For 30 s after such loss, the uploads to a destination have about 10 ms of its link in flight, which slows distant clients. The main job was not measured again.
