@@ -17,4 +17,8 @@ version missed the masters' bug, because its last log record happened to extend 
 **Tests.** `test_last_small_append_survives_with_a_disk_per_node` failed in 3 of 3 runs with each planted bug, and passed 3 of 3
 without. `test_power_cut_discards_an_unsynced_direct_overwrite` was an expected failure before.
 
+**The default simulation** missed two [planted bugs](../reviews.md#planted-bugs) in deferred syncs, which only the variant `streams` found. Every
+fourth default seed is now a stream scenario with slow syncs, most of them deferred. Of seeds 1 to 100, 11 failed if the reply to a deferred frame
+counted as durable, 8 if it did so only at the end of a burst, and none without a planted bug.
+
 **What remains.** The audit in `tests/audit/` still uses the shutdown of ext4.

@@ -255,7 +255,9 @@ TEST_F(SalvageTest, GivesUpOnlyTheDamagedSmallFileOfAnUnlistedLastReplica) {
 }
 
 TEST_F(SalvageTest, ServesThePrefixOfATruncatedFoundReplica) {
-  StartSevenRacks();
+  // The headers of the remaining records must not yield the CRC of the chunk.
+  options_.master.chunk_bytes = 16 * kMiB;
+  StartSevenRacks(12);
   ServerNode& survivor = *SelectHolders().front();
   SimulatedDisk& disk = *survivor.disks.front();
   CutPower(SelectHolders());

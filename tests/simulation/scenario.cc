@@ -163,6 +163,15 @@ Scenario DrawStreamScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawDefaultScenario(uint64_t seed) {
+  if (seed % 4 != 0) return DrawScenario(seed);
+  Scenario scenario = DrawStreamScenario(seed);
+  scenario.cluster.write_tuning.bursts_per_sync = 4;
+  scenario.cluster.write_tuning.chain_window_bytes = 4 * kMiB;
+  scenario.cluster.extra_chunkserver_sync_latency = 100ms;
+  return scenario;
+}
+
 std::string FormatScenario(const Scenario& scenario) {
   SimulatedClusterOptions cluster = scenario.cluster;
   std::string text = absl::StrFormat(

@@ -65,6 +65,9 @@ Scenario DrawRestoreScenario(uint64_t seed);
 // is slower than a commit, so a commit that does not wait for a deferred sync precedes it.
 Scenario DrawStreamScenario(uint64_t seed);
 
+// DrawScenario(), or for every fourth seed a stream scenario in which most syncs are deferred.
+Scenario DrawDefaultScenario(uint64_t seed);
+
 std::string FormatScenario(const Scenario& scenario);
 
 }  // namespace rackfs

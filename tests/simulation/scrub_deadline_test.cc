@@ -156,13 +156,13 @@ TEST_F(ScrubDeadlineTest, ReportsIncludeAnUnverifiedReplicaAfterAFailover) {
   options_.master.control.scrub_period = 10s;
   StartCluster(32);
   // Each verification now exceeds its timeout.
-  SelectNodes().front()->disks.front()->GetConditions().bytes_per_second = kMiB / 2;
+  SelectNodes().front()->disks.front()->GetConditions().bytes_per_second = kMiB;
   const int64_t start_ms = client_.process->GetRuntime().GetUnixTimeMs();
-  GetWorld().RunFor(45s);
+  GetWorld().RunFor(80s);
 
   RestartMaster();
 
-  EXPECT_GE(FetchStatus().scrub().oldest_unverified_age_seconds(), 50);
+  EXPECT_GE(FetchStatus().scrub().oldest_unverified_age_seconds(), 85);
   const auto file =
       client_.RunTask(client_.core->GetFileInfo("/data/file", {.include_verification_time = true}));
   EXPECT_LE(file.value().verified_since_unix_ms, start_ms);

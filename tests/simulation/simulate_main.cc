@@ -23,7 +23,7 @@ namespace {
 constexpr unsigned kSeedTimeoutSeconds = 600;
 
 const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
-    {"default", DrawScenario},
+    {"default", DrawDefaultScenario},
     {"three-masters", DrawThreeMasterScenario},
     {"restore", DrawRestoreScenario},
     {"rollback", DrawRollbackScenario},
