@@ -41,6 +41,14 @@ absl::StatusOr<FileInfo> FileSystem::WaitForNode(Future<absl::StatusOr<FileInfo>
 absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
   // An undelete does not restore the node, whose dentry has stayed in the old parent.
   if (nodes_.GetState(link.first) == NodeTable::State::kRemoved) {
+    const absl::StatusOr<FileInfo> directory =
+        WaitForResult(client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(link.first))));
+    if (!absl::IsNotFound(directory.status())) RETURN_IF_ERROR(directory.status());
+    // readdir() takes ENOENT for the end of the directory.
+    if (has_feature_level_2_ && directory.ok() && !directory->is_deleted) {
+      return WithReason(absl::AbortedError("the directory was removed and restored"),
+                        ErrorReason::kFileChanged);
+    }
     return absl::NotFoundError("directory was removed");
   }
   const uint64_t directory_id = nodes_.GetFileId(link.first);

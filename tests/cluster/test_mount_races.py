@@ -112,3 +112,14 @@ def test_rotation_of_entered_directories_starts_few_threads(shared_cluster, dire
             os.stat(mount / names[0])
             if len(os.listdir(f"/proc/{process.pid}/task")) > 200:
                 process.kill()
+
+
+def test_undeleted_directory_does_not_appear_empty(shared_cluster, directory, mount):
+    (mount / "work").mkdir()
+    (mount / "work/file").touch()
+    with open_descriptor(mount / "work", os.O_RDONLY) as descriptor:
+        shared_cluster.run_command("rm", "-r", f"{directory}/work")
+        assert os.listdir(descriptor) == []
+        shared_cluster.run_command("undelete", f"{directory}/work")
+        assert get_errno(os.listdir, descriptor) == errno.ESTALE
+    assert os.listdir(mount / "work") == ["file"]
