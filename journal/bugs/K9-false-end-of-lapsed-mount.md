@@ -11,8 +11,7 @@ requests if the mount is killed while it waits for a page.
 
 **Test.** `test_mount_lapses.py`, for both cases. `known_k9_disconnected_mount_returns_old_state.py` gets `EIO` for all four reads.
 
-**Cost and limits.** Programs that run from the mount pause during an outage. The size of a file that is open with `O_APPEND` on the same mount
-is not raised, because an append would take its offset and its file position from it; a false end of file remains there. `FIONREAD`,
+**Cost and limits.** Programs that run from the mount pause during an outage. `FIONREAD`,
 `getcwd` and `..` cannot be made to fail.
 
 **Failed attempts.** The first version added one byte, which made `FIONREAD` wrong for unchanged files. Marking the inode as bad was

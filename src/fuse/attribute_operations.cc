@@ -11,6 +11,7 @@
 namespace rackfs {
 namespace {
 
+constexpr Duration kDelegationPollInterval = 10ms;
 constexpr std::string_view kCapabilityAttribute = "security.capability";
 
 FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
@@ -32,8 +33,15 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
 
 absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (file != nullptr && file->fh == kProbeHandleId) {
-    const struct stat attributes = sizes_.RepeatAttributes(inode);
-    fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+    const auto send_reply = [this, request, inode] {
+      const struct stat attributes = sizes_.RepeatAttributes(inode);
+      fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
+    };
+    if (sizes_.BeginAppendBlock(nodes_.GetFileId(inode), inode)) {
+      BlockAppends(inode, send_reply);
+    } else {
+      send_reply();
+    }
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(CheckNode(request, inode));
@@ -161,6 +169,26 @@ double FileSystem::GetCacheSeconds(const FileInfo& file, const struct stat& attr
   return cache_seconds_ == 0 || has_other_size || open_files_->FindFile(file.file_id)
              ? 0
              : cache_seconds_;
+}
+
+void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply) {
+  tasks_.StartTask([this, file_id = nodes_.GetFileId(inode), send_reply = std::move(send_reply),
+                    locked_request = sizes_.BeginLockedRequest(inode)] {
+    const TimePoint deadline = TimePoint::clock::now() + timeout_;
+    // The delegation of a file that is purged or unreadable does not return.
+    std::optional query = client_.GetFileInfo(FileReference::FromId(file_id));
+    do {
+      if (query && query->WaitFor(Duration::zero()) &&
+          !std::exchange(query, std::nullopt)->Get().ok()) {
+        break;
+      }
+      if (sizes_.ShouldBlockAppends(file_id)) continue;
+      sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
+      // The delegation can have lapsed again.
+      if (!sizes_.ShouldBlockAppends(file_id)) break;
+    } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
+    send_reply();
+  });
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

@@ -125,6 +125,7 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
 
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (probe_.IsProbeThread(fuse_req_ctx(request)->pid)) {
+    sizes_.RecordProbeOpen(inode);
     file->fh = kProbeHandleId;
     file->direct_io = file->noflush = 1;
     file->keep_cache = (file->flags & kDropPagesFlag) == 0;
@@ -319,11 +320,12 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const uint64_t request_id = GetRequestId();
   RecordAppendFlag(descriptor, file->flags);
-  const bool may_extend =
-      (file->flags & O_APPEND) != 0 || sizes_.MayBeAtEnd(inode, offset + size - 1);
+  const bool is_append = (file->flags & O_APPEND) != 0;
+  const bool may_extend = is_append || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
-  WriteKind kind = WriteKind::kLikelySynchronous;
+  bool is_exact_append = false;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
@@ -332,11 +334,9 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
                      GetWritePlacement(descriptor, thread_id, file->flags, offset, match));
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
-    const bool may_be_asynchronous = guard.MayBeAsynchronous(file->flags);
-    if (may_be_asynchronous) kind = WriteKind::kLikelyAsynchronous;
-    if (match == SizeMatch::kExact && !placement.offset) kind = WriteKind::kExactAppend;
+    is_exact_append = match == SizeMatch::kExact && !placement.offset;
     // The kernel can send an asynchronous write after the flush of the close() that followed it.
-    if (descriptor.may_be_closed && may_be_asynchronous) {
+    if (descriptor.may_be_closed && guard.MayBeAsynchronous(file->flags)) {
       descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
       is_synchronous |= descriptor.may_be_closed;
     }
@@ -349,8 +349,13 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
 
   const uint64_t file_id = descriptor.file->file_id;
   const auto send_reply = [=, this] {
-    if (!sizes_.RecordWriteReply(inode, offset + size, kind) && !may_extend) {
+    if (!sizes_.RecordWriteReply(inode, request_id, offset + size, is_exact_append) &&
+        !may_extend) {
       fuse_reply_write(request, size);
+      return;
+    }
+    if (is_append && sizes_.ShouldBlockAppends(file_id)) {
+      BlockAppends(inode, [request, size] { fuse_reply_write(request, size); });
       return;
     }
     SynchronizeSize(
@@ -398,6 +403,10 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(FlushWrites(descriptor));
   }
+  if (sizes_.ShouldBlockAppends(descriptor.file->file_id)) {
+    BlockAppends(inode, [request] { fuse_reply_err(request, 0); });
+    return absl::OkStatus();
+  }
   SynchronizeSize(
       descriptor.file->file_id,
       [request, locked_request](const absl::Status& /*status*/) { fuse_reply_err(request, 0); });
@@ -406,6 +415,7 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is
 
 absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (file->fh == kProbeHandleId) {
+    sizes_.RecordProbeRelease(inode, GetRequestId());
     fuse_reply_err(request, 0);
     return absl::OkStatus();
   }
@@ -487,7 +497,15 @@ absl::Status FileSystem::CompleteOperations() {
   tasks_.Stop();
   tracker_->Stop();
   watchdog_.Stop();
-  return open_files_->CloseAll();
+  absl::Status status = open_files_->CloseAll();
+  descriptors_.VisitHandles([&](const Descriptor& descriptor) {
+    if (descriptor.is_writable)
+      status.Update(descriptor.file->writes.GetFailureSince(descriptor.reported_failure_count));
+  });
+  // The mount has had effects, so the error must not be a retryable one.
+  return status.ok() ? status
+                     : absl::InternalError(absl::StrFormat(
+                           "buffered writes of open files may be lost: %s", status.message()));
 }
 
 absl::Status FileSystem::CheckHistory(const Descriptor& descriptor) const {
@@ -496,8 +514,11 @@ absl::Status FileSystem::CheckHistory(const Descriptor& descriptor) const {
       "the masters were restored while the file was open: file_id=%d", descriptor.file->file_id));
 }
 
-absl::Status FileSystem::FlushWrites(const Descriptor& descriptor) const {
-  RETURN_IF_ERROR(descriptor.file->writes.Flush(descriptor.initial_failure_count));
+absl::Status FileSystem::FlushWrites(Descriptor& descriptor) const {
+  WriteQueue& writes = descriptor.file->writes;
+  const absl::Status status = writes.Flush(descriptor.initial_failure_count);
+  if (!status.ok()) descriptor.reported_failure_count = writes.GetFailureCount();
+  RETURN_IF_ERROR(status);
   return CheckHistory(descriptor);
 }
 

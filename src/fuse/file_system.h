@@ -121,7 +121,7 @@ class FileSystem {
                         fuse_pollhandle* notification);
 
   // Waits for the pending replies, and completes the writes of the descriptors that are still open
-  // when the mount ends.
+  // when the mount ends. Fails if a write has failed and no flush has reported that.
   absl::Status CompleteOperations();
 
  private:
@@ -137,6 +137,8 @@ class FileSystem {
     FileIdentity identity;
     uint64_t initial_rollback_count;
     uint64_t initial_failure_count = file->writes.GetFailureCount();
+    // The count at the last flush that has returned its error to the program.
+    std::atomic<uint64_t> reported_failure_count = initial_failure_count;
     ReadCursor reads{client, stream_slots, FileReference::FromId(file->file_id)};
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
@@ -157,7 +159,7 @@ class FileSystem {
   void ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode, uint64_t offset,
                        size_t size, std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
-  absl::Status FlushWrites(const Descriptor& descriptor) const;
+  absl::Status FlushWrites(Descriptor& descriptor) const;
 
   // Allows changes in the trash: a file that has been replaced since the kernel's lookup gets them
   // as if the call had come first.
@@ -185,6 +187,10 @@ class FileSystem {
 
   // Returns the timeout of attributes. It is zero for an open file, whose size can be extended.
   double GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const;
+
+  // Delays the reply to a request that holds the lock of `inode` until the delegation has returned
+  // and the kernel has the exact size, or until the timeout.
+  void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
 
   // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

@@ -33,6 +33,12 @@ class HandleTable {
     return std::move(handles_.extract(file.fh).mapped());
   }
 
+  template <typename Visitor>
+  void VisitHandles(Visitor visit) {
+    const MutexLock lock(mutex_);
+    for (const auto& [handle_id, handle] : handles_) visit(*handle);
+  }
+
  private:
   Mutex mutex_;
   uint64_t last_handle_id_ ABSL_GUARDED_BY(mutex_) = 0;

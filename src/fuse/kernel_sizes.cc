@@ -14,18 +14,13 @@ namespace {
 // finds that size and does not wait.
 constexpr Duration kLocklessProbeInterval = 5ms;
 constexpr size_t kMaxLocklessProbeCount = 8;
-// For io_submit() without O_DIRECT, whose requests equal those of write().
-constexpr Duration kMaxWriteDelay = 10s;
+// An older request is taken to wait for the masters, and to keep a probe from the lock.
+constexpr Duration kMinBlockedRequestAge = 150ms;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
 bool IsSymlink(const FileInfo& file) {
   return !file.is_directory && file.attributes.contains(kSymlinkAttribute);
-}
-
-bool HasLapsed(const std::weak_ptr<ReadDelegation>& weak_delegation) {
-  const std::shared_ptr<ReadDelegation> delegation = weak_delegation.lock();
-  return delegation && !delegation->IsConfirmationCurrent();
 }
 
 }  // namespace
@@ -34,12 +29,19 @@ void KernelSizes::Node::AddPossibleSize(uint64_t size, bool is_extended) {
   min_size = std::min(min_size, size);
   guaranteed_size = std::min(guaranteed_size, size);
   max_size = std::max(max_size, size);
-  if (is_extended) min_extended_size = std::min(min_extended_size, size);
+  if (!is_extended) {
+    max_exact_size = std::max(max_exact_size, size);
+    return;
+  }
+  min_extended_size = std::min(min_extended_size, size);
+  extended_request_id = kUnbounded;
+  has_exact_probe = false;
 }
 
 void KernelSizes::Node::SetOnlySize(uint64_t size, bool is_extended) {
-  min_size = max_size = guaranteed_size = size;
-  min_extended_size = is_extended ? size : std::numeric_limits<uint64_t>::max();
+  min_size = guaranteed_size = min_extended_size = kUnbounded;
+  max_size = max_exact_size = 0;
+  AddPossibleSize(size, is_extended);
 }
 
 uint64_t KernelSizes::File::GetExactSize() const {
@@ -48,6 +50,11 @@ uint64_t KernelSizes::File::GetExactSize() const {
 
 uint64_t KernelSizes::File::GetSize() const {
   return GetExactSize() + (is_extended ? kExtensionBytes : 0);
+}
+
+bool KernelSizes::File::NeedsExtension() const {
+  const std::shared_ptr<ReadDelegation> held = reader_count > 0 ? delegation.lock() : nullptr;
+  return held && !held->IsConfirmationCurrent();
 }
 
 bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_rollback_count) {
@@ -76,7 +83,6 @@ void KernelSizes::ChangeReaderCount(uint64_t file_id, int difference) {
 void KernelSizes::ChangeAppenderCount(uint64_t file_id, int difference) {
   const MutexLock lock(mutex_);
   UpdateFile(file_id, [&](File& file) { file.appender_count += difference; });
-  UpdateWatchdog(files_.at(file_id));
 }
 
 void KernelSizes::RemoveDescriptor(uint64_t file_id, uint64_t node_id) {
@@ -205,7 +211,7 @@ bool KernelSizes::SendSeekReply(const Seek& seek, std::optional<uint64_t> extens
   File& file = entry->second;
   const bool has_exact_size = extension_sequence ? extension_sequence == file.extension_sequence
                                                  : HasCurrentSizes(file, /*skipped_node_id=*/0);
-  if (!has_exact_size || (file.MayBeExtended() && HasLapsed(file.delegation)) ||
+  if (!has_exact_size || file.NeedsExtension() ||
       !watchdog_.BeginSeek(seek.node_id, seek.request_id, node.attributes)) {
     return false;
   }
@@ -218,7 +224,11 @@ bool KernelSizes::SendSeekReply(const Seek& seek, std::optional<uint64_t> extens
 KernelSizes::LockedRequest KernelSizes::BeginLockedRequest(uint64_t node_id, bool is_truncation) {
   const MutexLock lock(mutex_);
   const auto counter = is_truncation ? &Node::truncation_count : &Node::locked_request_count;
-  ++(nodes_[node_id].*counter);
+  Node& locked_node = nodes_[node_id];
+  if (locked_node.locked_request_count + locked_node.truncation_count == 0) {
+    locked_node.lock_time = TimePoint::clock::now();
+  }
+  ++(locked_node.*counter);
   change_.notify_all();
   return {nullptr, [=, this](void* /*unused*/) {
             const MutexLock end_lock(mutex_);
@@ -243,26 +253,41 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
   if (offset >= node.min_extended_size) match = SizeMatch::kExtended;
   // The next part of an asynchronous write can precede the reply to this one.
   node.max_size = std::max(node.max_size, offset + write_length);
+  if (match != SizeMatch::kExtended)
+    node.max_exact_size = std::max(node.max_exact_size, offset + write_length);
   return match;
 }
 
-bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t end_offset, WriteKind kind) {
+bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t request_id, uint64_t end_offset,
+                                   bool is_exact_append) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   const File* const file = FindFile(node.attributes.st_ino);
   // The kernel does not raise the size after an asynchronous write that began below an extended
   // one.
-  const bool may_keep_size =
-      file != nullptr && file->extension_sequence > 0 && node.min_size < end_offset &&
-      (kind == WriteKind::kLikelyAsynchronous ||
-       TimePoint::clock::now() < file->extension_change_time + kMaxWriteDelay);
+  const bool may_keep_size = request_id < node.extended_request_id && node.min_size < end_offset;
   if (may_keep_size) node.uncertain_sequence = ++sequence_;
-  if (kind == WriteKind::kExactAppend)
-    node.guaranteed_size = std::max(node.guaranteed_size, end_offset);
+  if (is_exact_append) node.guaranteed_size = std::max(node.guaranteed_size, end_offset);
   node.min_size = std::max(node.min_size, end_offset);
   node.max_size = std::max(node.max_size, end_offset);
+  node.max_exact_size = std::max(node.max_exact_size, end_offset);
   change_.notify_all();
   return may_keep_size || (file != nullptr && file->is_extended);
+}
+
+void KernelSizes::RecordProbeOpen(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  ++node.open_probe_count;
+  node.has_exact_probe = node.min_extended_size == kUnbounded;
+}
+
+void KernelSizes::RecordProbeRelease(uint64_t node_id, uint64_t request_id) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  if (--node.open_probe_count == 0 && node.has_exact_probe) {
+    node.extended_request_id = std::min(node.extended_request_id, request_id);
+  }
 }
 
 void KernelSizes::RecordKernelSize(uint64_t node_id, uint64_t size) {
@@ -308,6 +333,22 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
 void KernelSizes::CheckDelegation(uint64_t file_id) {
   const MutexLock lock(mutex_);
   FindFile(file_id);
+}
+
+bool KernelSizes::ShouldBlockAppends(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  return file != nullptr && file->appender_count > 0 && file->NeedsExtension();
+}
+
+bool KernelSizes::BeginAppendBlock(uint64_t file_id, uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  bool is_new = false;
+  UpdateFile(file_id, [&](File& file) {
+    is_new = file.appender_count > 0 && file.NeedsExtension() &&
+             file.blocked_node_ids.insert(node_id).second;
+  });
+  return is_new;
 }
 
 bool KernelSizes::PreserveExtension(uint64_t file_id, uint64_t node_id) {
@@ -381,20 +422,33 @@ KernelSizes::File* KernelSizes::FindFile(uint64_t file_id) {
 }
 
 void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
-  const bool needs_extension = file.MayBeExtended() && HasLapsed(file.delegation);
+  const bool needs_extension = file.NeedsExtension();
+  if (!needs_extension) file.blocked_node_ids.clear();
   if (needs_extension == file.is_extended) return;
+  if (needs_extension && file.appender_count > 0 && !LockNodes(file_id, file)) return;
   if (needs_extension && TimePoint::clock::now() < file.seek_time + kSeekCompletionDelay) return;
   file.is_extended = needs_extension;
+  file.extension_sequence = ++sequence_;
   if (needs_extension) {
-    file.extension_sequence = ++sequence_;
     for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
       nodes_[node_id].AddPossibleSize(file.GetSize(), /*is_extended=*/true);
       RaiseKernelSize(device_, node_id, file.GetSize());
     }
   }
-  file.extension_change_time = TimePoint::clock::now();
   RecordSizeChange(file);
   StartLockingProbes(file_id);
+}
+
+bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
+  bool is_locked = true;
+  for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+    if (file.blocked_node_ids.contains(node_id)) continue;
+    StartProbe(file_id, node_id, /*locks_inode=*/true);
+    const Node& node = nodes_[node_id];
+    is_locked &= node.locked_request_count + node.truncation_count > 0 &&
+                 TimePoint::clock::now() >= node.lock_time + kMinBlockedRequestAge;
+  }
+  return is_locked;
 }
 
 void KernelSizes::RecordSizeChange(File& file) {
@@ -405,7 +459,7 @@ void KernelSizes::RecordSizeChange(File& file) {
 
 void KernelSizes::UpdateWatchdog(const File& file) {
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    watchdog_.SetNode(node_id, file.MayBeExtended() ? file.GetExactSize() + kExtensionBytes : 0);
+    watchdog_.SetNode(node_id, file.reader_count > 0 ? file.GetExactSize() + kExtensionBytes : 0);
   }
 }
 
@@ -422,8 +476,7 @@ void KernelSizes::ApplyWatchdogExtensions() {
     }
     if (!has_extension) continue;
     file.extension_sequence = ++sequence_;
-    file.extension_change_time = TimePoint::clock::now();
-    file.is_extended = file.MayBeExtended() && HasLapsed(file.delegation);
+    file.is_extended = file.NeedsExtension();
     RecordSizeChange(file);
     StartLockingProbes(file_id);
   }
@@ -493,6 +546,12 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   ApplyWatchdogExtensions();
   if (!files_.contains(file_id)) return;
   const File* const file = &files_.at(file_id);
+  // Unlike the narrowing below, this needs no pause between the writes of this mount.
+  if (locks_inode && !file->is_extended && start_sequence > file->extension_sequence &&
+      *size < node.min_extended_size && node.min_extended_size != kUnbounded) {
+    node.max_size = node.max_exact_size;
+    node.min_extended_size = kUnbounded;
+  }
   if (*size == file->GetSize() && start_sequence > file->extension_sequence) {
     node.verified_sequence = std::max(node.verified_sequence, start_sequence);
     node.verified_size = file->GetExactSize();

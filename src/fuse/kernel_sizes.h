@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -41,13 +42,6 @@ enum class SizeMatch {
   kExtended,
 };
 
-enum class WriteKind {
-  // An append at the only possible size, for which the kernel waits even if it is asynchronous.
-  kExactAppend,
-  kLikelySynchronous,
-  kLikelyAsynchronous,
-};
-
 // Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
 // it without a request. The current size includes the unacknowledged writes of this mount.
 //
@@ -56,8 +50,9 @@ enum class WriteKind {
 //
 // While the delegation of a readable file has lapsed, its size is unknown, and the kernel gets an
 // extended one. A read at the old end then sends a request instead of returning the end of the
-// file. No reply ends the extension; only the return of the delegation does. A file with an
-// O_APPEND descriptor gets none, because its appends would take their position from it.
+// file. No reply ends the extension; only the return of the delegation does. An append would take
+// its position from an extended size and fail, so with an O_APPEND descriptor, the extension begins
+// only once a request holds the lock of the inode.
 //
 // Thread ownership: thread-safe; only Synchronize() and CompleteSeek() block.
 // Lifetime: must outlive the probes.
@@ -112,9 +107,14 @@ class KernelSizes {
   // Tells whether the kernel may have taken `offset` from the size, as it does for an append. Call
   // this once for each write.
   SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
-  // Precedes the successful reply to a write that ends at `end_offset`.
-  // Returns true if an extension requires Synchronize() first.
-  bool RecordWriteReply(uint64_t node_id, uint64_t end_offset, WriteKind kind);
+  // Precedes the successful reply to the write `request_id`, which ends at `end_offset`. For an
+  // append at the only possible size, the kernel waits even if it is asynchronous. Returns true if
+  // an extension requires Synchronize() first.
+  bool RecordWriteReply(uint64_t node_id, uint64_t request_id, uint64_t end_offset,
+                        bool is_exact_append);
+  // The kernel sends a release behind all asynchronous writes that were submitted before it.
+  void RecordProbeOpen(uint64_t node_id);
+  void RecordProbeRelease(uint64_t node_id, uint64_t request_id);
   // Records a size that the kernel has, or is about to take, without a reply with attributes.
   void RecordKernelSize(uint64_t node_id, uint64_t size);
 
@@ -126,6 +126,11 @@ class KernelSizes {
 
   // Begins or ends the extension of the size. Call this periodically.
   void CheckDelegation(uint64_t file_id);
+  // Returns true if the reply to a request that holds the lock of an inode of the file should wait,
+  // because the next append would fail.
+  bool ShouldBlockAppends(uint64_t file_id);
+  // Returns true, once in each lapse, if the locking probe that has sent a request should do so.
+  bool BeginAppendBlock(uint64_t file_id, uint64_t node_id);
   // Returns true if the size is extended. The kernel then takes no size from the replies to the
   // requests that it has sent so far.
   bool PreserveExtension(uint64_t file_id, uint64_t node_id);
@@ -142,19 +147,30 @@ class KernelSizes {
   void Cancel();
 
  private:
+  static constexpr uint64_t kUnbounded = std::numeric_limits<uint64_t>::max();
+
   struct Node {
     void AddPossibleSize(uint64_t size, bool is_extended);
     void SetOnlySize(uint64_t size, bool is_extended);
 
     struct stat attributes = {};
-    uint64_t min_size = std::numeric_limits<uint64_t>::max();
+    uint64_t min_size = kUnbounded;
     uint64_t max_size = 0;
     // Like `min_size`, but raised only for the writes after which the kernel must raise its size.
-    uint64_t guaranteed_size = std::numeric_limits<uint64_t>::max();
+    uint64_t guaranteed_size = kUnbounded;
     // The lowest possible size that is an extended one.
-    uint64_t min_extended_size = std::numeric_limits<uint64_t>::max();
+    uint64_t min_extended_size = kUnbounded;
+    // Like `max_size`, without the extended sizes.
+    uint64_t max_exact_size = 0;
+    // The writes with lower request ids can have been submitted under an extended size.
+    uint64_t extended_request_id = 0;
+    size_t open_probe_count = 0;
+    // Set once a probe has opened the node after its last extended size.
+    bool has_exact_probe = false;
     size_t locked_request_count = 0;
     size_t truncation_count = 0;
+    // When the sum of those two last became positive.
+    TimePoint lock_time;
     bool has_locking_probe = false;
     size_t lockless_probe_count = 0;
     TimePoint lockless_probe_time;
@@ -171,7 +187,7 @@ class KernelSizes {
     uint64_t GetExactSize() const;
     // Returns the size that the kernel should have.
     uint64_t GetSize() const;
-    bool MayBeExtended() const { return reader_count > 0 && appender_count == 0; }
+    bool NeedsExtension() const;
     // Takes `observed` and returns true if it is newer than `state` or is the first state after a
     // rollback.
     bool Observe(const ContentState& observed, uint64_t current_rollback_count);
@@ -182,9 +198,10 @@ class KernelSizes {
     int reader_count = 0;
     int appender_count = 0;
     bool is_extended = false;
-    // The value of `sequence_` when this process or the watchdog last extended the size, or zero.
+    // The value of `sequence_` when an extension last began or ended.
     uint64_t extension_sequence = 0;
-    TimePoint extension_change_time;
+    // The nodes whose lock a probe has taken in this lapse.
+    std::set<uint64_t> blocked_node_ids;
     // The time of the last reply to an lseek().
     TimePoint seek_time = TimePoint::min();
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
@@ -201,6 +218,8 @@ class KernelSizes {
   // Returns null unless the file is open. Its extension is up to date.
   File* FindFile(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns true if every node is locked. Otherwise starts the probes that will lock them.
+  bool LockNodes(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordSizeChange(File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateWatchdog(const File& file);
   // Records the sizes that the watchdog has raised while this process was stopped.

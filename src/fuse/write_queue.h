@@ -30,11 +30,12 @@ class WriteQueue {
              KernelSizes& sizes)
       : client_(client), file_(std::move(file)), delegation_(delegation), sizes_(sizes) {}
 
-  // These five do not block.
+  // These six do not block.
   // Reports a write that has failed before it reached the queue.
   void RecordRefusal() { RecordFailure(absl::UnavailableError("a write has waited too long")); }
   bool MayHaveRuns() const { return may_have_runs_; }
   uint64_t GetFailureCount() const { return failure_count_; }
+  absl::Status GetFailureSince(uint64_t failure_count) const;
   FileReference GetReference() const;
   // Later runs fail once this session has ended. Zero removes the condition.
   void SetLockSession(uint64_t session_id) { lock_session_id_ = session_id; }
@@ -93,7 +94,6 @@ class WriteQueue {
   void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReportCompletion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordFailure(const absl::Status& status);
-  absl::Status GetFailureSince(uint64_t failure_count) const;
 
   Client& client_;
   const FileReference file_;

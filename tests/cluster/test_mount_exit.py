@@ -1,10 +1,13 @@
 """The end of a mount."""
 
+import contextlib
 import os
 import subprocess
 import time
 
-from mounts import run_mount_process
+import pytest
+
+from mounts import run_abortable_mount, run_mount_process
 
 
 def test_termination_after_the_unmount_lets_the_session_close(shared_cluster, directory, tmp_path):
@@ -29,3 +32,19 @@ def test_termination_keeps_a_later_mount_at_the_same_path(shared_cluster, direct
             os.close(descriptor)
             (mount_point / "file").write_bytes(b"content")
     assert shared_cluster.read_file(f"{directory}/file") == b"content"
+
+
+@pytest.mark.root
+def test_mount_with_an_unreported_failed_write_exits_with_1(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"")
+    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory) as process:
+        descriptor = os.open(tmp_path / "mount/file", os.O_WRONLY)
+        shared_cluster.run_command("lock", f"{directory}/file", "--for=1h")
+        os.write(descriptor, b"content")
+        # This completes the write, and does not report its failure.
+        assert os.fstat(descriptor).st_size == 0
+        process.terminate()
+        exit_status = process.wait()
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    assert exit_status == 1

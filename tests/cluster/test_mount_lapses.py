@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -45,7 +46,8 @@ def count_resident_bytes(path):
     return int(fields[fields.index("Rss:") + 1]) * 1024
 
 
-@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_RDWR], ids=["reader", "writer"])
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND],
+                         ids=["reader", "writer", "appender"])
 def test_stopped_mount_gives_no_false_end_of_file(shared_cluster, directory, mount, tmp_path,
                                                   access_mode):
     (mount / "file").write_bytes(b"first,")
@@ -145,6 +147,30 @@ def test_writes_do_not_use_an_extended_size(shared_cluster, directory, tmp_path)
         assert get_kernel_size(descriptor) == 12
         assert io_uring.read_range(descriptor, 100, 6) == b"second"
     assert shared_cluster.read_file(f"{directory}/file") == b"first,second"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DSYNC], ids=["buffered", "synchronous"])
+def test_appends_wait_for_the_end_of_an_extension(memory_cluster, tmp_path, flags):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    masters = memory_cluster.get_nodes(role="master")
+    sizes = []
+
+    def append_record():
+        sizes.append(os.write(log, b"line\n"))
+        assert os.lseek(log, 0, os.SEEK_CUR) == 5 * len(sizes)
+        time.sleep(0.001)
+
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          open_descriptor(mount / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | flags) as log,
+          open_descriptor(mount / "log", os.O_RDONLY) as reader,
+          repeat_call(append_record)):
+        with contextlib.ExitStack() as pauses:
+            for node in masters:
+                pauses.enter_context(pause_process(node))
+            wait_until(lambda: has_extended_size(reader))
+        final_count = len(sizes) + 3
+        wait_until(lambda: len(sizes) >= final_count)
+    assert memory_cluster.read_file("/log") == b"line\n" * len(sizes)
 
 
 def test_lapse_starts_no_thread_for_each_open_file(shared_cluster, directory, tmp_path):

@@ -1,8 +1,6 @@
 """Calls that Linux answers alone on a mount that gets no recalls (docs/mount.md)."""
 
-import contextlib
 import os
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,22 +11,6 @@ from test_mount_coherence import append_bytes, get_kernel_size
 from test_stored_cluster import stored_cluster  # noqa: F401
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
-
-
-def test_stopped_mount_with_an_appender_gives_no_false_end(shared_cluster, directory, mount,
-                                                           tmp_path):
-    (mount / "file").write_bytes(b"first,")
-    with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
-          open_descriptor(tmp_path / "paused/file",
-                          os.O_RDWR | os.O_APPEND | os.O_DIRECT) as descriptor,
-          ThreadPoolExecutor(1) as executor):
-        with pause_process(process):
-            append_bytes(mount / "file", b"second")
-            result = executor.submit(io_uring.read_range, descriptor, 100, 6)
-            with contextlib.suppress(TimeoutError):
-                result.result(20)
-        content = result.result()
-    check_promise(content == b"second", f"a read of an acknowledged append returned {content!r}")
 
 
 def test_stopped_mount_reports_the_unread_bytes(shared_cluster, directory, mount, tmp_path):
