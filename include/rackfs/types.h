@@ -190,6 +190,9 @@ struct ListPage {
 struct CreateDirectoryOptions {
   // Also accepts an existing directory.
   bool create_parents = false;
+  // Like PublishOptions::absent_since_version, but the directory may exist, and a change of its
+  // attributes also fails the call.
+  std::optional<uint64_t> unchanged_since_version;
 };
 
 struct RenameOptions {
@@ -214,6 +217,8 @@ struct RemoveOptions {
   std::optional<uint64_t> expected_file_id;
   // Also purges the parents that become empty and have no attributes, except the top-level one.
   bool removes_empty_parents = false;
+  // As in CreateDirectoryOptions.
+  std::optional<uint64_t> unchanged_since_version;
 };
 
 struct UndeleteOptions {
@@ -242,6 +247,8 @@ struct FileUpdate {
   std::optional<int64_t> modification_time_unix_ns;
   // Nobody can change or delete the file before this time, which can only be extended.
   std::optional<int64_t> retain_until_unix_ms;
+  // As in CreateDirectoryOptions. Ignored for a file.
+  std::optional<uint64_t> unchanged_since_version;
 };
 
 struct ConcatenationSource {

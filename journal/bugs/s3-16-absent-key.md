@@ -11,7 +11,12 @@ ancestor was removed or renamed after it. The state keeps a checksum and a versi
 lookup that is older than all of them, only repeats the attempt. Two designs were rejected without being built: the trash forgets a purged
 object, and one version for each directory would make puts conflict with the deletes of all siblings.
 
-**Test.** `test_abandoned_put_does_not_recreate_a_deleted_key`, `AbsentPathTest` and `RemovalHistoryTest`.
+Keys that end in `/` had the same fault, which a test that pauses the gateway showed within seconds: an abandoned put revived a deleted key,
+and an abandoned delete removed a newer one, because the directory keeps its id. A change of a directory's attributes is therefore recorded
+too, and each mutation of such a key has the condition. The first version answered 500 when that condition failed; two tests caught it.
 
-**Cost and limits.** Up to about 1 MiB in a snapshot, and one more query for a put with `If-None-Match`. The put of a key that ends in `/` is
-several mutations, and still only checks its connection.
+**Test.** `test_abandoned_put_does_not_recreate_a_deleted_key`, `test_abandoned_request_does_not_change_a_directory_key`,
+`AbsentPathTest` and `RemovalHistoryTest`.
+
+**Cost and limits.** Up to about 1 MiB in a snapshot, and one more query for a put with `If-None-Match`. The delete of a key that ends in `/`
+takes one or two more.

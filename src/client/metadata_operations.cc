@@ -137,6 +137,9 @@ Task<absl::StatusOr<FileInfo>> ClientCore::CreateDirectory(std::string path,
   proto::MutationRequest request;
   request.mutable_create_directory()->set_path(std::move(path));
   request.mutable_create_directory()->set_create_parents(options.create_parents);
+  if (const auto version = options.unchanged_since_version) {
+    request.mutable_create_directory()->set_unchanged_since_version(*version);
+  }
   return MutateForFile(*context_, std::move(request));
 }
 
@@ -167,6 +170,9 @@ Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
   operation.set_expects_no_attributes(options.expects_no_attributes);
   if (options.expected_file_id) operation.set_expected_file_id(*options.expected_file_id);
   operation.set_removes_empty_parents(options.removes_empty_parents);
+  if (const auto version = options.unchanged_since_version) {
+    operation.set_unchanged_since_version(*version);
+  }
   operation.set_expected_kind(static_cast<proto::Remove::Kind>(options.expected_kind));
   return MutateForStatus(*context_, std::move(request));
 }
@@ -183,6 +189,9 @@ Task<absl::StatusOr<FileInfo>> ClientCore::UpdateFile(FileReference file, FileUp
     operation.set_modification_time_unix_ns(*update.modification_time_unix_ns);
   }
   if (update.retain_until_unix_ms) operation.set_retain_until_unix_ms(*update.retain_until_unix_ms);
+  if (const auto version = update.unchanged_since_version) {
+    operation.set_unchanged_since_version(*version);
+  }
   return MutateForFile(*context_, std::move(request));
 }
 

@@ -329,6 +329,9 @@ absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
   ASSIGN_OR_RETURN(EncodedAttributes attributes,
                    EncodeAttributes(request.set_attributes(), inode.attributes,
                                     request.removed_attribute_keys()));
+  if (inode.IsDirectory() && file.state == InodeState::kLinked) {
+    RETURN_IF_ERROR(AdmitDirectoryUpdate(file.slot, request));
+  }
 
   tree_.SetAttributes(file.slot, std::move(attributes));
   Inode& modified = tree_.ModifyInode(file.slot);

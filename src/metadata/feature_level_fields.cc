@@ -39,6 +39,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.Commit.receipts",
     "rackfs.proto.Concatenate.Source.cuts_range",
     "rackfs.proto.Concatenate.Source.resolved_path",
+    "rackfs.proto.CreateDirectory.unchanged_since_version",
     "rackfs.proto.CreateStagingFile.is_part",
     "rackfs.proto.CreateStagingFile.replaced_file_ids",
     "rackfs.proto.DiscardStagingFiles.required_file_id",
@@ -46,7 +47,9 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.PublishOptions.absent_since_version",
     "rackfs.proto.Remove.expected_file_id",
     "rackfs.proto.Remove.removes_empty_parents",
+    "rackfs.proto.Remove.unchanged_since_version",
     "rackfs.proto.Rename.expected_destination_id",
+    "rackfs.proto.UpdateFile.unchanged_since_version",
 };
 
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;

@@ -106,6 +106,11 @@ class Mutation {
   std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
   // Precedes the rename or removal of `path`.
   void RecordRemoval(const ResolvedPath& path);
+  // Returns ErrorReason::kFileChanged unless the directory `path` is unchanged since `version`.
+  absl::Status CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const;
+  // Checks the condition of `request` for the linked directory `slot`, and records a change of its
+  // attributes. Nothing may fail after it.
+  absl::Status AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request);
   absl::Status Undelete(const proto::Undelete& request);
   absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
   absl::StatusOr<std::vector<TrashRange>> ResolveWritableTrash(std::string_view path) const;

@@ -16,6 +16,14 @@ bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
                     path.components.begin());
 }
 
+// The RemovalHistory has the attribute changes of a directory under a child with an empty name, so
+// that they do not concern its entries.
+PathComponents GetAttributePath(const ResolvedPath& directory) {
+  PathComponents components = directory.components;
+  components.emplace_back();
+  return components;
+}
+
 }  // namespace
 
 absl::Status Mutation::OpenOrCreateFile(const proto::OpenOrCreateFile& request) {
@@ -35,6 +43,9 @@ absl::Status Mutation::OpenOrCreateFile(const proto::OpenOrCreateFile& request) 
 
 absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
   ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.path()));
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  }
   if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
     SetResultFile(path.slot);
     return absl::OkStatus();
@@ -99,6 +110,9 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
         absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", request.path(),
                         request.expected_file_id(), file_id));
   }
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
   RETURN_IF_ERROR(CheckRemovable(path));
   const std::optional<ResolvedPath> parent =
@@ -135,6 +149,28 @@ void Mutation::RecordRemoval(const ResolvedPath& path) {
   if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
     tables_.removal_history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
   }
+}
+
+absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {
+  if (!tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path), version)) {
+    return absl::OkStatus();
+  }
+  return MakeFileChangedError(absl::StrFormat("%s may have changed: unchanged_since_version=%d",
+                                              path.GetCanonicalPath(), version));
+}
+
+absl::Status Mutation::AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request) {
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) return absl::OkStatus();
+  const std::string id_path = absl::StrFormat("@%d", tables_.inodes.GetFileId(slot));
+  ASSIGN_OR_RETURN(const ResolvedPath path, ResolveWritablePath(id_path));
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  }
+  if (!request.set_attributes().empty() || !request.removed_attribute_keys().empty()) {
+    tables_.removal_history.AddRemoval(path.team_id, GetAttributePath(path),
+                                       tables_.IssueSequence());
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Mutation::Undelete(const proto::Undelete& request) {

@@ -12,7 +12,8 @@
 namespace rackfs::metadata {
 
 // The paths of the latest removals and renames, from feature level 3 on. It tells a path that has
-// stayed absent from one that was created and removed again. Part of the replicated state.
+// stayed absent from one that was created and removed again. A change of a directory's attributes
+// counts as the removal of the earlier ones. Part of the replicated state.
 //
 // A version is a value of Tables::last_sequence. Every link raises it, so the removal of an entry
 // that was linked after a lookup has a higher version than that lookup.

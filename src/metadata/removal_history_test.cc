@@ -44,6 +44,23 @@ TEST_F(AbsentPathTest, RemovalsOfOtherPathsDoNotFailAPublication) {
   EXPECT_OK(PublishIfAbsent(version));
 }
 
+TEST_F(AbsentPathTest, AttributeChangeConcernsADirectoryButNotItsEntries) {
+  const uint64_t version = LookUpAbsentPath();
+  ASSERT_OK(Mutate("create_directory {path: '/top/a' create_parents: true}"));
+  const auto mutate_if_unchanged = [&](const char* request) {
+    return Mutate(StrFormat("%s unchanged_since_version: %d}", request, version));
+  };
+  const char* update = "update_file {file {path: '/top/a'} set_attributes {key: 'marker'}";
+  ASSERT_OK(mutate_if_unchanged(update));
+
+  for (const char* request : {update, "create_directory {path: '/top/a' create_parents: true",
+                              "remove {path: '/top/a'"}) {
+    EXPECT_THAT(mutate_if_unchanged(request), HasReason(ErrorReason::kFileChanged)) << request;
+  }
+  EXPECT_OK(PublishIfAbsent(version));
+  EXPECT_OK(Mutate("update_file {file {path: '/'} set_attributes {key: 'marker'}}"));
+}
+
 TEST(RemovalHistoryTest, EvictedRemovalConcernsEveryOlderVersion) {
   RemovalHistory history;
   history.AddRemoval(1, {"first"}, 10);

@@ -41,10 +41,22 @@ bool IsOutage(const absl::Status& status) {
          GetReason(status) == ErrorReason::kOutcomeUnknown;
 }
 
-absl::Status UnmarkDirectory(Client& client, const ObjectName& name) {
+// Deletes work without the version at every feature level.
+absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client) {
+  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
+  if (absl::IsInvalidArgument(version.status())) return std::nullopt;
+  return version;
+}
+
+// Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
+absl::Status UnmarkDirectory(Context& context, const ObjectName& name) {
+  Client& client = context.client;
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
   if (!directory.attributes.contains(kDirectoryMarkerAttribute)) return absl::OkStatus();
-  FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute}};
+  RETURN_IF_ERROR(CheckClientConnected(context));
+  FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute},
+                    .unchanged_since_version = version};
   for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
     update.removed_attribute_keys.push_back(key);
   }
@@ -93,6 +105,10 @@ void PruneDirectories(Context& context, std::set<std::string> keys) {
 absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names,
                            std::vector<absl::Status>& results) {
   Client& client = context.client;
+  std::optional<uint64_t> version;
+  if (std::ranges::any_of(names, [](const auto& entry) { return entry.second.IsDirectory(); })) {
+    ASSIGN_OR_RETURN(version, FetchOptionalVersion(client));
+  }
   std::map<size_t, Future<absl::StatusOr<FileInfo>>> lookups;
   for (const auto& [index, name] : names)
     lookups.emplace(index, client.GetFileInfo(name.GetPath()));
@@ -108,6 +124,7 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
     RemoveOptions options = GetRemoveOptions(names[index]);
     options.expected_file_id = file_id;
     options.removes_empty_parents = true;
+    if (names[index].IsDirectory()) options.unchanged_since_version = version;
     removals.emplace(index, client.Remove(names[index].GetPath(), options));
   }
   for (auto& [index, removal] : removals) results[index] = removal.Get();
@@ -133,7 +150,8 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys,
     const ObjectName name{bucket, keys[index]};
     absl::Status& status = results[index];
     if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
-      status = outage.ok() ? UnmarkDirectory(client, name) : outage;
+      const auto unmark_directory = [&] { return UnmarkDirectory(context, name); };
+      status = outage.ok() ? RepeatWhileChanged(context, unmark_directory) : outage;
     }
     if (status.ok()) {
       directory_keys.insert(GetParentKey(name.key));

@@ -18,8 +18,9 @@ absl::Status MakeDirectoryContentError() {
 }
 
 absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory,
-                                       const Attributes& attributes) {
-  FileUpdate update{.set_attributes = attributes};
+                                       const Attributes& attributes,
+                                       std::optional<uint64_t> version) {
+  FileUpdate update{.set_attributes = attributes, .unchanged_since_version = version};
   update.set_attributes[kDirectoryMarkerAttribute] = "1";
   for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
     if (!attributes.contains(key)) update.removed_attribute_keys.push_back(key);
@@ -27,33 +28,37 @@ absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get();
 }
 
-// At feature level 1 a removal cannot require a directory without a marker, so the deletion of the
-// last object in a directory could undo the put of its key.
-absl::Status CheckDirectoryMarkersAreSafe(Client& client) {
-  // Only that level refuses the syntax of a relative path.
-  const absl::Status status = client.GetFileInfo(MakeRelativePath(0, "")).Get().status();
-  if (!absl::IsInvalidArgument(status)) return IsRetryable(status) ? status : absl::OkStatus();
-  return MakeError("NotImplemented",
-                   R"(a key that ends in "/" needs feature level 2: upgrade all servers, and run )"
-                   "`rackfs raise-feature-level 2`");
-}
-
+// Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
 absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target) {
   if (!target.overwrite || target.expected_file_id) {
     return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
   }
   Client& client = context.client;
-  RETURN_IF_ERROR(CheckDirectoryMarkersAreSafe(client));
-  RETURN_IF_ERROR(CheckClientConnected(context));
+  const absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
+  // At feature level 1 a removal cannot require a directory without a marker, so the deletion of
+  // the last object in a directory could undo the put of its key.
+  if (absl::IsInvalidArgument(version.status())) {
+    return MakeError(
+        "NotImplemented",
+        R"(a key that ends in "/" needs feature level 2: upgrade all servers, and run )"
+        "`rackfs raise-feature-level 2`");
+  }
+  RETURN_IF_ERROR(version.status());
   absl::StatusOr<FileInfo> directory;
   for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
-    directory = client.CreateDirectory(target.path, {.create_parents = true}).Get();
+    RETURN_IF_ERROR(CheckClientConnected(context));
+    directory = client
+                    .CreateDirectory(target.path,
+                                     {.create_parents = true, .unchanged_since_version = *version})
+                    .Get();
+    if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
     if (attempt > 0) RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
     if (absl::IsAlreadyExists(directory.status())) {
       return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
     }
     RETURN_IF_ERROR(directory.status());
-    directory = MarkDirectory(client, *directory, target.attributes);
+    directory = MarkDirectory(client, *directory, target.attributes, *version);
+    if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
     // A concurrent deletion of its key, or of the last object below it, can remove the directory.
     if (!absl::IsNotFound(directory.status())) break;
   }
@@ -64,7 +69,8 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
 absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
   ASSIGN_OR_RETURN(ContentDigest digest,
                    ReadPayload(context, [](const Buffer&) { return MakeDirectoryContentError(); }));
-  RETURN_IF_ERROR(PublishDirectory(context, target).status());
+  RETURN_IF_ERROR(
+      RepeatWhileChanged(context, [&] { return PublishDirectory(context, target).status(); }));
   return digest;
 }
 

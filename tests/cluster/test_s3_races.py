@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -112,6 +113,41 @@ def test_abandoned_put_does_not_recreate_a_deleted_key(cluster, own_gateway):
             assert own_gateway.send_request("PUT", target, b"", headers)[0] == 200
             assert own_gateway.send_request("DELETE", target)[0] == 204
     assert [own_gateway.send_request("GET", target)[0] for target in requests] == [404] * 3
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gateway, bucket, method,
+                                                           has_entry):
+    target = f"/{bucket}/key/"
+    later_methods = ["PUT", "DELETE"] if method == "PUT" else ["PUT"]
+    if has_entry:
+        assert gateway.send_request("PUT", target + "entry", b"")[0] == 200
+    with Gateway(shared_cluster) as paused_gateway:
+        # Some pauses fall between the check of the connection and a mutation.
+        for delay_microseconds in range(0, 2000, 50):
+            connection = paused_gateway.start_request(method, target, b"")
+            time.sleep(delay_microseconds / 1e6)
+            paused_gateway.process.send_signal(signal.SIGSTOP)
+            try:
+                # Unlike close(), this lets the test wait for the end of the request.
+                connection.sock.shutdown(socket.SHUT_WR)
+                for later_method in later_methods:
+                    assert gateway.send_request(later_method, target, b"")[0] in (200, 204)
+            finally:
+                paused_gateway.process.send_signal(signal.SIGCONT)
+            read_response(connection)
+            assert gateway.send_request("GET", target)[0] == (404 if method == "PUT" else 200)
+
+
+def test_concurrent_writes_of_one_directory_key_all_succeed(gateway, bucket):
+    target = f"/{bucket}/parent/key/"
+
+    def put_and_delete(_):
+        return [gateway.send_request(method, target, b"")[0] for method in ("PUT", "DELETE")]
+
+    with ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(put_and_delete, range(32))) == [[200, 204]] * 32
 
 
 def test_abort_fails_after_a_completion_whose_object_is_replaced(shared_cluster, gateway, s3,
