@@ -18,5 +18,5 @@ failed for 5 of 24 other seeds.
 
 **Cost.** Small extents are not merged while the cluster is full.
 
-**Tests.** `RepairFailureTest.CompactionOfAFullClusterFreesChunksThatSeveralFilesShare` failed before the fix. The script passes.
+**Tests.** `SparseClusterTest.CompactionOfAFullClusterFreesChunksThatSeveralFilesShare` failed before the fix. The script passes.
 `FullClusterDoesNotRewriteFullyReferencedChunks` covers the first fault.

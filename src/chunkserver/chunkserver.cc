@@ -15,6 +15,7 @@ RpcServerOptions GetRpcServerOptions(ServerContext& server) {
   return {.address = options.listen_address.empty() ? options.address : options.listen_address,
           .use_encryption = options.use_encryption,
           .max_bytes_in_flight = server.limits.request_bytes,
+          .max_connection_count = server.limits.incoming_connection_count,
           .wrap_stream = server.GetStreamWrapper()};
 }
 

@@ -5,9 +5,13 @@
 namespace rackfs {
 namespace {
 
-// These bound each of the two caches. Half of the descriptors remain for connections and repair.
-constexpr uint64_t kMaxOpenReplicaCount = 4096;
+// Each of the two replica caches and the incoming connections get a quarter of the descriptors, and
+// the outgoing connections an eighth. The rest is for repair and for connections that are closing.
 constexpr uint64_t kDescriptorLimitDivisor = 4;
+constexpr uint64_t kMaxOpenReplicaCount = 4096;
+constexpr uint64_t kMinIncomingConnectionCount = 64;
+constexpr uint64_t kMaxIncomingConnectionCount = 8192;
+constexpr uint64_t kMaxOutgoingConnectionCount = 1024;
 
 // The rest of the cap is for the acknowledgements of traffic in the opposite direction, which are
 // up to 2.2% of it, and for retransmissions that no limiter has seen yet.
@@ -34,12 +38,17 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
   const uint64_t replica_count =
       std::min(kMaxOpenReplicaCount, options.descriptor_limit / kDescriptorLimitDivisor);
+  const uint64_t connection_count =
+      std::clamp(options.descriptor_limit / kDescriptorLimitDivisor, kMinIncomingConnectionCount,
+                 kMaxIncomingConnectionCount);
   // A share of many disks would not hold transfers that amortize a seek. The leader's bandwidth
   // budget leaves most of these buffers unused, since the disks share one link.
   const uint64_t transfer_budget_bytes =
       std::max(3 * unit_bytes / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
   return {.request_bytes = 6 * unit_bytes,
           .write_stream_bytes = 10 * unit_bytes,
+          .incoming_connection_count = connection_count,
+          .outgoing_connection_count = std::min(connection_count / 2, kMaxOutgoingConnectionCount),
           .read_stream_bytes = std::max(5 * unit_bytes / disk_count, 3 * kMaxFrameBytes),
           .read_ahead_bytes = transfer_budget_bytes,
           .background_read_bytes = std::max(unit_bytes / disk_count, kMaxFrameBytes),

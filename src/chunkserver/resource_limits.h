@@ -13,6 +13,8 @@ struct ResourceLimits {
   uint64_t request_bytes = 0;
   // For the frames that have a credit.
   uint64_t write_stream_bytes = 0;
+  size_t incoming_connection_count = 0;
+  size_t outgoing_connection_count = 0;
 
   // These apply to each disk, so that a slow disk cannot take the share of the others.
   uint64_t read_stream_bytes = 0;

@@ -44,6 +44,7 @@ ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
       write_credits(runtime, MakeCreditOptions(options, limits)),
       rpc_client(runtime, {.key = keys.GetServerKey(),
                            .require_encryption = options.use_encryption,
+                           .max_connection_count = limits.outgoing_connection_count,
                            .wrap_stream = GetStreamWrapper()}) {}
 
 StreamWrapper ServerContext::GetStreamWrapper() {

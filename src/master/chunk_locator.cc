@@ -160,7 +160,9 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   if (replica.state == ReplicaState::kMissing) return "missing";
   if (replica.state == ReplicaState::kDamaged) return "damaged";
   // A disk that has restarted may be an old one until its inventory has been compared.
-  return !disk.is_reconciled || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
+  // A frozen cluster compares none, and leaves the check of each replica to the client.
+  const bool is_unconfirmed = !disk.is_reconciled && !log_.IsRollbackPending();
+  return is_unconfirmed || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
 }
 
 bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {

@@ -9,6 +9,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/crc32c.h"
 #include "common/status.h"
 #include "protocol/chunkserver_methods.h"
 #include "protocol/write_receipt.h"
@@ -96,6 +97,11 @@ Task<absl::Status> CommitVerifier::ConfirmOrSeal(proto::ChunkSummary chunk, Time
   CO_RETURN_IF_ERROR(locator_.CheckCanSignTokens());
   if (!log_.GetClusterState().GetOpenChunks().contains(chunk.chunk_id()))
     co_return absl::OkStatus();
+  // Only the new bytes are checked, because the work of a replica grows with their records.
+  const ChunkRecord committed = *log_.GetClusterState().GetChunks().FindChunk(chunk.chunk_id());
+  if (chunk.length() <= committed.length) co_return absl::OkStatus();
+  const uint64_t added_length = chunk.length() - committed.length;
+  const uint32_t added_crc32c = chunk.crc32c() ^ CombineCrc32c(committed.crc32c, 0, added_length);
   proto::LocatedExtent extent;
   extent.mutable_extent()->set_chunk_id(chunk.chunk_id());
   extent.mutable_extent()->set_length(chunk.length());
@@ -105,8 +111,9 @@ Task<absl::Status> CommitVerifier::ConfirmOrSeal(proto::ChunkSummary chunk, Time
     proto::CheckRangeRequest request;
     request.set_read_token(extent.read_token());
     request.set_disk_id(replica.disk_id());
-    request.set_length(chunk.length());
-    runtime_.Spawn(AskReplica(rpc_, replica.address(), std::move(request), chunk.crc32c(),
+    request.set_offset(committed.length);
+    request.set_length(added_length);
+    runtime_.Spawn(AskReplica(rpc_, replica.address(), std::move(request), added_crc32c,
                               std::min(deadline, runtime_.GetTime() + kCheckTimeout), inquiry));
   }
   co_await inquiry->progress.WaitUntil(

@@ -25,6 +25,7 @@ constexpr size_t kMaxMasterConnectionCount = 64;
 // Files, Paxos, monitoring and connections that are opening or closing get this part of the
 // descriptors.
 constexpr uint64_t kDescriptorReserveDivisor = 16;
+constexpr uint64_t kMinReservedDescriptorCount = 64;
 // Four times the memory of an idle connection, so that connections get a quarter of the memory.
 constexpr uint64_t kMemoryBytesPerConnection = 96 * kKiB;
 // Holds the backlog of a failover, which a refusal would only send again.
@@ -32,7 +33,10 @@ constexpr size_t kRequestsPerConnection = 2;
 
 // Returns the limit for incoming connections and those to chunkservers together.
 size_t GetMaxConnectionCount(const MasterOptions& options) {
-  return std::min(options.descriptor_limit - options.descriptor_limit / kDescriptorReserveDivisor,
+  const uint64_t reserved_count = std::min(
+      options.descriptor_limit / 2,
+      std::max(options.descriptor_limit / kDescriptorReserveDivisor, kMinReservedDescriptorCount));
+  return std::min(options.descriptor_limit - reserved_count,
                   options.memory_bytes / kMemoryBytesPerConnection);
 }
 

@@ -11,10 +11,13 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 2s;
-// Connections above the limit that are still being told to close.
-constexpr size_t kMaxClosingConnectionCount = 256;
 // Bounds the work of one eviction.
 constexpr size_t kEvictionSampleCount = 64;
+
+// Bounds the connections above the limit that are still being told to close.
+size_t GetMaxClosingCount(const RpcServerOptions& options) {
+  return std::clamp<size_t>(options.max_connection_count / 32, 8, 256);
+}
 
 }  // namespace
 
@@ -54,7 +57,7 @@ class RpcServer::ConnectionSet {
     bool has_slot = true;
     if (connections_.size() >= max_count) {
       const bool can_close_gracefully =
-          principal->is_server || connections_.size() < max_count + kMaxClosingConnectionCount;
+          principal->is_server || connections_.size() < max_count + GetMaxClosingCount(options_);
       has_slot = (can_close_gracefully && CloseIdleConnection()) || principal->is_server ||
                  CloseConnectionOfLargestTeam(principal->team_id);
       if (!has_slot && !can_close_gracefully) return;

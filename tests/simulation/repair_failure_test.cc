@@ -298,24 +298,44 @@ TEST_F(RepairFailureTest, FullClusterDoesNotRewriteFullyReferencedChunks) {
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
 }
 
-TEST_F(RepairFailureTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesShare) {
-  constexpr int kFileCount = 8;
-  options_.rack_count = 3;
-  options_.master.compaction_interval = 1s;
-  StartCluster(0);
-  ASSERT_OK(SetCompactionRate(0));
-  const Buffer record = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / kFileCount));
-  for (int index = 0; index < 40 * kFileCount; ++index) {
-    const std::string path = absl::StrFormat("/log%d", index % kFileCount);
-    if (index < kFileCount) ASSERT_OK(client_.RunTask(client_.core->OpenOrCreateFile(path)));
-    ASSERT_OK(client_.RunTask(client_.core->AppendRecord(path, record)));
+class SparseClusterTest : public RepairFailureTest {
+ protected:
+  // Leaves a full cluster with paused compaction, in whose chunks 3 of 8 records are referenced.
+  void SetUp() override {
+    constexpr int kFileCount = 8;
+    options_.rack_count = 3;
+    options_.master.compaction_interval = 1s;
+    StartCluster(0);
+    ASSERT_OK(SetCompactionRate(0));
+    const Buffer record = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / kFileCount));
+    for (int index = 0; index < 40 * kFileCount; ++index) {
+      const std::string path = absl::StrFormat("/log%d", index % kFileCount);
+      if (index < kFileCount) ASSERT_OK(client_.RunTask(client_.core->OpenOrCreateFile(path)));
+      ASSERT_OK(client_.RunTask(client_.core->AppendRecord(path, record)));
+    }
+    GetWorld().RunFor(15s);
+    FillDisks();
+    for (int index = 0; index < 5; ++index) {
+      ASSERT_OK(
+          client_.RunTask(client_.core->Remove(absl::StrFormat("/log%d", index), {.purge = true})));
+    }
   }
-  GetWorld().RunFor(15s);
-  FillDisks();
-  for (int index = 0; index < 5; ++index) {
-    ASSERT_OK(
-        client_.RunTask(client_.core->Remove(absl::StrFormat("/log%d", index), {.purge = true})));
+};
+
+TEST_F(SparseClusterTest, CompactionWhoseSourcesAreHeldLeavesHalfOfTheReserve) {
+  const Nodes masters = SelectNodes("master");
+  CutPower({masters[masters[0] == cluster_->FindLeader() ? 1 : 0]});
+  ASSERT_OK(SetCompactionRate(1));
+  GetWorld().RunFor(3min);
+  for (const ServerNode* node : SelectNodes()) {
+    SimulatedDisk& disk = *node->disks.front();
+    // The reserve of a small disk is 2% of it.
+    const uint64_t capacity_bytes = disk.GetConditions().capacity_bytes;
+    EXPECT_GE(capacity_bytes - disk.GetUsedBytes(), capacity_bytes / 100 * 9 / 10);
   }
+}
+
+TEST_F(SparseClusterTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesShare) {
   ASSERT_OK(SetCompactionRate(1));
   GetWorld().RunFor(3min);
   EXPECT_LT(SelectNodes().front()->disks.front()->GetUsedBytes(), 20 * kMiB);

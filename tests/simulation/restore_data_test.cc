@@ -253,7 +253,10 @@ TEST_F(RestoreDataTest, FrozenClusterDoesNotReportDeletedReplicasAsGood) {
   CreateBackup();
   ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
   GetWorld().RunFor(1min);
+  CutPower(SelectNodes("chunkserver"));
   RestoreBackup();
+  StartNodes(SelectNodes("chunkserver"));
+  GetWorld().RunFor(5s);
 
   ASSERT_OK_AND_ASSIGN(const FileCheck purged,
                        client_.RunTask(client_.core->CheckFile("/data/file", {})));

@@ -122,13 +122,15 @@ absl::Status DiskMonitor::CheckResponsive() const {
       absl::StrFormat("disk is stalled: path=%s delay_ms=%d", path_, ToMilliseconds(delay)));
 }
 
-absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, bool may_use_reserve) {
+absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, SpaceUse use) {
   if (is_quarantined_ || corruption_score_.HasReachedLimit()) {
     return absl::UnavailableError(
         absl::StrFormat("disk is quarantined because it damages what it stores: path=%s", path_));
   }
-  // The last quarter of the reserve remains for seals.
-  if (space_.available_bytes < bytes + GetReserveBytes() / (may_use_reserve ? 4 : 1)) {
+  uint64_t protected_bytes = GetReserveBytes();
+  if (use == SpaceUse::kCompaction) protected_bytes /= 2;
+  if (use == SpaceUse::kUrgentRepair) protected_bytes /= 4;
+  if (space_.available_bytes < bytes + protected_bytes) {
     return WithReason(absl::ResourceExhaustedError(absl::StrFormat(
                           "disk is full: path=%s bytes=%d available_bytes=%d reserve_bytes=%d",
                           path_, bytes, space_.available_bytes, GetReserveBytes())),

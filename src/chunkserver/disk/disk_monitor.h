@@ -17,6 +17,15 @@ namespace rackfs {
 // While this file exists, its disk starts unhealthy. It has no content that the disk could damage.
 inline constexpr const char* kQuarantinePath = "quarantine";
 
+// What new data may take of the reserve of a disk.
+enum class SpaceUse {
+  kOrdinary,
+  // Half. A backup or a master that is down can keep its source chunks from being freed.
+  kCompaction,
+  // Three quarters. The rest remains for seals.
+  kUrgentRepair,
+};
+
 // Tracks the free space and the health of one disk. A probe (a read, a write and a sync) runs
 // periodically and after each I/O error, so a bad sector does not condemn a disk, an idle disk
 // cannot fail undetected, and a disk that recovers is used again. A disk that damages what it
@@ -45,10 +54,9 @@ class DiskMonitor {
 
   CorruptionScore& GetCorruptionScore() { return corruption_score_; }
 
-  // Accounts for `bytes` of new data, or returns ResourceExhausted if they would use the reserve.
+  // Accounts for `bytes` of new data, or returns ResourceExhausted if `use` does not allow them.
   // Returns Unavailable if the disk is quarantined, so that it acknowledges no write.
-  // Compaction, which frees space, and urgent repairs set `may_use_reserve`.
-  absl::Status ReserveSpace(uint64_t bytes, bool may_use_reserve = false);
+  absl::Status ReserveSpace(uint64_t bytes, SpaceUse use = SpaceUse::kOrdinary);
 
   // Makes the disk unhealthy until a probe succeeds.
   void RecordProbeFailure();

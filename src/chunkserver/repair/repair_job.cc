@@ -79,7 +79,8 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const Semaphore::Permit slots = co_await chunk_slots_.Acquire(
       std::clamp<uint64_t>(committed.length() / kMiB, 1, kChunkSlotCount / 2));
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
-  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(committed.length(), request_.may_use_reserve()));
+  const SpaceUse use = request_.may_use_reserve() ? SpaceUse::kUrgentRepair : SpaceUse::kOrdinary;
+  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(committed.length(), use));
   const ReplicaName name{.chunk_id = committed.chunk_id(),
                          .placement_index = request_.placement_log_index(),
                          .length = static_cast<uint32_t>(committed.length()),

@@ -25,7 +25,7 @@ ReplicaAssembler::ReplicaAssembler(ServerContext& server, ServedDisk& disk,
 
 Task<absl::StatusOr<proto::AssembleReplicaResponse>> ReplicaAssembler::AppendPieces() {
   CO_ASSIGN_OR_RETURN(const uint64_t length, ValidateRequest());
-  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(length + kSectorBytes, /*may_use_reserve=*/true));
+  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(length + kSectorBytes, SpaceUse::kCompaction));
   Semaphore::Permit buffer_permit = co_await disk_.repair_buffers.Acquire(length, deadline_);
   if (!buffer_permit) co_return absl::DeadlineExceededError("deadline passed before the fetch");
   const Buffer data = Buffer::Allocate(length);

@@ -1,0 +1,17 @@
+# Compaction took the reserve that repair needs, and freed nothing
+
+**Found by** a model that tested the core (`held_compaction_uses_up_reserve.py`).
+
+**How it showed.** In a full cluster with a master down, or after a backup, free space fell to a quarter of the reserve and stayed there. A bit
+flip was then not repaired.
+
+**Cause.** Compaction could go as deep into the reserve as urgent repair, on the assumption that it frees its source chunks at once. Backups hold
+them, and since [operator-15](operator-15-survivor-loses-compacted-file.md) so does a master that is down.
+
+**Fix.** A chunkserver gives compaction only half of the reserve, and the leader plans smaller chunks there.
+
+**Rejected.** No use of the reserve while sources would be held. With daily backups they always are, so a full cluster would never compact.
+
+**Cost.** With holds, a full cluster rewrites less between two backups. A disk with less than half of its reserve takes no compaction.
+
+**Test.** `SparseClusterTest.CompactionWhoseSourcesAreHeldLeavesHalfOfTheReserve` fails without the fix. Both variants of the script pass.
