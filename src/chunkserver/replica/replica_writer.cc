@@ -145,6 +145,7 @@ Task<absl::Status> ReplicaWriter::WaitForLength(const uint64_t& current_length, 
 void ReplicaWriter::Stop(absl::Status reason) {
   status_.Update(std::move(reason));
   queue_.clear();
+  batch_.clear();
   progress_.NotifyAll();
 }
 
@@ -290,15 +291,14 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   }
   const IoQueue::Slot slot = co_await device_.GetQueue().AcquireSlot(next_write_);
   if (queue_.empty()) co_return absl::OkStatus();
-  std::vector<QueuedRecord> batch;
   std::vector<Buffer> parts;
   while (!queue_.empty() && queue_.front().record.file_offset - file_offset < kMaxBatchBytes &&
          parts.size() < kMaxBatchPartCount) {
     std::ranges::move(queue_.front().parts, std::back_inserter(parts));
-    batch.push_back(std::move(queue_.front()));
+    batch_.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
-  const Record& last_record = batch.back().record;
+  const Record last_record = batch_.back().record;
   if (Buffer zeros = PlanZeroFill(file_offset, last_record.GetFileEnd()); !zeros.empty()) {
     parts.push_back(std::move(zeros));
   }
@@ -319,6 +319,7 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   if (should_sync) is_syncing_ = true;
   const absl::Status status = co_await write;
   if (should_sync) is_syncing_ = false;
+  batch_.clear();
   CO_RETURN_IF_ERROR(status);
   written_length_ = last_record.GetChunkEnd();
   if (should_sync) RecordSync(written_length_);

@@ -60,6 +60,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Task<absl::Status> WaitUntilDurable(uint64_t length, TimePoint deadline);
 
   // Fails pending and later appends with `reason`, unless the writer has already stopped.
+  // Releases all buffer tickets, also those of a running write, which a hung disk never ends.
   void Stop(absl::Status reason);
 
   bool IsStopped() const { return !status_.ok(); }
@@ -103,6 +104,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const std::shared_ptr<ReplicaFile> replica_;
   Device& device_;
   std::deque<QueuedRecord> queue_;
+  // The records of the running write.
+  std::vector<QueuedRecord> batch_;
   TeamId team_id_ = 0;
   // The next batch. Its length grows while it waits in the scheduler.
   IoRequest next_write_;

@@ -197,7 +197,11 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
                                                   .payload = std::move(request.payload),
                                                   .team_id = context.team_id}));
   }
-  CO_RETURN_IF_ERROR(WithFailedDisk(co_await WaitUnlessStalled(position, wait_until), disk_id));
+  if (const absl::Status status = co_await WaitUnlessStalled(position, wait_until); !status.ok()) {
+    // The client abandons the chunk. A hung disk refuses its seal, and would keep the credits.
+    (*writer)->Stop(status);
+    co_return WithFailedDisk(status, disk_id);
+  }
 
   static prometheus::Histogram& latencies =
       GetLatencyHistogram("rackfs_chunkserver_write_seconds",

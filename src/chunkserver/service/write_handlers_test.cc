@@ -75,6 +75,40 @@ TEST_F(WriteFlowTest, StalledDiskFailsFramesAndCreditRequests) {
   EXPECT_LT(world_.GetTime() - start_time, 1500ms);
 }
 
+TEST_F(WriteFlowTest, HungDisksLeaveTheCreditsToAHealthyOne) {
+  constexpr int kDiskCount = 12;
+  TestNode& node = DefineNode();
+  node.options.settings.memory_limit_bytes = 128 * kMiB;
+  std::vector<SimulatedDisk*> disks = {node.disk};
+  for (int index = 1; index < kDiskCount; ++index) {
+    node.options.disk_directories.push_back(absl::StrFormat("/data%d", index));
+    disks.push_back(&node.host->AddDisk(node.options.disk_directories.back()));
+  }
+  ASSERT_OK(StartNode(node));
+  timeout_ = 2s;
+  const Buffer frame = Buffer::AllocateZeroed(kMaxFrameBytes);
+  const auto write_frame = [&](int disk_index, ChunkId chunk_id, uint64_t offset) {
+    TestNode target = node;
+    target.disk_id = GetRegistration(node).disks(disk_index).disk_id();
+    auto credit_request = MakeCreditRequest({&target}, chunk_id);
+    credit_request.set_offset(offset);
+    credit_request.set_stall_timeout_ms(0);
+    RETURN_IF_ERROR(Await(Call(kAcquireCreditMethod, node, credit_request)).status());
+    auto request = MakeWriteRequest({&target}, chunk_id, offset, frame.GetView());
+    request.set_has_credit(true);
+    return Await(Call(kWriteChunkMethod, node, request, frame)).status();
+  };
+  for (int index = 1; index < kDiskCount; ++index) {
+    ASSERT_OK(write_frame(index, /*chunk_id=*/1, 0));
+    disks[index]->GetConditions().is_stalled = true;
+    // The first frame is in a running write, and the second one is queued.
+    EXPECT_FALSE(write_frame(index, /*chunk_id=*/1, frame.size()).ok());
+    EXPECT_FALSE(write_frame(index, /*chunk_id=*/2, 0).ok());
+  }
+
+  EXPECT_OK(write_frame(0, /*chunk_id=*/1, 0));
+}
+
 TEST_F(WriteFlowTest, ChainsThatWaitForABusyServerLeaveTheOthersFree) {
   const auto request_credits = [this](const Chain& chain) {
     for (ChunkId chunk_id = 1; chunk_id <= 16; ++chunk_id) {
