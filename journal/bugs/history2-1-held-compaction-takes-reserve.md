@@ -8,7 +8,11 @@ flip was then not repaired.
 **Cause.** Compaction could go as deep into the reserve as urgent repair, on the assumption that it frees its source chunks at once. Backups hold
 them, and since [operator-15](operator-15-survivor-loses-compacted-file.md) so does a master that is down.
 
-**Fix.** A chunkserver gives compaction only half of the reserve, and the leader plans smaller chunks there.
+**Fix.** A chunkserver gives compaction only half of the reserve, and the leader plans chunks of at most 40% of the free space. With 25%, an
+extent no longer fitted, and `FullClusterAcceptsWritesAfterAPurgeThatLeavesEveryChunkInUse` failed.
+
+A later variant of the script showed that the copies also filled a cluster that was still writable. Compaction now waits for a master that is
+behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`. The holds of a backup can still do that until the next backup.
 
 **Rejected.** No use of the reserve while sources would be held. With daily backups they always are, so a full cluster would never compact.
 

@@ -53,11 +53,12 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
 
 }  // namespace
 
-bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges) {
+bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges,
+                       bool is_space_scarce) {
   const auto is_behind = [](const MemberStatus& master) {
     return !master.is_reachable || !master.IsUpToDate();
   };
-  return !log.GetClusterState().HasFeatureLevel(kFeatureLevel3) &&
+  return (is_space_scarce || !log.GetClusterState().HasFeatureLevel(kFeatureLevel3)) &&
          std::ranges::none_of(ranges, &CompactionRange::is_in_damaged_chunk) &&
          std::ranges::any_of(log.GetLog().GetMemberStatuses(), is_behind);
 }
@@ -100,7 +101,9 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
   // Each copy has read its predecessor.
   ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {});
   CO_RETURN_IF_ERROR(co_await last_replica.VerifyReplica(chunk_));
-  if (MustWaitForMaster(log_, ranges_)) co_return absl::UnavailableError("a master is behind");
+  if (MustWaitForMaster(log_, ranges_, /*is_space_scarce=*/false)) {
+    co_return absl::UnavailableError("a master is behind");
+  }
   co_await SwapRanges(std::move(crc32cs));
   co_return absl::OkStatus();
 }

@@ -10,10 +10,11 @@
 
 namespace rackfs {
 
-// Below feature level 3, nothing keeps the source chunks for a master that misses the compaction,
-// so a recovery from it would lose the files. Returns true if `ranges` must wait for such a master.
-// The salvage of a damaged chunk never waits.
-bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges);
+// Returns true if `ranges` must wait for a master that is behind. Below feature level 3 nothing
+// keeps their source chunks, so a recovery from that master would lose the files. From level 3 on
+// they are kept, so the copies would only add to a shortage of space. A damaged chunk never waits.
+bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges,
+                       bool is_space_scarce);
 
 // Rewrites file ranges into one new chunk. To the state machine it is an ordinary writer with a
 // session, so the rules that seal a client's chunk, or collect an abandoned one, cover it too.

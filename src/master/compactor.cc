@@ -70,6 +70,8 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
+      // A former leader can install a snapshot, which frees the chunk table of `order`.
+      if (!context.IsActive()) break;
       if (range.is_in_damaged_chunk) {
         co_await StartSalvageJob(term, std::move(range));
         continue;
@@ -80,7 +82,8 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
       }
     }
   }
-  std::vector<CompactionRange> ordered_ranges = order.TakeRanges(batch.max_bytes);
+  std::vector<CompactionRange> ordered_ranges;
+  if (context.IsActive()) ordered_ranges = order.TakeRanges(batch.max_bytes);
   for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
   co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
@@ -119,7 +122,7 @@ Task<> Compactor::StartSalvageJob(LeaderTerm& term, CompactionRange range) {
 }
 
 Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
-  if (batch.ranges.empty() || MustWaitForMaster(log_, batch.ranges)) co_return;
+  if (batch.ranges.empty()) co_return;
   LeaderContext& context = term.GetContext();
   const size_t disk_count = context.GetCatalog().GetDiskCount();
   co_await jobs_.WaitForCapacity(std::clamp<size_t>(disk_count / kDisksPerJob, 1, kMaxJobCount));
@@ -128,6 +131,8 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   while (GetCompactionRateFraction(term) == 0) {
     if (!co_await context.Sleep(LeaderContext::kMaxWaitTime)) co_return;
   }
+  if (!context.IsActive() || MustWaitForMaster(log_, batch.ranges, IsSpaceScarce(context)))
+    co_return;
   jobs_.Spawn(RunJob(term, std::move(batch.ranges)));
 }
 

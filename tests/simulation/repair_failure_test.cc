@@ -5,6 +5,7 @@
 #include "chunkserver/replica/replica_format.h"
 #include "protocol/block_checksums.h"
 #include "simulation/control_fixture.h"
+#include "simulation/recovery_procedures.h"
 
 namespace rackfs {
 namespace {
@@ -322,9 +323,20 @@ class SparseClusterTest : public RepairFailureTest {
   }
 };
 
-TEST_F(SparseClusterTest, CompactionWhoseSourcesAreHeldLeavesHalfOfTheReserve) {
+TEST_F(SparseClusterTest, CompactionDoesNotEndWritesWhileAMasterIsDown) {
+  for (const ServerNode* node : SelectNodes()) {
+    node->disks.front()->GetConditions().capacity_bytes += 8 * kMiB;
+  }
   const Nodes masters = SelectNodes("master");
   CutPower({masters[masters[0] == cluster_->FindLeader() ? 1 : 0]});
+  GetWorld().RunFor(5s);
+  ASSERT_OK(SetCompactionRate(1));
+  GetWorld().RunFor(3min);
+  EXPECT_EQ(FetchStatus().writable_racks(), 3);
+}
+
+TEST_F(SparseClusterTest, CompactionWhoseSourcesAreHeldLeavesHalfOfTheReserve) {
+  ASSERT_OK(CreateMasterBackup(*cluster_, "backup"));
   ASSERT_OK(SetCompactionRate(1));
   GetWorld().RunFor(3min);
   for (const ServerNode* node : SelectNodes()) {

@@ -65,6 +65,24 @@ TEST_F(RepeatedFaultTest, OutagesDuringMaintenanceCauseNoCopy) {
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
 }
 
+TEST_F(RepeatedFaultTest, OutagesDuringMaintenanceDoNotShortenTheNextDeadTimeout) {
+  StartCluster(8);
+  const auto set_maintenance = [&](uint64_t duration_ms) {
+    return Administer([&](auto& request) {
+      request.mutable_maintenance()->set_target("rack0");
+      request.mutable_maintenance()->set_duration_ms(duration_ms);
+    });
+  };
+  ASSERT_OK(set_maintenance(600'000));
+  RunOutages(SelectNodes("chunkserver0-"), 3, 20s, 1s);
+  ASSERT_OK(set_maintenance(0));
+
+  CutPower(SelectNodes("chunkserver0-"));
+  GetWorld().RunFor(6s);
+
+  EXPECT_EQ(FetchStatus().chunkservers().dead(), 0);
+}
+
 TEST_F(RepeatedFaultTest, OutagesOfAllServersCauseNoCopyAndStopNoWrite) {
   StartCluster(8);
   const std::set<std::string> replicas = ListReplicas(SelectNodes());

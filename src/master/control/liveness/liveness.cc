@@ -207,6 +207,7 @@ void LivenessMonitor::AccountInterval(ServerIndex server_index,
       context_.GetClusterState().GetServers().GetServer(server_index).maintenance_until_unix_ms >
           GetClusterTimeMs();
   reliability_.AddInterval(server_index, interval, is_excused ? Duration() : missed_time);
+  if (is_excused) return;
 
   const Duration change =
       interval < settings_.GetSuspectTimeout()
