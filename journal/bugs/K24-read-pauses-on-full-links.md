@@ -1,0 +1,20 @@
+# Reads pause on full links when a rack falls silent (open)
+
+**Found.** Measurements of hedged reads had pauses of up to 14 s (`reads_on_full_links_leave_a_silent_rack_quickly`). With eight start
+times, the simulated scenario has longest pauses of 3.2 to 7.3 s, four of them above its bound of 5 s.
+
+**Cause.** Not the detection: in the traced reads, the silent server was left after 0.7 to 1.5 s. The piece then queued for 4 to 7 s on the
+full link of another replica, behind the read-ahead of this and other streams. Without the fault, three runs had pauses of 2.6 to 4.9 s.
+
+**Tried.** Longest pauses of the same eight runs:
+
+| Read-ahead window | Seconds | Runs above 5 s |
+|---|---|---|
+| Divided by the latency of a slow piece, at most by two | 3.3 to 8.1 | 3 |
+| At most one second of the stream's average rate | 2.4 to 5.3 | 1 |
+| At most the bytes of about the last second | 2.7 to 6.4 | 1 |
+
+The second would slow a stream that resumes after an idle period. The third changed reads of 2, 10 and 50 streams from one simulated
+spinning disk by -3, +2 and -2 points of its rate. None meets the bound in every run, so none was adopted.
+
+**What remains.** A server could send the oldest piece of each stream first, so that a redirected piece does not wait behind read-ahead.
