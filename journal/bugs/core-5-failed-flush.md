@@ -18,7 +18,8 @@ identity file and of the disk's root directory were not counted as flushes, and 
 **Cost.** One failed sync ends every open chunk and running copy on its disk. An acknowledgement waits for the slowest overlapping
 sync of its disk. In three alternating runs of `chunkserver_benchmark` with 16 streams of 4 KiB appends, on a heavily loaded machine, the median
 latency was 4.4 to 6.7 ms with that wait and 4.6 to 6.0 ms without. `spinning_disk_benchmark` simulated the same rates for 10 and 50 writers.
-Small appends beside bulk writers on real disks were not measured.
+Appends of 64 KiB beside 16 bulk writers on one virtual disk had a median latency of 40 ms (30 to 57) with the wait and 45 ms (27 to 125) without,
+in eight alternating runs on that machine. The noise hides any cost; an idle machine may show one.
 
 **Tests.** Three `FailedFlushTest` cases failed before the first fix, and `SyncThatOverlapsAFailingOneIsNotAcknowledged` before the
 second. The script passes with four failed flushes.
