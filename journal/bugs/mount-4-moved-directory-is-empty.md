@@ -7,12 +7,14 @@ entries.
 removed none or another one. `NodeTable` did the same.
 
 **Fix.** The mount remembers each thread's last lookup, and checks that this directory is still there and empty. Otherwise it answers
-`ESTALE`, on which the kernel looks again. From feature level 3, the mutation carries that id as a condition.
+`ESTALE`, on which the kernel looks again. From feature level 3, the mutation carries that id as a condition. Below it, the leader checks the id
+just before it proposes the mutation, after the pending renames of that name. A repetition with a stored result is not checked.
 
-**Test.** `test_directory_that_escapes_a_replacing_rename_keeps_its_entries`, and `moved_directory_appears_empty.py`.
+**Test.** `test_directory_that_escapes_a_replacing_rename_keeps_its_entries`, `ExpectedDirectoryTest` and `moved_directory_appears_empty.py`.
 
-**Cost and limits.** Two queries for each `rmdir`, and each rename onto a directory. Below level 3, an empty directory can still move
+**Cost and limits.** Two queries for each `rmdir`, and each rename onto a directory. Under a leader of 0.2.0, an empty directory can still move
 between the check and the mutation.
 
 **Failed attempts.** With the check alone, the script still failed 11 of 30 attempts: after a negative lookup, `NodeTable` marked whatever
 it had at the name as removed.
+The leader's refusal was first the status of the call, which clients take for an unknown outcome. A test with two mounts missed that, because it accepted any error.

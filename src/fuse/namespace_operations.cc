@@ -206,7 +206,7 @@ absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& 
   if (kind == EntryKind::kDirectory) {
     ASSIGN_OR_RETURN(directory_id, CheckRemovedDirectory(request, link, path));
   }
-  // Below feature level 3 the masters ignore the id, and CheckRemovedDirectory() is the only check.
+  // A leader of release 0.2.0 ignores the id, and CheckRemovedDirectory() is the only check.
   RETURN_IF_ERROR(WaitForNameChange(
       client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id})));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));

@@ -135,10 +135,23 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
   log_.GetState().FenceStagingWriters(caller, mutation);
   CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
+  const auto conditional = delegations_.CopyIfConditional(mutation);
   DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
+  if (conditional) {
+    CO_RETURN_IF_ERROR(co_await delegations_.WaitForEarlierRenames(*conditional));
+    if (const auto error = log_.GetState().CheckExpectedDirectory(caller, *conditional);
+        !error.ok()) {
+      // As the status of the call, the error would leave the outcome in doubt.
+      proto::MutationResponse refusal;
+      *refusal.mutable_error() = EncodeError(error);
+      refusal.set_credit_count(credit_request.GrantCredits());
+      co_return Message<proto::MutationResponse>{std::move(refusal)};
+    }
+  }
+  const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(principal, mutation, permit));
 
@@ -167,6 +180,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   }
   CO_RETURN_IF_ERROR(response.status());
   co_await delegations_.RecallDelegations(session_id, *response, permit);
+  if (changes_readability && result.ok()) co_await delegations_.RecallUnreadableFiles(permit);
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());

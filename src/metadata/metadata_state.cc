@@ -183,6 +183,19 @@ bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& r
   return true;
 }
 
+bool MetadataState::IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const {
+  const auto source =
+      metadata::ResolvePath(*tables_, caller, rename.source(), proto::ACCESS_LEVEL_WRITE);
+  const auto destination =
+      metadata::ResolvePath(*tables_, caller, rename.destination(), proto::ACCESS_LEVEL_WRITE);
+  return source.ok() && destination.ok() && source->team_id != destination->team_id;
+}
+
+absl::Status MetadataState::CheckExpectedDirectory(TeamId caller,
+                                                   const proto::MutationRequest& request) const {
+  return metadata::CheckExpectedDirectory(*tables_, caller, request);
+}
+
 absl::Status MetadataState::CheckLoggable(TeamId caller,
                                           const proto::MutationRequest& request) const {
   return metadata::CheckLoggable(*tables_, caller, request);

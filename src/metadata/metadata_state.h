@@ -67,6 +67,11 @@ class MetadataState : public StateMachine {
   // staging file with an earlier upload. Returns whether it has changed `request`.
   bool FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const;
 
+  // Returns false if a path of `rename` does not resolve.
+  bool IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const;
+
+  // See metadata::CheckExpectedDirectory().
+  absl::Status CheckExpectedDirectory(TeamId caller, const proto::MutationRequest& request) const;
   // See metadata::CheckLoggable().
   absl::Status CheckLoggable(TeamId caller, const proto::MutationRequest& request) const;
   // See metadata::LimitAllocation().

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include <absl/status/status.h>
 
 #include "metadata/tables.h"
@@ -16,6 +19,18 @@ absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
 // bytes that an earlier release has written to it.
 absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
                                    const proto::FileReference& reference);
+
+// The directory that a removal or rename expects to remove. `path` points into the request.
+struct ExpectedDirectory {
+  std::string_view path;
+  FileId file_id = 0;
+};
+std::optional<ExpectedDirectory> FindExpectedDirectory(const proto::MutationRequest& request);
+
+// For the leader below feature level 3. Returns the error that level 3 has for another directory
+// than the expected one, unless `request` has a stored result.
+absl::Status CheckExpectedDirectory(const Tables& tables, TeamId caller,
+                                    const proto::MutationRequest& request);
 
 // For the leader, before it logs `request`. Refuses what the rules of the current feature level
 // would apply harmfully: an oversized string, which a stored result would quote, and the content of

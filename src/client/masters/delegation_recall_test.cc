@@ -96,7 +96,23 @@ TEST_F(DelegationRecallTest, RefusedWriteRecallsNothing) {
 TEST_F(DelegationRecallTest, PurgeEndsTheReadRight) {
   const auto holder = HoldFile(holder_, CreateFile("/file"));
   ASSERT_OK(RunTask(core_.Remove("/file", {.purge = true})));
-  world_.RunFor(kDelegationPollDelay);
+  EXPECT_FALSE(holder->delegation->GetCurrentState());
+}
+
+TEST_F(DelegationRecallTest, MoveToAnotherTeamEndsTheReadRight) {
+  const auto holder = HoldFile(owner_, CreateFile("/owner/file"));
+  ASSERT_OK(RunTask(core_.Rename("/owner/file", "/reader/file", {})));
+  EXPECT_FALSE(holder->delegation->GetCurrentState());
+}
+
+TEST_F(DelegationRecallTest, PurgeWaitsOnlyForTheHoldersOfItsFiles) {
+  CreateFile("/unheld");
+  const auto holder = HoldFile(holder_, CreateFile("/held"));
+  holder_.process->Pause();
+  const TimePoint start_time = world_.GetTime();
+  ASSERT_OK(RunTask(core_.Remove("/unheld", {.purge = true})));
+  EXPECT_LT(world_.GetTime() - start_time, kDelegationPollDelay);
+  ASSERT_OK(RunTask(core_.Remove("/held", {.purge = true})));
   EXPECT_FALSE(holder->delegation->GetCurrentState());
 }
 
@@ -115,7 +131,6 @@ TEST_F(DelegationRecallTest, DelegationEndsWithItsGrantAndReturnsWithIt) {
   ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kRead)));
   const auto holder = HoldFile(reader_, CreateFile("/owner/file"));
   ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kNone)));
-  world_.RunFor(kDelegationPollDelay);
   EXPECT_FALSE(holder->delegation->GetCurrentState());
   ASSERT_OK(RunTask(core_.Truncate("/owner/file", 3)));
 
@@ -136,6 +151,53 @@ TEST_F(DelegationRecallTest, DirectoryChangesAreIncompleteAfterAWithdrawal) {
   const uint64_t version = list_changes(0).version;
   ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kNone)));
   EXPECT_TRUE(list_changes(version).is_incomplete);
+}
+
+class ExpectedDirectoryTest : public ClientCoreTest {
+ protected:
+  ExpectedDirectoryTest() : ClientCoreTest(MakeLevel2Options()) {}
+
+  static SimulatedClusterOptions MakeLevel2Options() {
+    SimulatedClusterOptions options;
+    options.master.control.initial_feature_level = kFeatureLevel2;
+    return options;
+  }
+
+  FileId CreateDirectory(const std::string& path) {
+    return RunTask(core_.CreateDirectory(path, {})).value().file_id;
+  }
+};
+
+TEST_F(ExpectedDirectoryTest, ReplacementAndMoveNeverBothSucceedAtLevel2) {
+  // Like a mount, which is the sender of such conditions.
+  const auto delegation = RunTask(core_.AcquireDelegation(CreateDirectory("/held"), [] {})).value();
+  for (int round = 0; round < 40; ++round) {
+    const std::string prefix = absl::StrFormat("/%d-", round);
+    CreateDirectory(prefix + "next");
+    const FileId file_id = CreateDirectory(prefix + "current");
+    const auto move = StartInBackground(core_.Rename(prefix + "current", prefix + "old", {}));
+    world_.RunFor(round * 50us);
+    const absl::Status status =
+        RunTask(core_.Rename(prefix + "next", prefix + "current",
+                             {.overwrite = true, .expected_destination_id = file_id}));
+    ASSERT_OK(WaitForResult(move));
+    if (status.ok()) {
+      EXPECT_NE(RunTask(core_.GetFileInfo(prefix + "old")).value().file_id, file_id) << round;
+    } else {
+      EXPECT_EQ(GetReason(status), ErrorReason::kFileChanged);
+    }
+  }
+}
+
+TEST_F(ExpectedDirectoryTest, RemovalKeepsAnotherDirectoryAtLevel2) {
+  const FileId other_id = CreateDirectory("/other");
+  const FileId file_id = CreateDirectory("/directory");
+  const auto remove_directory = [&](FileId expected_id) {
+    return RunTask(core_.Remove(
+        "/directory", {.expected_kind = EntryKind::kDirectory, .expected_file_id = expected_id}));
+  };
+  EXPECT_EQ(GetReason(remove_directory(other_id)), ErrorReason::kFileChanged);
+  EXPECT_OK(remove_directory(file_id));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "common/error_proto.h"
 #include "metadata/directory_history.h"
+#include "metadata/request_checks.h"
 #include "protocol/delegation_limits.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
@@ -28,12 +29,6 @@ constexpr Duration kRebindingTimeout = 1s;
 constexpr Duration kSweepInterval = 3s;
 constexpr size_t kSweepBatchCount = 128;
 constexpr Duration kSweepBatchDelay = 2ms;
-
-// Returns true if `mutation` can change which files a holder may read.
-bool ChangesReadability(const proto::MutationRequest& mutation) {
-  return mutation.remove().purge() || mutation.has_purge_trash() || mutation.has_set_grant() ||
-         mutation.has_revoke_access_key();
-}
 
 void AddFile(uint64_t delegation_id, const absl::StatusOr<proto::FileInfo>& file,
              proto::DelegationResponse& response) {
@@ -191,13 +186,11 @@ Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::Revoke
   AddTargets(mutation, targets);
   CO_ASSIGN_OR_RETURN(auto records, co_await RecallTargets(principal, std::move(targets), permit));
   PendingChanges::Record rebinding = pending_changes_.AddRebinding(principal, mutation);
-  co_return PendingChange(this,
-                          [this, records = std::move(records), rebinding = std::move(rebinding),
-                           needs_sweep = ChangesReadability(mutation)](void*) mutable {
-                            records.clear();
-                            if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
-                            if (needs_sweep) next_sweep_time_ = TimePoint::min();
-                          });
+  co_return PendingChange(
+      this, [this, records = std::move(records), rebinding = std::move(rebinding)](void*) mutable {
+        records.clear();
+        if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
+      });
 }
 
 // A batch has neither rebindings nor changes of readability.
@@ -329,6 +322,51 @@ Task<> DelegationService::RecallDelegations(SessionId session_id,
   if (!changes.empty()) co_await RecallFiles(changes, permit);
 }
 
+bool DelegationService::ChangesReadability(TeamId caller,
+                                           const proto::MutationRequest& mutation) const {
+  return mutation.remove().purge() || mutation.has_purge_trash() || mutation.has_set_grant() ||
+         mutation.has_revoke_access_key() ||
+         (mutation.has_rename() && HasGroups() &&
+          log_.GetState().IsMoveBetweenTeams(caller, mutation.rename()));
+}
+
+Task<> DelegationService::RecallUnreadableFiles(FairQueue::Permit& permit) {
+  if (!HasGroups()) co_return;
+  permit.reset();
+  const std::shared_ptr<const Sweep> sweep = RequestSweep();
+  while (!sweep->is_complete) co_await sweep_end_.Wait();
+  co_await WaitForConflicts(sweep->conflicts, permit);
+}
+
+std::optional<proto::MutationRequest> DelegationService::CopyIfConditional(
+    const proto::MutationRequest& mutation) const {
+  if (log_.GetClusterState().HasFeatureLevel(kFeatureLevel3) ||
+      !metadata::FindExpectedDirectory(mutation)) {
+    return std::nullopt;
+  }
+  return mutation;
+}
+
+Task<absl::Status> DelegationService::WaitForEarlierRenames(proto::MutationRequest mutation) {
+  const std::optional<metadata::ExpectedDirectory> directory =
+      metadata::FindExpectedDirectory(mutation);
+  if (!directory) co_return absl::OkStatus();
+  const auto is_location_final = [&] {
+    return !pending_changes_.HasDeparture(directory->path, [&](const Principal& author) {
+      return log_.GetState().HasWriteAccess(author, directory->file_id);
+    });
+  };
+  const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
+  if (!co_await rebinding_end_.WaitUntil(is_location_final,
+                                         runtime_.GetTime() + kRebindingTimeout)) {
+    co_return WithReason(
+        absl::UnavailableError(absl::StrFormat(
+            "an earlier rename can move the directory: file_id=%d", directory->file_id)),
+        ErrorReason::kOverloaded);
+  }
+  co_return CheckLeadership(leadership);
+}
+
 bool DelegationService::HasGroups() const {
   return !group_uses_.empty() || !log_.GetState().GetDelegationGroups().empty();
 }
@@ -340,13 +378,6 @@ bool DelegationService::MayBeDelegated(FileId file_id) const {
 }
 
 Task<> DelegationService::RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit) {
-  static const QueueWaitMetric wait_metric("delegation_recall");
-  const TimePoint start_time = runtime_.GetTime();
-  ObserveLeadership();
-  // Every renewal from now on carries the recall.
-  const TimePoint lapse_time = runtime_.GetTime() + kDelegationLifetime;
-  // A master that has lost its leadership may not have observed the start of it.
-  const TimePoint grace_end_time = leadership_ ? grace_end_time_ : lapse_time;
   std::vector<DelegationTable::Conflict> conflicts;
   for (const Change& change : changes) {
     for (const auto& conflict :
@@ -355,6 +386,18 @@ Task<> DelegationService::RecallFiles(std::span<const Change> changes, FairQueue
       conflicts.push_back(conflict);
     }
   }
+  co_await WaitForConflicts(conflicts, permit);
+}
+
+Task<> DelegationService::WaitForConflicts(std::span<const DelegationTable::Conflict> conflicts,
+                                           FairQueue::Permit& permit) {
+  static const QueueWaitMetric wait_metric("delegation_recall");
+  const TimePoint start_time = runtime_.GetTime();
+  ObserveLeadership();
+  // Every renewal from now on carries the recall.
+  const TimePoint lapse_time = runtime_.GetTime() + kDelegationLifetime;
+  // A master that has lost its leadership may not have observed the start of it.
+  const TimePoint grace_end_time = leadership_ ? grace_end_time_ : lapse_time;
   if (!conflicts.empty() || runtime_.GetTime() < grace_end_time) permit.reset();
   for (const auto& conflict : conflicts) {
     while (runtime_.GetTime() < table_.GetConflictEnd(conflict)) {
@@ -407,28 +450,39 @@ Task<> DelegationService::RunMaintenance() {
     while (table_.RemoveExpired(runtime_.GetTime(), kMaintenanceBatchCount)) {
       co_await runtime_.Yield();
     }
-    if (runtime_.GetTime() >= next_sweep_time_ && table_.FindNextDelegation({}) &&
-        !std::exchange(is_sweeping_, true)) {
-      runtime_.Spawn(RunSweep());
-    }
+    if (runtime_.GetTime() >= next_sweep_time_ && table_.FindNextDelegation({})) RequestSweep();
     ObserveLeadership();
     if (leadership_ && runtime_.GetTime() >= grace_end_time_) co_await RemoveIdleGroups();
   }
 }
 
-Task<> DelegationService::RunSweep() {
-  next_sweep_time_ = runtime_.GetTime() + kSweepInterval;
+std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestSweep() {
+  if (next_sweep_ == nullptr) next_sweep_ = std::make_shared<Sweep>();
+  std::shared_ptr<const Sweep> sweep = next_sweep_;
+  if (!std::exchange(is_sweeping_, true)) runtime_.Spawn(RunSweeps());
+  return sweep;
+}
+
+Task<> DelegationService::RunSweeps() {
+  // The count continues, so that the pace also holds for many short sweeps.
   size_t count = 0;
-  for (auto entry = table_.FindNextDelegation({}); entry;
-       entry = table_.FindNextDelegation(*entry)) {
-    const HolderKey& key = entry->holder;
-    const auto file = GetFileInfo({key.is_server, key.team_id, key.key_id}, entry->file_id);
-    // A new grant adds the directory changes of the grantor to the tree of the root.
-    if ((!file.ok() || metadata::IsRootId(entry->file_id)) &&
-        table_.RecallDelegation({key, entry->delegation_id, file.ok() ? file->version() : 0})) {
-      NotifyHolder(key);
+  while (const std::shared_ptr<Sweep> sweep = std::exchange(next_sweep_, nullptr)) {
+    next_sweep_time_ = runtime_.GetTime() + kSweepInterval;
+    for (auto entry = table_.FindNextDelegation({}); entry;
+         entry = table_.FindNextDelegation(*entry)) {
+      const HolderKey& key = entry->holder;
+      const auto file = GetFileInfo({key.is_server, key.team_id, key.key_id}, entry->file_id);
+      const DelegationTable::Conflict conflict = {key, entry->delegation_id,
+                                                  file.ok() ? file->version() : 0};
+      // A new grant adds the directory changes of the grantor to the tree of the root.
+      if ((!file.ok() || metadata::IsRootId(entry->file_id)) && table_.RecallDelegation(conflict)) {
+        NotifyHolder(key);
+        if (!file.ok()) sweep->conflicts.push_back(conflict);
+      }
+      if (++count % kSweepBatchCount == 0) co_await runtime_.Sleep(kSweepBatchDelay);
     }
-    if (++count % kSweepBatchCount == 0) co_await runtime_.Sleep(kSweepBatchDelay);
+    sweep->is_complete = true;
+    sweep_end_.NotifyAll();
   }
   is_sweeping_ = false;
 }

@@ -45,6 +45,19 @@ class DelegationService {
   Task<> RecallDelegations(SessionId session_id, const proto::BatchResponse& response,
                            FairQueue::Permit& permit);
 
+  // Returns true if `mutation` can change which files a holder may read. Its result must then wait
+  // for RecallUnreadableFiles(), which ends the read rights of such files.
+  bool ChangesReadability(TeamId caller, const proto::MutationRequest& mutation) const;
+  Task<> RecallUnreadableFiles(FairQueue::Permit& permit);
+
+  // Below feature level 3, the log ignores the id that a mutation expects of the directory that it
+  // removes. Returns a copy of such a `mutation`, which the leader must check itself.
+  std::optional<proto::MutationRequest> CopyIfConditional(
+      const proto::MutationRequest& mutation) const;
+  // Returns once no proposal can move that directory. The check and RevokeReadRights() must follow
+  // without a suspension.
+  Task<absl::Status> WaitForEarlierRenames(proto::MutationRequest mutation);
+
  private:
   using HolderKey = DelegationTable::HolderKey;
 
@@ -59,6 +72,13 @@ class DelegationService {
   struct Target {
     proto::FileReference file;
     SessionId session_id = 0;
+  };
+
+  // One pass over all delegations, for which the mutations before its start can wait.
+  struct Sweep {
+    bool is_complete = false;
+    // The read rights of files that their holders can no longer read.
+    std::vector<DelegationTable::Conflict> conflicts;
   };
 
   // A group that this leadership has added to the replicated state, or is adding.
@@ -92,6 +112,9 @@ class DelegationService {
       Principal principal, std::vector<Target> targets, FairQueue::Permit& permit);
   Task<> RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit);
 
+  // Waits for the recalls of `conflicts`, which have begun, and for those of an earlier leader.
+  Task<> WaitForConflicts(std::span<const DelegationTable::Conflict> conflicts,
+                          FairQueue::Permit& permit);
   Task<> WaitForHolder(HolderKey key, TimePoint deadline);
   void NotifyHolder(HolderKey key);
 
@@ -100,7 +123,9 @@ class DelegationService {
   Task<> RunMaintenance();
   Task<> RemoveIdleGroups();
   // Recalls the delegations that a purge, an expiry or a change of access has outdated.
-  Task<> RunSweep();
+  Task<> RunSweeps();
+  // Returns a sweep that begins after the call.
+  std::shared_ptr<const Sweep> RequestSweep();
 
   Runtime& runtime_;
   CommandLog& log_;
@@ -108,6 +133,8 @@ class DelegationService {
   PendingChanges pending_changes_;
   ConditionVariable rebinding_end_{runtime_};
   bool is_sweeping_ = false;
+  std::shared_ptr<Sweep> next_sweep_;
+  ConditionVariable sweep_end_{runtime_};
   TimePoint next_sweep_time_;
   // For each holder with a waiting poll or commit.
   std::map<HolderKey, std::shared_ptr<ConditionVariable>> holder_changes_;
