@@ -14,7 +14,11 @@ sends them on with the client's identity, and the leader charges them to the cli
 follower connect with the client's own key, which it can derive: that works with an older leader, but needs one connection for each key.
 Relaying at once: in every failover the followers would hold the requests of all clients for a dead leader, and those would be in doubt.
 
-**Cost.** Each new client process waits 5 s. A relayed request counts as reaching the leader, so a leader with only relayed clients stays.
+**A regression of the first version.** A relayed request counted as reaching the leader, and not at the follower. One relaying mount then kept a
+leader that clients of earlier releases could not reach, and a 0.2.0 leader never handed over. A model that tested the change found both
+(`relay_suppresses_handover.py`). The request now counts at the follower; see `LeaderWithOnlyRelayedClientsHandsOver`.
+
+**Cost.** Each new client process waits 5 s.
 
 **Test.** Four tests of `RequestRelayTest` fail if the client never relays. The other two check that a client cannot name another caller or a
 method of servers.

@@ -8,8 +8,9 @@ flip was then not repaired.
 **Cause.** Compaction could go as deep into the reserve as urgent repair, on the assumption that it frees its source chunks at once. Backups hold
 them, and since [operator-15](operator-15-survivor-loses-compacted-file.md) so does a master that is down.
 
-**Fix.** A chunkserver gives compaction only half of the reserve, and the leader plans chunks of at most 40% of the free space. With 25%, an
-extent no longer fitted, and `FullClusterAcceptsWritesAfterAPurgeThatLeavesEveryChunkInUse` failed.
+**Fix.** A chunkserver gives compaction only half of the reserve, and the leader fills a batch to 40% of the free space. A single extent may still
+take half. With a limit of 25% for both, a full cluster skipped larger extents and stayed full, which
+`FullClusterAcceptsWritesAfterAPurgeThatLeavesEveryChunkInUse` and a model that tested the change both showed.
 
 A later variant of the script showed that the copies also filled a cluster that was still writable. Compaction now waits for a master that is
 behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`. The holds of a backup can still do that until the next backup.

@@ -85,7 +85,7 @@ AdministrationService::HandleAdministration(RequestContext context,
 }
 
 Task<absl::Status> AdministrationService::Authorize(RequestContext context) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
   CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
   if (context.principal.team_id != kAdministratorTeamId) {

@@ -269,7 +269,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
 
 Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKeepAlive(
     RequestContext context, Message<proto::KeepAliveRequest> request) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
   const SessionId session_id = request.header.session_id();
   const auto is_valid = [&] {
     return log_.GetState().IsSessionOwner(context.principal, session_id) &&
@@ -299,7 +299,7 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
 
 Task<absl::Status> ClientService::ApplyFencedPublications(
     RequestContext context, std::span<const std::string_view> mutations) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
   const TeamId caller = metadata::GetCaller(CreateClientCommand(context.principal));
   for (const std::string_view bytes : mutations) {
     Message<proto::MutationRequest> request;
@@ -312,7 +312,7 @@ Task<absl::Status> ClientService::ApplyFencedPublications(
 }
 
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context.principal));
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
   if (IsFreezePending(log_)) {
     co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
   }

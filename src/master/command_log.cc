@@ -48,9 +48,9 @@ uint64_t CommandLog::GetClientRequestCount() const {
   return client_request_count_ += waiting_request_count_;
 }
 
-absl::Status CommandLog::AdmitLeaderRequest(const Principal& principal) {
-  // The masters' own dashboards say nothing about the routes of clients.
-  if (!principal.is_server) ++client_request_count_;
+absl::Status CommandLog::AdmitLeaderRequest(const RequestContext& context) {
+  // The masters' own dashboards and relayed requests show no route from a client.
+  if (!context.principal.is_server && !context.is_relayed) ++client_request_count_;
   return CheckLeadership();
 }
 

@@ -9,6 +9,7 @@
 #include "metadata/metadata_state.h"
 #include "paxos/replicated_log.h"
 #include "proto/command.pb.h"
+#include "rpc/invocation.h"
 #include "runtime/runtime.h"
 
 namespace rackfs {
@@ -58,8 +59,8 @@ class CommandLog : public MasterContext {
   // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
   absl::Status CheckLeadership() const;
 
-  // Counts a request of `principal` that only the leader serves, and returns CheckLeadership().
-  absl::Status AdmitLeaderRequest(const Principal& principal);
+  // Counts a request that only the leader serves, and returns CheckLeadership().
+  absl::Status AdmitLeaderRequest(const RequestContext& context);
 
   // Each has the errors of ReplicatedLog::Propose(). The first two return the state machine's
   // errors inside the response, and the other two as their status. A command is refused as

@@ -66,7 +66,9 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   const bool needs_chunk_order = IsSpaceScarce(context);
   is_out_of_space_ = false;
   CompactionOrder order(context.GetChunks());
-  Batch batch = {.max_bytes = ComputeMaxJobBytes(context.GetCatalog())};
+  // If only the reserve is available, a batch and its headers must fit in half of it.
+  const uint64_t max_job_bytes = FindReservePlacement(context.GetCatalog()).max_chunk_bytes;
+  Batch batch = {.max_bytes = std::min(settings_.chunk_bytes, max_job_bytes / 5 * 4)};
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
@@ -83,16 +85,13 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
     }
   }
   std::vector<CompactionRange> ordered_ranges;
-  if (context.IsActive()) ordered_ranges = order.TakeRanges(batch.max_bytes);
+  if (context.IsActive())
+    ordered_ranges = order.TakeRanges(std::min(settings_.chunk_bytes, max_job_bytes));
   for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
   co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
   idle_version_ = planner.GetHighestVersion();
   co_return slice_count;
-}
-
-uint64_t Compactor::ComputeMaxJobBytes(const DiskCatalog& catalog) const {
-  return std::min(settings_.chunk_bytes, FindReservePlacement(catalog).max_chunk_bytes);
 }
 
 Task<> Compactor::AddToBatch(LeaderTerm& term, Batch& batch, CompactionRange range) {

@@ -49,8 +49,6 @@ class Compactor {
   // Returns the number of slices of the search.
   Task<int64_t> RunPass(LeaderTerm& term);
 
-  uint64_t ComputeMaxJobBytes(const DiskCatalog& catalog) const;
-
   // Starts the job of `batch` first if `range` does not fit. `batch` must outlive the call.
   Task<> AddToBatch(LeaderTerm& term, Batch& batch, CompactionRange range);
 

@@ -23,12 +23,13 @@ RequestContext CreateCallerContext(RequestContext context,
   context.principal = {caller.is_server(), caller.team_id(), caller.key_id()};
   // Connection ids count up from one, so this differs from every direct one.
   context.connection_id = context.connection_id << 32 ^ caller.connection_id();
+  context.is_relayed = true;
   return context;
 }
 
 }  // namespace
 
-RequestRelay::RequestRelay(RpcServer& rpc_server, RpcClient& master_client, const CommandLog& log)
+RequestRelay::RequestRelay(RpcServer& rpc_server, RpcClient& master_client, CommandLog& log)
     : rpc_server_(rpc_server), master_client_(master_client), log_(log) {
   rpc_server.RegisterHandler(kRelayMethod, std::bind_front(&RequestRelay::HandleRequest, this));
 }
@@ -58,8 +59,8 @@ Task<RequestRelay::Reply> RequestRelay::HandleRequest(RequestContext context,
 
 Task<RequestRelay::Reply> RequestRelay::SendToLeader(RequestContext context,
                                                      proto::RelayRequest request) {
-  // For the case that the leader cannot have run the request.
-  const absl::Status refusal = log_.CheckLeadership();
+  // Counts toward a handover. The refusal applies if the leader cannot have run the request.
+  const absl::Status refusal = log_.AdmitLeaderRequest(context);
   proto::RelayRequest::Caller& caller = *request.mutable_caller();
   caller.set_is_server(context.principal.is_server);
   caller.set_team_id(context.principal.team_id);

@@ -14,7 +14,7 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class RequestRelay {
  public:
-  RequestRelay(RpcServer& rpc_server, RpcClient& master_client, const CommandLog& log);
+  RequestRelay(RpcServer& rpc_server, RpcClient& master_client, CommandLog& log);
 
  private:
   using Reply = absl::StatusOr<Message<proto::RelayResponse>>;
@@ -24,7 +24,7 @@ class RequestRelay {
 
   RpcServer& rpc_server_;
   RpcClient& master_client_;
-  const CommandLog& log_;
+  CommandLog& log_;
 };
 
 }  // namespace rackfs

@@ -50,6 +50,8 @@ struct RequestContext {
   RetransmissionMeter* retransmission_meter = nullptr;
   // A pool that the method has selected holds the memory of the request.
   bool has_own_pool = false;
+  // Another server has passed the request on, so `principal` may have no route to this one.
+  bool is_relayed = false;
 };
 
 // The request and response headers of one call, and the handler that maps one to the other.

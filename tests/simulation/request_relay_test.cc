@@ -65,6 +65,16 @@ TEST_F(RequestRelayTest, WritesAndKeepsItsSessionWhileTheLeaderStays) {
   EXPECT_EQ(cluster_->FindLeader(), leader_);
 }
 
+TEST_F(RequestRelayTest, LeaderWithOnlyRelayedClientsHandsOver) {
+  ASSERT_OK(CreateDirectory("/team/first"));
+  client_.process->Kill();
+  for (int index = 0; index < 20; ++index) {
+    GetWorld().RunFor(500ms);
+    ASSERT_OK(CreateDirectory(absl::StrFormat("/team/%d", index)));
+  }
+  EXPECT_NE(cluster_->FindLeader(), leader_);
+}
+
 TEST_F(RequestRelayTest, RelayedRequestHasTheRightsOfItsClient) {
   EXPECT_TRUE(absl::IsPermissionDenied(CreateDirectory("/data/directory")));
 }

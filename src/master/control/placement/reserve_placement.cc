@@ -22,9 +22,8 @@ ReservePlacement FindReservePlacement(const DiskCatalog& catalog) {
     }
     if (!best_disk) return {};
     placement.disks.push_back(*best_disk);
-    // If only the reserve is available, the chunk and its headers must fit in half of it.
     placement.max_chunk_bytes =
-        std::min(placement.max_chunk_bytes, catalog.GetDisk(*best_disk).available_bytes / 5 * 2);
+        std::min(placement.max_chunk_bytes, catalog.GetDisk(*best_disk).available_bytes / 2);
   }
   return placement;
 }
