@@ -22,5 +22,9 @@ kept timing out (`stat_reports_unverified_replica_as_scrubbed.py`). Only the lea
 **Cost.** By calculation, up to 1 KiB for each disk in the state and in each scrub command. Below level 3, a new leader knows only the starts of two
 passes, so it overstates the age and reads faster until it has caught up.
 
+**A regression that stays.** A model that tested this fix saw an age of 1.5 periods after a failover at level 2, with scrubbing on time
+(`failover_reports_scrub_overdue.py`). The old interpolation would hide that, but it was the wrong answer above: a check may have visited any replica
+at the start of the previous pass, and the log of level 2 cannot show otherwise. A false warning is the lesser harm.
+
 **Tests.** The cases in `scrub_deadline_test.cc`. In single runs the scripts found the flip after 0.67 periods, and after 0.79 with the
 purge. The pass over mixed chunks took 0.90 periods.

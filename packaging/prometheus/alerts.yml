@@ -48,7 +48,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: Some data was not verified within scrub.period.
+          summary: Some data is not known to be verified within scrub.period.
 
       - alert: RackfsBackupOverdue
         expr: |
