@@ -18,7 +18,7 @@ that version 22.8 s and the final one 18.5 s.
 
 **Cost.** One more read of each replica that is repaired in place, and of one replica of each compacted chunk. Like the
 verification before a trim, these reads are scheduled as scrubs, so they come on top of the 25% that copies may take, and yield to
-clients. Such a task has a longer timeout.
+clients. Such a task has a longer timeout. They were [later moved into the share](K18-repair-exceeds-disk-cap.md).
 
 **Tests.** `CorruptingDiskTest.RepairInPlaceKeepsTheOldFile` and
 `ReplicaContentTest.CompactionKeepsTheOldChunkIfADiskDamagesANewReplica` failed before the fix. The script and its control pass.

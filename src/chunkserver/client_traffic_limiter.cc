@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "common/buffer_sequence.h"
 #include "common/constants.h"
 #include "common/server_identity.h"
 #include "common/status.h"
@@ -43,19 +44,6 @@ uint64_t CountBytes(const std::vector<Buffer>& parts) {
   uint64_t byte_count = 0;
   for (const Buffer& part : parts) byte_count += part.size();
   return byte_count;
-}
-
-// Removes the first `byte_count` bytes of `parts`, which must have as many, and returns them.
-std::vector<Buffer> TakePrefix(std::deque<Buffer>& parts, uint64_t byte_count) {
-  std::vector<Buffer> prefix;
-  while (byte_count > 0) {
-    const uint64_t length = std::min<uint64_t>(byte_count, parts.front().size());
-    prefix.push_back(parts.front().Slice(0, length));
-    parts.front() = parts.front().Slice(length);
-    if (parts.front().empty()) parts.pop_front();
-    byte_count -= length;
-  }
-  return prefix;
 }
 
 }  // namespace

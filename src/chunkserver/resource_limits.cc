@@ -97,8 +97,4 @@ uint64_t EstimateRetransmissionBytes(uint64_t retransmitted_bytes) {
   return kRetransmissionFactor * retransmitted_bytes;
 }
 
-uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length) {
-  return ((offset + length - 1) / kBlockBytes - offset / kBlockBytes + 1) * kBlockBytes;
-}
-
 }  // namespace rackfs

@@ -48,7 +48,4 @@ uint64_t EstimateWireBytes(uint64_t payload_bytes);
 // Returns what a limiter is charged for `retransmitted_bytes` of TCP payload.
 uint64_t EstimateRetransmissionBytes(uint64_t retransmitted_bytes);
 
-// Returns the bytes of the whole blocks that a read of this range of a chunk must verify.
-uint64_t EstimateDiskReadBytes(uint64_t offset, uint64_t length);
-
 }  // namespace rackfs

@@ -122,8 +122,10 @@ Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerCo
   co_return ticket;
 }
 
-Task<absl::StatusOr<IoQueue::Slot>> ServedDisk::AdmitRepairIo(uint64_t bytes, TimePoint deadline) {
-  const IoRequest request{.priority = IoPriority::kRepair, .length = bytes};
+Task<absl::StatusOr<IoQueue::Slot>> ServedDisk::AdmitRepairIo(uint64_t bytes, TimePoint deadline,
+                                                              bool is_divisible) {
+  const IoRequest request{
+      .priority = IoPriority::kRepair, .length = bytes, .is_divisible = is_divisible};
   if (device.GetRuntime().GetTime() < deadline) {
     IoQueue::Slot slot = co_await device.GetQueue().AcquireSlot(request, deadline);
     if (slot) co_return slot;

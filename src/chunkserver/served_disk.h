@@ -42,8 +42,10 @@ struct ServedDisk {
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
                                                         RequestContext context, uint64_t bytes);
 
-  // Waits until a repair may read or write `bytes` within its share of the disk's time.
-  Task<absl::StatusOr<IoQueue::Slot>> AdmitRepairIo(uint64_t bytes, TimePoint deadline);
+  // Waits until a repair may write `bytes` within its share of the disk. If `is_divisible`, the
+  // slot may cover only a prefix.
+  Task<absl::StatusOr<IoQueue::Slot>> AdmitRepairIo(uint64_t bytes, TimePoint deadline,
+                                                    bool is_divisible = false);
 
   // Changed only by RenewId().
   DiskId id;

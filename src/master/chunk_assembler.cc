@@ -67,12 +67,12 @@ Task<absl::StatusOr<std::vector<uint32_t>>> ChunkAssembler::WriteReplica() {
 }
 
 Task<absl::Status> ChunkAssembler::VerifyReplica(proto::ChunkSummary chunk) {
-  // The read is too long to reserve its rate without delaying a repair. Like a scrub, it is not
-  // charged to the budget.
+  // The read is too long to reserve its rate without delaying a repair, so only the disk limits it.
   const Resource disk = term_.GetBudget().ListResources({destination_}, std::nullopt).front();
   proto::VerifyReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(destination_));
   request.set_bytes_per_second(disk.capacity);
+  request.set_uses_repair_share(true);
   *request.add_chunks() = chunk;
   CO_ASSIGN_OR_RETURN(const proto::ReplicaOutcomes reply,
                       co_await context_.CallServerOfDisk(

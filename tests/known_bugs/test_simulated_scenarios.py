@@ -31,8 +31,8 @@ def measure_scenario(tmp_path):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_repair_uses_at_most_a_quarter_of_a_disk_in_every_second(measure_scenario):
-    percent = measure_scenario("RepairToASlowDisk", "peak_disk_percent")
+def test_repair_of_small_chunks_uses_at_most_a_quarter_of_a_disk(measure_scenario):
+    percent = measure_scenario("RepairOfSmallChunksFromASlowDisk", "peak_disk_percent")
     check_promise(percent <= 25, f"repair used {percent}% of the disk's bandwidth in one second")
 
 

@@ -71,22 +71,32 @@ Task<absl::Status> Device::RemoveFile(std::string path) {
 
 Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
                                                  IoContext context, BadSectorMap* bad_sectors) {
-  IoQueue::Slot slot;
-  if (context.priority != IoPriority::kBackground) {
+  if (context.priority == IoPriority::kBackground) {
+    co_return co_await ReadRange(file, offset, length, bad_sectors, /*slow_failure_count=*/0);
+  }
+  std::vector<Buffer> parts;
+  for (const uint64_t end = offset + length; offset < end;) {
     const IoRequest request{.priority = context.priority,
                             .team_id = context.team_id,
                             .file = &file,
                             .offset = offset,
-                            .length = length};
-    slot = co_await queue_.AcquireSlot(request, context.deadline);
+                            .length = end - offset,
+                            .is_divisible = context.priority == IoPriority::kRepair};
+    const IoQueue::Slot slot = co_await queue_.AcquireSlot(request, context.deadline);
     if (!slot) {
       co_return MakeOverloadedError(
           absl::StrFormat("read expired in the disk queue: queue_length=%d",
                           queue_.GetScheduler().GetWaitingCount()),
           GetLongestDelay());
     }
+    const uint64_t part_length = IoQueue::GetGrantedBytes(slot);
+    CO_ASSIGN_OR_RETURN(Buffer part, co_await ReadRange(file, offset, part_length, bad_sectors,
+                                                        /*slow_failure_count=*/0));
+    parts.push_back(std::move(part));
+    offset += part_length;
+    if (parts.back().size() < part_length || IsKnownBad(bad_sectors, offset - kSectorBytes)) break;
   }
-  co_return co_await ReadRange(file, offset, length, bad_sectors, /*slow_failure_count=*/0);
+  co_return Buffer::Concatenate(parts);
 }
 
 Task<absl::StatusOr<Buffer>> Device::ReadRange(File& file, uint64_t offset, uint64_t length,

@@ -24,7 +24,8 @@ inline constexpr const char* kIdentityPath = "identity";
 // On whose behalf a read is scheduled.
 struct IoContext {
   // NOLINTNEXTLINE(google-explicit-constructor): only clients have a team.
-  IoContext(IoPriority io_priority) : priority(io_priority) {}
+  IoContext(IoPriority io_priority, TimePoint io_deadline = kNoDeadline)
+      : priority(io_priority), deadline(io_deadline) {}
   IoContext(TeamId client_team_id, TimePoint client_deadline)
       : priority(IoPriority::kClient), team_id(client_team_id), deadline(client_deadline) {}
 

@@ -5,6 +5,8 @@
 #include <chrono>
 #include <utility>
 
+#include "rackfs/buffer.h"
+
 namespace rackfs {
 namespace {
 
@@ -15,6 +17,14 @@ constexpr uint32_t kMinRunningCount = 2;
 constexpr int kSeeksPerSync = 2;
 
 constexpr size_t kMinSlowOperationCount = 3;
+
+constexpr Duration kRepairWindow = 1s;
+
+// Each part of a divided transfer costs a seek, so a shorter prefix waits instead.
+uint64_t GetMinGrantBytes(const IoRequest& request) {
+  if (!request.is_divisible) return request.length;
+  return std::min(request.length, std::max(kBlockBytes, request.length / 4));
+}
 
 // Even without seeks, a transfer must amortize its system call. It takes at most 8 ms.
 uint64_t GetMinTransferBytes(uint64_t bandwidth) {
@@ -31,7 +41,9 @@ DiskScheduler::DiskScheduler(const DiskSchedulerOptions& options)
     : options_(options),
       model_(options.bandwidth, options.max_seek_time),
       transfer_bytes_(std::max(GetMinTransferBytes(options.bandwidth),
-                               model_.GetAmortizingBytes(options.max_seek_time))) {}
+                               model_.GetAmortizingBytes(options.max_seek_time))),
+      repair_window_bytes_(
+          static_cast<uint64_t>(options.repair_share * static_cast<double>(options.bandwidth))) {}
 
 void DiskScheduler::AddEntry(TimePoint now, Entry& entry) {
   const IoRequest& request = entry.request;
@@ -68,6 +80,7 @@ void DiskScheduler::RemoveEntry(Entry& entry) {
 }
 
 DiskScheduler::Decision DiskScheduler::StartNextEntry(TimePoint now) {
+  ExpireRepairTransfers(now);
   const TimePoint repair_time = GetRepairStartTime();
   const TimePoint sync_time = GetSyncStartTime();
   const TimePoint scrub_time = std::max(GetScrubStartTime(), hold_end_);
@@ -95,8 +108,15 @@ void DiskScheduler::CompleteRequest(TimePoint now, const Grant& grant) {
   running_cost_ -= grant.cost;
   const Duration service_time =
       now - std::max(grant.start_time, std::exchange(last_completion_time_, now));
-  // A repair slot does not say whether it was used for a read or a write.
-  if (request.priority == IoPriority::kRepair) return;
+  if (request.priority == IoPriority::kRepair) {
+    const auto transfer = std::ranges::lower_bound(repair_transfers_, grant.cumulative_cost, {},
+                                                   &RepairTransfer::cumulative_cost);
+    if (transfer != repair_transfers_.end() && transfer->cumulative_cost == grant.cumulative_cost) {
+      transfer->expiry = std::min(transfer->expiry, now + kRepairWindow);
+    }
+    // A repair slot does not say whether it was used for a read or a write.
+    return;
+  }
   if (request.operation != IoOperation::kWrite && grant.cumulative_cost >= served_cost_) {
     served_cost_ = grant.cumulative_cost;
     backlog_end_ = now + EstimateDuration(started_cost_ - served_cost_);
@@ -126,9 +146,26 @@ Duration DiskScheduler::GetExpectedWait(TimePoint now) const {
 // Of operations that complete together, the first has the service time of all.
 bool DiskScheduler::IsSlow() const { return slow_operations_.count() >= kMinSlowOperationCount; }
 
+void DiskScheduler::ExpireRepairTransfers(TimePoint now) {
+  while (!repair_transfers_.empty() && repair_transfers_.front().expiry <= now) {
+    repair_transfer_bytes_ -= repair_transfers_.front().length;
+    repair_transfers_.pop_front();
+  }
+}
+
+uint64_t DiskScheduler::GetFreeWindowBytes() const {
+  if (repair_window_bytes_ == 0) return UINT64_MAX;
+  return repair_window_bytes_ - std::min(repair_window_bytes_, repair_transfer_bytes_);
+}
+
 TimePoint DiskScheduler::GetRepairStartTime() const {
   // Requests that a stall has delayed complete together, so their number is bounded.
-  return !repairs_.empty() && HasCapacity(repair_load_) ? next_repair_time_ : kNoDeadline;
+  if (repairs_.empty() || !HasCapacity(repair_load_)) return kNoDeadline;
+  if (repair_transfers_.empty() ||
+      GetFreeWindowBytes() >= GetMinGrantBytes(repairs_.front().request)) {
+    return next_repair_time_;
+  }
+  return std::max(next_repair_time_, repair_transfers_.front().expiry);
 }
 
 TimePoint DiskScheduler::GetSyncStartTime() const {
@@ -215,7 +252,13 @@ DiskScheduler::Flow* DiskScheduler::FindNextFlow(Lane& lane) {
 
 DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
   const IoRequest& request = entry.request;
-  Grant grant{.request = request, .start_time = now, .cost = EstimateCost(request.length)};
+  Grant grant{.request = request, .start_time = now};
+  if (request.is_divisible && request.length > GetFreeWindowBytes()) {
+    grant.request.length = std::min(
+        request.length, std::max(Buffer::kAlignment,
+                                 GetFreeWindowBytes() / Buffer::kAlignment * Buffer::kAlignment));
+  }
+  grant.cost = EstimateCost(grant.request.length);
   if (IsClientTransfer(request)) {
     grant.needs_seek = !ContinuesRun(request);
     if (!grant.needs_seek) grant.cost -= model_.GetSeekTime();
@@ -245,6 +288,12 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
                         std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
   }
   ExtendBacklog(grant);
+  if (request.priority == IoPriority::kRepair && repair_window_bytes_ > 0) {
+    // A wait in the device does not postpone the expiry, or clients could take the share of repair.
+    repair_transfers_.emplace_back(now + grant.cost + kRepairWindow, grant.request.length,
+                                   grant.cumulative_cost);
+    repair_transfer_bytes_ += grant.request.length;
+  }
   RemoveEntry(entry);
   Load& load = GetLoad(request);
   ++load.count;

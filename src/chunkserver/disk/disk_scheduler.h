@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <deque>
 #include <map>
 
 #include <absl/container/flat_hash_map.h>
@@ -34,6 +35,8 @@ struct IoRequest {
   uint64_t length = 0;
   // The latency of a directory sync is not measured, because it often has nothing to write.
   bool is_directory = false;
+  // The grant of a repair may cover only a prefix of whole sectors.
+  bool is_divisible = false;
 };
 
 struct DiskSchedulerOptions {
@@ -41,7 +44,8 @@ struct DiskSchedulerOptions {
   uint64_t bandwidth = 150'000'000;
   Duration max_seek_time = 8ms;
 
-  // The fraction of the disk's time that repair gets. Zero removes the limit.
+  // The fraction of the disk's time that repair gets, and of `bandwidth` that it may use in any
+  // second. A longer request that is not divisible gets a second to itself. Zero removes the limit.
   double repair_share = 0;
   // A scrub read waits for an idle disk for at most this multiple of its cost.
   int scrub_delay_factor = 4;
@@ -164,6 +168,17 @@ class DiskScheduler {
     Load load;
   };
 
+  // A started repair request, which counts against `repair_window_bytes_` until `expiry`.
+  struct RepairTransfer {
+    TimePoint expiry;
+    uint64_t length = 0;
+    // That of its grant.
+    Duration cumulative_cost{};
+  };
+
+  void ExpireRepairTransfers(TimePoint now);
+  uint64_t GetFreeWindowBytes() const;
+
   // These return kNoDeadline if no such request waits, or if only a completion can start it.
   TimePoint GetRepairStartTime() const;
   TimePoint GetSyncStartTime() const;
@@ -195,6 +210,7 @@ class DiskScheduler {
   const DiskSchedulerOptions options_;
   DiskCostModel model_;
   const uint64_t transfer_bytes_;
+  const uint64_t repair_window_bytes_;
   uint32_t waiting_count_ = 0;
   Duration waiting_cost_{};
   Duration running_cost_{};
@@ -229,6 +245,8 @@ class DiskScheduler {
   EntryList repairs_;
   Load repair_load_;
   TimePoint next_repair_time_ = TimePoint::min();
+  std::deque<RepairTransfer> repair_transfers_;
+  uint64_t repair_transfer_bytes_ = 0;
 
   EntryList scrubs_;
   Load scrub_load_;

@@ -28,6 +28,11 @@ class IoQueue {
   // call, and its length may grow during the wait.
   Task<Slot> AcquireSlot(const IoRequest& request, TimePoint deadline = kNoDeadline);
 
+  // Returns the length of the request of `slot`, or that of its granted prefix.
+  static uint64_t GetGrantedBytes(const Slot& slot) {
+    return slot.get_deleter().grant.request.length;
+  }
+
   const DiskScheduler& GetScheduler() const { return scheduler_; }
 
  private:

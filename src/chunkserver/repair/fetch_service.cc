@@ -17,12 +17,8 @@ Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& d
   BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline);
   if (!range.data.empty()) co_return range;
   // This read classifies the error and records a finding. Without a block it needs no disk time.
-  length = GetBlockLength(offset, length);
-  auto read = disk.store.ReadRange(replica, offset, length, IoPriority::kBackground);
-  if (offset >= replica->length || !replica->index.ContainsOffset(offset)) co_return co_await read;
-  const uint64_t bytes = EstimateDiskReadBytes(offset, std::min(length, replica->length - offset));
-  CO_ASSIGN_OR_RETURN(const auto slot, co_await disk.AdmitRepairIo(bytes, deadline));
-  co_return co_await read;
+  co_return co_await disk.store.ReadRange(replica, offset, GetBlockLength(offset, length),
+                                          {IoPriority::kRepair, deadline});
 }
 
 // Returns the files that may serve `request`, in order of preference. The result is not empty. The

@@ -29,15 +29,15 @@ BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
   return slice;
 }
 
-Task<absl::StatusOr<BlockRange>> ReadWithinCap(ServedDisk& disk, const ReplicaFile& replica,
-                                               uint64_t offset, uint64_t length,
-                                               TimePoint deadline) {
-  // A range that the replica has lost takes no disk time.
-  if (!replica.index.ContainsOffset(offset)) co_return BlockRange{};
-  length = std::min(length, replica.index.GetChunkEnd() - offset);
-  CO_ASSIGN_OR_RETURN(const auto slot,
-                      co_await disk.AdmitRepairIo(EstimateDiskReadBytes(offset, length), deadline));
-  co_return co_await ReadBlocks(replica, offset, length, IoPriority::kBackground);
+// Returns the end of the prefix of [offset, end) whose sectors are not much more than `end -
+// offset` bytes. The padding of tiny records far exceeds their data.
+uint64_t FindTransferEnd(const ReplicaIndex& index, uint64_t offset, uint64_t end) {
+  const std::optional<Block> block = index.FindBlock(offset);
+  if (!block) return end;
+  const uint64_t max_file_offset = block->file_offset + (end - offset) * 9 / 8 + 4 * kBlockBytes;
+  const std::vector<Record>& records = index.GetRecords();
+  const auto record = std::ranges::upper_bound(records, max_file_offset, {}, &Record::file_offset);
+  return record == records.end() ? end : std::min<uint64_t>(end, record->chunk_offset);
 }
 
 }  // namespace
@@ -119,8 +119,10 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& re
       kBlockBytes, std::min({max_bytes, options_.max_read_count * read.length,
                              read.disk.device.GetTransferBytes(),
                              ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
-  const uint64_t end = std::min(offset + std::max<uint64_t>(bytes / read.length, 1) * read.length,
-                                read.replica->length);
+  const uint64_t end =
+      FindTransferEnd(read.replica->index, offset,
+                      std::min(offset + std::max<uint64_t>(bytes / read.length, 1) * read.length,
+                               read.replica->length));
   auto window = std::make_shared<Window>(&read.disk, read.replica, stream_offset, offset, end,
                                          ConditionVariable(runtime_));
   windows_.push_back(window);
@@ -136,8 +138,8 @@ Task<> ReadAheadCache::LoadWindow(Read read, std::shared_ptr<Window> window) {
                           .first->second;
   window->buffer_permit = co_await budget.Acquire(std::max(length, kBlockBytes), read.deadline);
   if (window->buffer_permit) {
-    window->blocks =
-        co_await ReadWithinCap(read.disk, *read.replica, window->offset, length, read.deadline);
+    window->blocks = co_await ReadBlocks(*read.replica, window->offset, length,
+                                         {IoPriority::kRepair, read.deadline});
   } else {
     window->blocks = absl::DeadlineExceededError("deadline passed before the disk read");
   }

@@ -1,9 +1,11 @@
 #include "chunkserver/repair/record_batch.h"
 
 #include <algorithm>
+#include <deque>
 #include <iterator>
 #include <utility>
 
+#include "common/buffer_sequence.h"
 #include "protocol/block_checksums.h"
 
 namespace rackfs {
@@ -19,10 +21,15 @@ std::vector<uint32_t> RecordBatch::AddRecord(const Record& record, const Buffer&
 
 Task<absl::Status> RecordBatch::WriteRecords(ServerContext& server, ServedDisk& disk, File& file,
                                              TimePoint deadline) {
-  if (parts_.empty()) co_return absl::OkStatus();
-  CO_ASSIGN_OR_RETURN(const auto slot,
-                      co_await disk.AdmitRepairIo(file_end_ - file_offset_, deadline));
-  CO_RETURN_IF_ERROR(co_await disk.device.Run(file.Write(file_offset_, std::exchange(parts_, {}))));
+  std::deque<Buffer> parts(std::move_iterator(parts_.begin()), std::move_iterator(parts_.end()));
+  parts_.clear();
+  for (uint64_t offset = file_offset_; !parts.empty();) {
+    CO_ASSIGN_OR_RETURN(const auto slot, co_await disk.AdmitRepairIo(file_end_ - offset, deadline,
+                                                                     /*is_divisible=*/true));
+    const uint64_t length = IoQueue::GetGrantedBytes(slot);
+    CO_RETURN_IF_ERROR(co_await disk.device.Run(file.Write(offset, TakePrefix(parts, length))));
+    offset += length;
+  }
   server.repair_writes.AddBytes(std::exchange(payload_bytes_, 0));
   co_return absl::OkStatus();
 }

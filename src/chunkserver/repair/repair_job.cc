@@ -93,8 +93,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
 
   proto::ChunkSummary content = committed;
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
-    CO_ASSIGN_OR_RETURN(content,
-                        co_await AddLaterBytes(*replica, committed, IoPriority::kBackground));
+    CO_ASSIGN_OR_RETURN(content, co_await AddLaterBytes(*replica, committed, IoPriority::kRepair));
   }
   ReplicaName complete_name = name;
   complete_name.length = static_cast<uint32_t>(content.length());
@@ -139,7 +138,7 @@ Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committ
 Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& replica,
                                                         uint64_t length) {
   return InspectReplica(replica, 0, length,
-                        {.priority = IoPriority::kScrub,
+                        {.priority = {IoPriority::kRepair, deadline_},
                          .buffer_budget = &disk_.background_read_buffers,
                          .deadline = deadline_,
                          .transfer_bytes = disk_.device.GetTransferBytes()});
@@ -147,7 +146,10 @@ Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& repli
 
 Task<absl::StatusOr<Inspection>> RepairJob::InspectTemporaryFile(std::string path,
                                                                  ReplicaName name) {
+  // For the read of the index, which is not scheduled by itself.
+  CO_ASSIGN_OR_RETURN(IoQueue::Slot slot, co_await disk_.AdmitRepairIo(kBlockBytes, deadline_));
   const auto replica = co_await LoadReplicaFromPath(disk_.device, name, std::move(path));
+  slot.reset();
   // DataLoss would mean that the sources lack a block.
   if (!replica.ok()) co_return absl::UnavailableError(replica.status().message());
   co_return co_await InspectFile(**replica, name.length);

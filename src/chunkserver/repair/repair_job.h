@@ -62,8 +62,7 @@ class RepairJob {
   // Reads the file back before it replaces another one.
   Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
                                             ReplicaName name);
-  // Reads `length` bytes of `replica`, which must outlive the call. Like every verification, it is
-  // scheduled as a scrub, so it yields to clients and leaves the repair share to the copies.
+  // Reads `length` bytes of `replica`, which must outlive the call, within the repair share.
   Task<absl::StatusOr<Inspection>> InspectFile(const ReplicaFile& replica, uint64_t length);
   // Inspects the temporary file at `path` as the next process would find it.
   Task<absl::StatusOr<Inspection>> InspectTemporaryFile(std::string path, ReplicaName name);

@@ -286,8 +286,10 @@ class PacingTest : public ::testing::Test, public ChunkserverFixture {
                                             static_cast<uint64_t>(bytes_per_second))));
   }
 
-  // Runs the added requests concurrently, and samples `counter` every 10 ms.
-  Measurement RunRequests(const uint64_t& counter) {
+  // Runs the added requests concurrently, and samples `counter` every 10 ms, after a call of
+  // `update_counter`.
+  Measurement RunRequests(
+      const uint64_t& counter, const std::function<void()>& update_counter = [] {}) {
     world_.RunFor(1s);
     const TimePoint start = world_.GetTime();
     const auto replies = StartTask(runtime_, WaitForAll(runtime_, std::exchange(calls_, {})));
@@ -296,6 +298,7 @@ class PacingTest : public ::testing::Test, public ChunkserverFixture {
     int transfer_count = 0;
     while (!replies.IsSet()) {
       world_.RunFor(10ms);
+      update_counter();
       peak_bytes = std::max(peak_bytes, counter - samples[samples.size() - 100]);
       if (counter - samples.back() >= kBlockBytes) ++transfer_count;
       samples.push_back(counter);
@@ -348,18 +351,15 @@ TEST_F(PacingTest, SourceEnforcesTheHostCap) {
 
 TEST_F(PacingTest, BothEndsEnforceTheDiskCap) {
   const TestNode& fast_node = AddPacedNode();
-  const TestNode& slow_node = AddPacedNode([](auto& options) {
-    options.bandwidth.disk_bandwidth = 8e6;
-    // Otherwise a window may exceed the cap by one transfer that amortizes a seek.
-    options.settings.seek_time = 100us;
-  });
+  const TestNode& slow_node =
+      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 8e6; });
   AddRequest(slow_node, fast_node, 9e6, 8);
   EXPECT_LT(RunRequests(slow_node.disk->GetCounters().written_bytes).peak_window_bytes, 2e6);
   AddRequest(fast_node, slow_node, 9e6, 8);
   EXPECT_LT(RunRequests(slow_node.disk->GetCounters().read_bytes).peak_window_bytes, 2e6);
 }
 
-TEST_F(PacingTest, WholeTransfersKeepTheMeanRateBelowTheDiskCap) {
+TEST_F(PacingTest, DividedTransfersUseMostOfTheDiskCap) {
   constexpr double kCap = 2e6;
   const TestNode& fast_node = AddPacedNode();
   const TestNode& slow_node =
@@ -370,9 +370,36 @@ TEST_F(PacingTest, WholeTransfersKeepTheMeanRateBelowTheDiskCap) {
   const Measurement reads = RunRequests(slow_node.disk->GetCounters().read_bytes);
   for (const Measurement& measurement : {writes, reads}) {
     EXPECT_LT(measurement.payload_bytes_per_second, kCap);
-    // The cap is rounded up to four transfers of 512 KiB, plus their checksums.
-    EXPECT_LT(measurement.peak_window_bytes, 1.02 * 4 * 512 * kKiB);
+    EXPECT_GT(measurement.payload_bytes_per_second, 0.8 * kCap);
+    EXPECT_LT(measurement.peak_window_bytes, kCap);
   }
+}
+
+TEST_F(PacingTest, ReadBackOfARepairInPlaceIsInsideTheDiskCap) {
+  const TestNode& source = AddPacedNode();
+  const TestNode& destination =
+      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 8e6; });
+  std::vector<TestChunk> chunks(8);
+  for (TestChunk& chunk : chunks) chunk = WriteSealedChunk({&source, &destination}, kMiB);
+  calls_.push_back(Call(kRepairReplicasMethod, destination,
+                        MakeRepairRequest(destination, chunks, {&source}, 9'000'000)));
+  const auto& counters = destination.disk->GetCounters();
+  const uint64_t initial_read_bytes = counters.read_bytes;
+  uint64_t total_bytes = counters.read_bytes + counters.written_bytes;
+  const auto update_total = [&] { total_bytes = counters.read_bytes + counters.written_bytes; };
+  EXPECT_LT(RunRequests(total_bytes, update_total).peak_window_bytes, 2e6);
+  EXPECT_GE(counters.read_bytes - initial_read_bytes, 2 * chunks.size() * kMiB);
+}
+
+TEST_F(PacingTest, PaddingOfTinyAppendsIsInsideTheDiskCap) {
+  const TestNode& source =
+      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 4e6; });
+  const TestNode& destination = AddPacedNode();
+  // The file has about 8 MiB, which takes longer than the deadline of a fetch.
+  const TestChunk chunk = WriteSealedChunk({&source}, 200'000, /*frame_bytes=*/100);
+  calls_.push_back(Call(kRepairReplicasMethod, destination,
+                        MakeRepairRequest(destination, {chunk}, {&source}, 940'000)));
+  EXPECT_LT(RunRequests(source.disk->GetCounters().read_bytes).peak_window_bytes, 1e6);
 }
 
 TEST_F(PacingTest, SourceThatResumesAfterAPauseCausesNoBurst) {

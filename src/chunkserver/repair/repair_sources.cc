@@ -132,9 +132,8 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFil
   if (range.data.empty() && offset < file->length && file->index.ContainsOffset(offset)) {
     // One block suffices to classify the error.
     length = GetBlockLength(offset, length);
-    CO_ASSIGN_OR_RETURN(const auto slot, co_await disk_.AdmitRepairIo(
-                                             EstimateDiskReadBytes(offset, length), deadline_));
-    CO_ASSIGN_OR_RETURN(range, co_await ReadBlocks(*file, offset, length, IoPriority::kBackground));
+    CO_ASSIGN_OR_RETURN(
+        range, co_await ReadBlocks(*file, offset, length, {IoPriority::kRepair, deadline_}));
   }
   if (!range.data.empty()) co_return std::move(range.data);
   unreadable_end = std::min(unreadable_end, file->index.FindNextBlockBoundary(offset));
@@ -160,11 +159,18 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   } else if (committed_.length() > 0) {
     *request.mutable_committed_chunk() = committed_;
   }
-  const TimePoint deadline =
-      std::min(deadline_, server_.runtime.GetTime() + server_.options.settings.stall_timeout);
-  const auto reply = co_await server_.rpc_client.Call(kFetchReplicaMethod,
-                                                      source.location.address(), std::move(request),
-                                                      {.deadline = deadline, .lane = kFetchLane});
+  absl::StatusOr<Message<proto::ReadChunkResponse>> reply;
+  // A fetch that expires while the source serves others has only waited in a queue.
+  for (bool is_queued = true; is_queued;) {
+    const uint64_t initial_reply_count = source.reply_count;
+    const TimePoint deadline = server_.runtime.GetTime() + server_.options.settings.stall_timeout;
+    reply = co_await server_.rpc_client.Call(
+        kFetchReplicaMethod, source.location.address(), request,
+        {.deadline = std::min(deadline, deadline_), .lane = kFetchLane});
+    is_queued = absl::IsDeadlineExceeded(reply.status()) &&
+                source.reply_count > initial_reply_count && deadline < deadline_;
+  }
+  if (reply.ok()) ++source.reply_count;
   source.is_failing = IsTransient(reply.status());
   if (absl::IsDataLoss(reply.status())) {
     unreadable_end = std::min(unreadable_end, offset + GetBlockLength(offset, length));

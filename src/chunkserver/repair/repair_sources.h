@@ -16,6 +16,7 @@ struct RemoteSource {
   proto::ReplicaLocation location;
   // True after a transient error, until a fetch succeeds. Such a source is tried last.
   bool is_failing = false;
+  uint64_t reply_count = 0;
 };
 
 // Verified bytes of a chunk.

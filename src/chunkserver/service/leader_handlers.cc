@@ -248,7 +248,8 @@ Reply<proto::ReplicaOutcomes> VerifyReplicas(ServerContext& server, RequestConte
   RateLimiter limiter(
       server.runtime,
       {.bytes_per_second = server.options.settings.enable_pacing ? header.bytes_per_second() : 0});
-  const InspectionOptions options{.priority = IoPriority::kScrub,
+  const IoPriority priority = header.uses_repair_share() ? IoPriority::kRepair : IoPriority::kScrub;
+  const InspectionOptions options{.priority = priority,
                                   .rate_limiter = &limiter,
                                   .buffer_budget = &disk->background_read_buffers,
                                   .deadline = context.deadline,

@@ -7,7 +7,7 @@
 namespace rackfs {
 
 double GetMinCapacity(const ResourceList& resources) {
-  return static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
+  return static_cast<double>(RateLedger().GetAvailableRate(resources, 1));
 }
 
 uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double fraction) const {
@@ -16,7 +16,8 @@ uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double frac
     const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
     const uint64_t reserved_rate =
         resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
-    available_rate = std::min(available_rate, limit - std::min(limit, reserved_rate));
+    available_rate =
+        std::min(available_rate, (limit - std::min(limit, reserved_rate)) / resource.weight);
   }
   return available_rate;
 }
@@ -25,23 +26,29 @@ void RateLedger::ReserveRate(const ResourceList& resources, uint64_t bytes_per_s
   ++reservation_count_;
   for (const Resource& resource : resources) {
     if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
-    reserved_rates_[resource.id] += bytes_per_second;
+    reserved_rates_[resource.id] += resource.weight * bytes_per_second;
   }
 }
 
 void RateLedger::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
   --reservation_count_;
-  for (const Resource& resource : resources) reserved_rates_[resource.id] -= bytes_per_second;
+  for (const Resource& resource : resources) {
+    reserved_rates_[resource.id] -= resource.weight * bytes_per_second;
+  }
 }
 
 ResourceList BandwidthBudget::ListResources(const DiskList& sources,
-                                            std::optional<DiskIndex> destination) const {
+                                            std::optional<DiskIndex> destination,
+                                            bool replaces_file) const {
   ResourceList resources;
   const auto add_resource = [&](Kind kind, DiskIndex disk) {
     const Resource resource = GetResource(kind, disk);
-    if (std::ranges::find(resources, resource) == resources.end()) resources.push_back(resource);
+    if (std::ranges::count(resources, resource.id, &Resource::id) == 0) {
+      resources.push_back(resource);
+    }
   };
   if (destination) add_resource(Kind::kDisk, *destination);
+  if (destination && replaces_file) resources.front().weight = 3;
   for (const DiskIndex source : sources) {
     add_resource(Kind::kDisk, source);
     if (!destination || source == *destination) continue;

@@ -16,13 +16,15 @@ struct Resource {
   uint32_t id = 0;
   // The bytes per second that background tasks may use.
   uint64_t capacity = 0;
+  // How many times each byte of a task crosses it.
+  uint32_t weight = 1;
 
   bool operator==(const Resource&) const = default;
 };
 
 using ResourceList = absl::InlinedVector<Resource, 6>;
 
-// Returns the capacity of the narrowest of `resources`, which must not be empty.
+// Returns the highest rate of a task on `resources`, which must not be empty.
 double GetMinCapacity(const ResourceList& resources);
 
 // The sum of a set of reservations on each resource.
@@ -58,8 +60,9 @@ class BandwidthBudget {
       : catalog_(catalog), bandwidth_factor_(bandwidth_factor) {}
 
   // The distinct resources that a copy from any of `sources` can cross. Without a destination,
-  // the task only reads the disks.
-  ResourceList ListResources(const DiskList& sources, std::optional<DiskIndex> destination) const;
+  // the task only reads the disks. A copy that `replaces_file` also reads the old and the new file.
+  ResourceList ListResources(const DiskList& sources, std::optional<DiskIndex> destination,
+                             bool replaces_file = false) const;
 
   // The disk, the outgoing host link and the outgoing rack uplink of `source`.
   ResourceList ListOutgoingResources(DiskIndex source) const;

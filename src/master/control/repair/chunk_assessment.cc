@@ -165,6 +165,10 @@ class Assessor {
     bad_disks.erase(std::ranges::remove_if(bad_disks, is_rack_taken).begin(), bad_disks.end());
     if (!bad_disks.empty()) {
       request.in_place_destination = bad_disks[history_.failure_count % bad_disks.size()];
+      request.has_in_place_file = std::ranges::any_of(replicas_, [&](const Replica& replica) {
+        return replica.disk_index == *request.in_place_destination &&
+               replica.state == ReplicaState::kDamaged;
+      });
     }
     if (history_.failure_count % 3 != 2 || !history_.failed_destination) {
       request.preferred_destination = request.in_place_destination;

@@ -47,6 +47,8 @@ struct RepairRequest {
   std::optional<DiskIndex> avoided_destination;
   // A disk with a bad replica. If no destination is writable, this one is used although it is full.
   std::optional<DiskIndex> in_place_destination;
+  // That replica is damaged, not missing.
+  bool has_in_place_file = false;
   DiskList trimmed_disks;
 
   std::strong_ordering operator<=>(const RepairRequest&) const = default;

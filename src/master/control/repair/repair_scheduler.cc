@@ -34,6 +34,10 @@ DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return sources;
 }
 
+bool ReplacesFile(const RepairRequest& request, std::optional<DiskIndex> destination) {
+  return request.has_in_place_file && destination == request.in_place_destination;
+}
+
 }  // namespace
 
 double RepairScheduler::EstimateRateFraction(const RepairTask& task,
@@ -148,9 +152,10 @@ void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candi
 
 bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   const RepairRequest& request = *candidate.group->request;
-  candidate.bytes_per_second = ChooseRate(
-      candidate,
-      budget_.ListResources(GetTaskSources(request, candidate.source), candidate.destination));
+  candidate.bytes_per_second =
+      ChooseRate(candidate, budget_.ListResources(GetTaskSources(request, candidate.source),
+                                                  candidate.destination,
+                                                  ReplacesFile(request, candidate.destination)));
   if (candidate.bytes_per_second == 0) return false;
 
   // The task shortens the backlog of all sources of the group, and competes with that of the
@@ -248,7 +253,9 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
     for (const DiskIndex disk :
          has_choice ? group.candidate_destinations : group.used_destinations) {
       if (max_capacity >= source_capacity) break;
-      max_capacity = std::max(max_capacity, GetMinCapacity(budget_.ListResources({source}, disk)));
+      max_capacity =
+          std::max(max_capacity, GetMinCapacity(budget_.ListResources(
+                                     {source}, disk, ReplacesFile(*group.request, disk))));
     }
   }
   return max_capacity;
@@ -339,7 +346,8 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
                      .destination = candidate.destination,
                      .bytes_per_second = candidate.bytes_per_second,
                      .rate_fraction = GetRateFraction(group.request->priority)};
-  task.resources = budget_.ListResources(task.sources, task.destination);
+  task.resources = budget_.ListResources(task.sources, task.destination,
+                                         ReplacesFile(task.request, task.destination));
   budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);
 
   const double max_bytes = static_cast<double>(task.bytes_per_second) *

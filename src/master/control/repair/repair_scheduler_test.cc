@@ -64,6 +64,21 @@ TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
   EXPECT_NEAR(tasks[0].bytes_per_second, BandwidthBudget::kDiskFraction * 10e6, 1);
 }
 
+TEST_F(RepairSchedulerTest, BudgetsBothReadsOfTheDiskOfARepairInPlace) {
+  DiskView view = catalog_.GetDisk(2);
+  view.transfer_bandwidth = 30'000'000;
+  catalog_.PutDisk(2, view);
+  queue_.PutChunk(1, kChunkBytes,
+                  {.sources = {0},
+                   .preferred_destination = 2,
+                   .in_place_destination = 2,
+                   .has_in_place_file = true});
+  const std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_NEAR(tasks[0].bytes_per_second, BandwidthBudget::kDiskFraction * 10e6, 1);
+  EXPECT_EQ(budget_.GetAvailableRate(budget_.ListResources({2}, std::nullopt), 1), 1);
+}
+
 TEST_F(RepairSchedulerTest, OnlyALastReplicaFragmentsTheBottleneckToFillAGapOfADisk) {
   constexpr uint64_t kGapRate = 3'000'000;
   const ResourceList disk = budget_.ListResources({0}, std::nullopt);
