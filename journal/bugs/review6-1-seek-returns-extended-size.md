@@ -16,3 +16,7 @@ read the size, so the mount assumes that it gets the CPU within 180 ms of its re
 
 **Failed attempts.** Skipping a file during its reply only reduced the error, to 1 of 4 runs, and left that file with a false end. Storing zero bytes, which would lock no page, does not
 raise the size.
+
+**Second cause.** A model that tested this fix still got the wrong size for a mapped file that grew (r2-clients-2). A reply with a new time makes the caller drop the
+pages, and so wait for one that the stopped mount had not read. The mount now makes the kernel discard the reply, since the size has been verified.
+`test_seek_does_not_wait_for_a_page_after_its_reply` shows it.

@@ -10,4 +10,4 @@ A refused thread is tried again, in the request loop too. An extension now begin
 
 **Test.** `test_lapse_starts_no_thread_for_each_open_file` (908 threads before) and `TasksCanWaitForLaterOnes`. The tester's script counts 202 threads.
 
-**Limits.** A crash for another reason during a probe still waits for that probe, until `umount -f`.
+The hang has [its own fix](t2-clients-13-core-dump-hangs.md).

@@ -4,6 +4,7 @@
 
 **Cause.** All such callers have the thread id 0, and a write discarded the record by which the mount recognized `ftruncate`.
 
-**Fix.** The [new way to recognize it](mount-17-kernel-truncation.md) does not involve writes.
+**Fix.** The [new way to recognize it](mount-17-kernel-truncation.md) does not involve writes. A model that tested it still saw 10% fail beside another process's `getxattr`,
+which erased the shared query (r2-clients-4); queries are now counted.
 
 **Test.** `test_truncation_from_another_pid_namespace_succeeds`.

@@ -11,7 +11,6 @@
 namespace rackfs {
 namespace {
 
-constexpr Duration kDelegationPollInterval = 10ms;
 constexpr std::string_view kCapabilityAttribute = "security.capability";
 
 FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
@@ -45,8 +44,10 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(CheckNode(request, inode));
-  // Only lseek() passes a handle.
+  // Only lseek() passes a handle, and ftruncate() when it needs the mode of a set-user-ID file.
   const bool is_seek = file != nullptr;
+  const bool needs_mode = is_seek && descriptors_.GetHandle(*file).file->truncations.HasQuery(
+                                         inode, fuse_req_ctx(request)->pid);
   const auto locked_request = is_seek ? sizes_.BeginLockedRequest(inode) : nullptr;
   const uint64_t request_id = GetRequestId();
   DrainWrites(inode);
@@ -61,7 +62,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
       fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
       return;
     }
-    const KernelSizes::Seek seek = {request_id, inode, info,
+    const KernelSizes::Seek seek = {request_id, inode, info, needs_mode,
                                     [request](const struct stat& attributes) {
                                       fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
                                     }};
@@ -117,14 +118,21 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   if (changes_size && !is_growth) {
     ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
   }
-  // A recall after this point must wait until the kernel has applied the reply.
-  locked_request.reset();
-  const struct stat attributes = sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true);
-  // The file has further nodes if it has been opened under several names.
-  const auto send_reply = [=, this](const absl::Status& /*status*/) {
-    fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
+  auto complete_request = [=, this, locked_request = std::move(locked_request)]() mutable {
+    // A recall after this point must wait until the kernel has applied the reply.
+    locked_request.reset();
+    const struct stat attributes = sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true);
+    // The file has further nodes if it has been opened under several names.
+    const auto send_reply = [=, this](const absl::Status& /*status*/) {
+      fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
+    };
+    SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode);
   };
-  SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode);
+  if (sizes_.ShouldBlockAppends(info.file_id)) {
+    BlockAppends(inode, std::move(complete_request));
+  } else {
+    complete_request();
+  }
   return absl::OkStatus();
 }
 
@@ -171,22 +179,25 @@ double FileSystem::GetCacheSeconds(const FileInfo& file, const struct stat& attr
              : cache_seconds_;
 }
 
+void FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait) {
+  const TimePoint deadline = TimePoint::clock::now() + timeout_;
+  std::optional query = client_.GetFileInfo(FileReference::FromId(file_id));
+  do {
+    if (query && query->WaitFor(Duration::zero()) &&
+        !std::exchange(query, std::nullopt)->Get().ok()) {
+      return;
+    }
+    if (must_wait()) continue;
+    sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
+    // The delegation can have lapsed again.
+    if (!must_wait()) return;
+  } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
+}
+
 void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply) {
   tasks_.StartTask([this, file_id = nodes_.GetFileId(inode), send_reply = std::move(send_reply),
                     locked_request = sizes_.BeginLockedRequest(inode)] {
-    const TimePoint deadline = TimePoint::clock::now() + timeout_;
-    // The delegation of a file that is purged or unreadable does not return.
-    std::optional query = client_.GetFileInfo(FileReference::FromId(file_id));
-    do {
-      if (query && query->WaitFor(Duration::zero()) &&
-          !std::exchange(query, std::nullopt)->Get().ok()) {
-        break;
-      }
-      if (sizes_.ShouldBlockAppends(file_id)) continue;
-      sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
-      // The delegation can have lapsed again.
-      if (!sizes_.ShouldBlockAppends(file_id)) break;
-    } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
+    WaitForDelegation(file_id, [&] { return sizes_.ShouldBlockAppends(file_id); });
     send_reply();
   });
 }

@@ -69,6 +69,11 @@ bool BackgroundTasks::IsStopping() {
   return is_stopping_;
 }
 
+bool BackgroundTasks::HasBacklog() {
+  const MutexLock lock(mutex_);
+  return queue_.size() > starting_count_;
+}
+
 void BackgroundTasks::Stop() {
   MutexLock lock(mutex_);
   is_stopping_ = true;

@@ -45,6 +45,8 @@ class BackgroundTasks {
   }
 
   bool IsStopping();
+  // Returns true if tasks are waiting for threads.
+  bool HasBacklog();
 
   // Waits for the running and queued tasks.
   void Stop();

@@ -30,6 +30,9 @@ constexpr Duration kKernelUpdateTimeout = 1s;
 // The same for the size after an extending write, which load alone must not reach.
 constexpr Duration kWriteSizeTimeout = 10s;
 
+// Short, because the answer to a recall waits for the reply to a create.
+constexpr Duration kRenewalTimeout = 2s;
+
 // RWF_NOAPPEND of Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
 
@@ -106,21 +109,39 @@ void FileSystem::StartCreate(fuse_req_t request, const NodeTable::Link& link,
 }
 
 void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
-                               const FileInfo& created, fuse_file_info file) {
+                               const FileInfo& created, const fuse_file_info& file) {
   const fuse_ino_t inode = nodes_.AddLookup(created.file_id, link);
-  const auto send_reply = [=, this](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
+  const auto send_reply = [=, this](std::shared_ptr<SharedFile> shared_file) {
+    fuse_file_info opened = file;
+    AttachDescriptor(std::move(shared_file), opened);
+    const fuse_entry_param entry = {
+        .ino = inode, .attr = sizes_.OfferAttributes(inode, created, /*is_unconditional=*/true)};
+    // The kernel sends no release for an open that it has abandoned.
+    if (fuse_reply_create(request, &entry, &opened) != 0) DetachDescriptor(inode, opened);
+  };
+  const auto handle_result = [=, this](const absl::StatusOr<std::shared_ptr<SharedFile>>& opened) {
     if (!opened.ok()) {
       ForgetLookups(inode, 1);
       ReplyWithError(request, MarkStaleNode(opened.status()));
       return;
     }
-    AttachDescriptor(*std::move(opened), file);
-    const fuse_entry_param entry = {
-        .ino = inode, .attr = sizes_.OfferAttributes(inode, created, /*is_unconditional=*/true)};
-    // The kernel sends no release for an open that it has abandoned.
-    if (fuse_reply_create(request, &entry, &file) != 0) DetachDescriptor(inode, file);
+    const std::shared_ptr<SharedFile>& shared_file = *opened;
+    const auto has_lapsed = [shared_file] {
+      return shared_file->delegation && !shared_file->delegation->IsConfirmationCurrent();
+    };
+    if (!has_lapsed()) {
+      send_reply(shared_file);
+      return;
+    }
+    // A grant that has waited for a failover has already lapsed, and the first append would fail.
+    tasks_.StartTask([=, this, deadline = TimePoint::clock::now() + kRenewalTimeout] {
+      while (has_lapsed() && TimePoint::clock::now() < deadline &&
+             tasks_.Sleep(kDelegationPollInterval)) {
+      }
+      send_reply(shared_file);
+    });
   };
-  open_files_->OpenFile(created.file_id, inode, send_reply);
+  open_files_->OpenFile(created.file_id, inode, handle_result);
 }
 
 absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
@@ -164,9 +185,18 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
         }
         AttachDescriptor(*std::move(opened), file);
         if (state) sizes_.ObserveState(file_id, *state);
-        SynchronizeSize(file_id, [=, this](const absl::Status& status) {
+        const auto send_reply = [=, this](const absl::Status& status) {
           if (!status.ok()) ReplyWithError(request, status);
           if (!status.ok() || fuse_reply_open(request, &file) != 0) DetachDescriptor(inode, file);
+        };
+        // An append would fail with an extended size, and fcntl() can set O_APPEND later.
+        if (!IsWritable(file) || !sizes_.NeedsExtension(file_id)) {
+          SynchronizeSize(file_id, send_reply);
+          return;
+        }
+        tasks_.StartTask([=, this] {
+          WaitForDelegation(file_id, [&] { return sizes_.NeedsExtension(file_id); });
+          SynchronizeSize(file_id, send_reply);
         });
       };
   open_files_->OpenFile(file_id, inode, handle_result);
@@ -462,15 +492,22 @@ absl::Status FileSystem::SeekDataOrHole(fuse_req_t request, fuse_ino_t inode, of
                                         int whence, fuse_file_info* /*file*/) {
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   DrainWrites(inode);
-  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)),
-                    [request, offset, whence, locked_request](const FileInfo& file) {
-                      const auto size = static_cast<off_t>(file.size);
-                      if (offset < 0 || offset >= size) {
-                        fuse_reply_err(request, ENXIO);
-                      } else {
-                        fuse_reply_lseek(request, whence == SEEK_DATA ? offset : size);
-                      }
-                    });
+  const auto handle_result = [this, request, inode, offset, whence,
+                              locked_request](const FileInfo& file) {
+    const auto send_reply = [=, size = static_cast<off_t>(file.size)] {
+      if (offset < 0 || offset >= size) {
+        fuse_reply_err(request, ENXIO);
+      } else {
+        fuse_reply_lseek(request, whence == SEEK_DATA ? offset : size);
+      }
+    };
+    if (sizes_.ShouldBlockAppends(file.file_id)) {
+      BlockAppends(inode, send_reply);
+    } else {
+      send_reply();
+    }
+  };
+  replies_.AddReply(request, client_.GetFileInfo(GetReference(inode)), handle_result);
   return absl::OkStatus();
 }
 
@@ -486,6 +523,7 @@ absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_
     }
     RETURN_IF_ERROR(tracker_->Start(device));
   }
+  crash_handler_.emplace(std::array{fuse_session_fd(session), watchdog_.GetLifetimeDescriptor()});
   open_files_->Start(session);
   return absl::OkStatus();
 }
@@ -496,6 +534,7 @@ absl::Status FileSystem::CompleteOperations() {
   pages_.Cancel();
   tasks_.Stop();
   tracker_->Stop();
+  crash_handler_.reset();
   watchdog_.Stop();
   absl::Status status = open_files_->CloseAll();
   descriptors_.VisitHandles([&](const Descriptor& descriptor) {

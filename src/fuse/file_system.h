@@ -10,6 +10,7 @@
 
 #include "common/clock.h"
 #include "common/status.h"
+#include "fuse/crash_handler.h"
 #include "fuse/directory_cursor.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/handle_table.h"
@@ -127,6 +128,7 @@ class FileSystem {
  private:
   // The handle of a descriptor of KernelProbe, which is in no table.
   static constexpr uint64_t kProbeHandleId = 0;
+  static constexpr Duration kDelegationPollInterval = 10ms;
 
   struct Descriptor {
     std::shared_ptr<SharedFile> file;
@@ -183,11 +185,14 @@ class FileSystem {
                 const std::optional<ContentState>& state);
   // Replies to a create request, and opens `created`.
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
-                     fuse_file_info file);
+                     const fuse_file_info& file);
 
   // Returns the timeout of attributes. It is zero for an open file, whose size can be extended.
   double GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const;
 
+  // Blocks while `must_wait` is true, and then until the kernel has the exact size. Gives up after
+  // the timeout, and if the file is purged or unreadable.
+  void WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait);
   // Delays the reply to a request that holds the lock of `inode` until the delegation has returned
   // and the kernel has the exact size, or until the timeout.
   void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
@@ -257,6 +262,7 @@ class FileSystem {
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;
   dev_t device_ = 0;
+  std::optional<CrashHandler> crash_handler_;
 };
 
 }  // namespace rackfs

@@ -93,9 +93,11 @@ absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path,
       break;
     }
     if (!IsOnDevice(*root, device_)) {
+      is_mount_reachable_ = false;
       return absl::InternalError("cannot update the kernel's cache: no path leads to the mount");
     }
   }
+  is_mount_reachable_ = true;
   const std::string path = relative_path.substr(relative_path.empty() ? 0 : 1);
   if (call == ProbeCall::kLookUp) {
     struct statx attributes = {};

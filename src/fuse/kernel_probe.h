@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/types.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <set>
@@ -50,6 +51,11 @@ class KernelProbe {
 
   bool IsProbeThread(pid_t thread_id);
 
+  // Returns false if the last probe has found no path to the mount.
+  bool IsMountReachable() const { return is_mount_reachable_; }
+  // Returns true if probes are waiting for threads.
+  bool HasBacklog() { return tasks_.HasBacklog(); }
+
   void Stop() { tasks_.Stop(); }
 
  private:
@@ -57,6 +63,7 @@ class KernelProbe {
   std::string GetMountPath();
 
   dev_t device_ = 0;
+  std::atomic<bool> is_mount_reachable_ = true;
   Mutex mutex_;
   std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);
   std::string mount_path_ ABSL_GUARDED_BY(mutex_);

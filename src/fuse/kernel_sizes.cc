@@ -191,7 +191,7 @@ absl::Status KernelSizes::CompleteSeek(const Seek& seek, TimePoint deadline) {
       lock.lock();
       if (SendSeekReply(seek, extension_sequence)) return absl::OkStatus();
     }
-    if (TimePoint::clock::now() >= deadline) {
+    if (TimePoint::clock::now() >= deadline || !probe_.IsMountReachable()) {
       return absl::DeadlineExceededError(absl::StrFormat(
           "the delegation of the file has not returned: file_id=%d", seek.file.file_id));
     }
@@ -211,10 +211,11 @@ bool KernelSizes::SendSeekReply(const Seek& seek, std::optional<uint64_t> extens
   File& file = entry->second;
   const bool has_exact_size = extension_sequence ? extension_sequence == file.extension_sequence
                                                  : HasCurrentSizes(file, /*skipped_node_id=*/0);
-  if (!has_exact_size || file.NeedsExtension() ||
-      !watchdog_.BeginSeek(seek.node_id, seek.request_id, node.attributes)) {
-    return false;
-  }
+  if (!has_exact_size || file.NeedsExtension()) return false;
+  // Applying a new time makes the caller wait for the pages that are being read. It would then read
+  // the size too late.
+  if (!seek.needs_mode) InvalidateAttributes(device_, seek.node_id);
+  if (!watchdog_.BeginSeek(seek.node_id, seek.request_id, node.attributes)) return false;
   seek.send_reply(node.attributes);
   watchdog_.EndSeek(seek.node_id);
   file.seek_time = TimePoint::clock::now();
@@ -244,9 +245,11 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
   const File* const file = FindFile(node.attributes.st_ino);
   // An extension must not remove the condition of a write at the end of the file.
   if (file != nullptr && file->is_extended && offset == file->GetExactSize()) {
+    node.max_exact_size = std::max(node.max_exact_size, offset + write_length);
     return SizeMatch::kPossible;
   }
   if (offset < node.guaranteed_size || offset > node.max_size) return SizeMatch::kNone;
+  if (offset > node.max_exact_size && offset < node.min_extended_size) return SizeMatch::kNone;
   if (offset < node.min_size) return SizeMatch::kUnlikely;
   SizeMatch match = node.min_size == node.max_size ? SizeMatch::kExact : SizeMatch::kPossible;
   if (offset < node.verified_size && match == SizeMatch::kPossible) match = SizeMatch::kOutdated;
@@ -335,10 +338,17 @@ void KernelSizes::CheckDelegation(uint64_t file_id) {
   FindFile(file_id);
 }
 
+bool KernelSizes::NeedsExtension(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  return file != nullptr && file->NeedsExtension() && probe_.IsMountReachable();
+}
+
 bool KernelSizes::ShouldBlockAppends(uint64_t file_id) {
   const MutexLock lock(mutex_);
   const File* const file = FindFile(file_id);
-  return file != nullptr && file->appender_count > 0 && file->NeedsExtension();
+  return file != nullptr && file->appender_count > 0 && file->NeedsExtension() &&
+         probe_.IsMountReachable();
 }
 
 bool KernelSizes::BeginAppendBlock(uint64_t file_id, uint64_t node_id) {
@@ -436,10 +446,11 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
     }
   }
   RecordSizeChange(file);
-  StartLockingProbes(file_id);
+  if (!needs_extension) StartLockingProbes(file_id);
 }
 
 bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
+  if (probe_.HasBacklog()) return true;
   bool is_locked = true;
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
     if (file.blocked_node_ids.contains(node_id)) continue;
@@ -478,7 +489,7 @@ void KernelSizes::ApplyWatchdogExtensions() {
     file.extension_sequence = ++sequence_;
     file.is_extended = file.NeedsExtension();
     RecordSizeChange(file);
-    StartLockingProbes(file_id);
+    if (!file.is_extended) StartLockingProbes(file_id);
   }
 }
 

@@ -94,6 +94,8 @@ class KernelSizes {
     uint64_t request_id = 0;
     uint64_t node_id = 0;
     FileInfo file;
+    // Otherwise the kernel is made to discard the reply.
+    bool needs_mode = false;
     std::function<void(const struct stat&)> send_reply;
   };
   // Sends the reply and returns true if the kernel has the exact size.
@@ -126,6 +128,8 @@ class KernelSizes {
 
   // Begins or ends the extension of the size. Call this periodically.
   void CheckDelegation(uint64_t file_id);
+  // Returns true if the file is open for reading and its delegation has lapsed, and can return.
+  bool NeedsExtension(uint64_t file_id);
   // Returns true if the reply to a request that holds the lock of an inode of the file should wait,
   // because the next append would fail.
   bool ShouldBlockAppends(uint64_t file_id);
@@ -218,7 +222,8 @@ class KernelSizes {
   // Returns null unless the file is open. Its extension is up to date.
   File* FindFile(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns true if every node is locked. Otherwise starts the probes that will lock them.
+  // Returns true if every node is locked, or if no probe would start in time. Otherwise starts the
+  // probes that will lock them.
   bool LockNodes(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordSizeChange(File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateWatchdog(const File& file);

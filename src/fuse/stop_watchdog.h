@@ -38,6 +38,9 @@ class StopWatchdog {
   // waits for the process.
   void Stop();
 
+  // Returns the descriptor whose closing makes the process close the device, or -1.
+  int GetLifetimeDescriptor() const { return lifetime_descriptor_; }
+
   // With an `extended_size` of zero, the size of the node stays.
   void SetNode(uint64_t node_id, uint64_t extended_size);
   void RemoveNode(uint64_t node_id);

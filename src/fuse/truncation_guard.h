@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -24,17 +25,26 @@ class TruncationGuard {
  public:
   void RecordLengthQuery(uint64_t node_id, pid_t thread_id) {
     const MutexLock lock(mutex_);
-    queries_.emplace(node_id, thread_id);
+    ++query_counts_[{node_id, thread_id}];
   }
 
   void RecordValueQuery(uint64_t node_id, pid_t thread_id) {
     const MutexLock lock(mutex_);
-    queries_.erase({node_id, thread_id});
+    TakeQuery(node_id, thread_id);
+  }
+
+  // Returns true between the query and the removal.
+  bool HasQuery(uint64_t node_id, pid_t thread_id) {
+    const MutexLock lock(mutex_);
+    return query_counts_.contains({node_id, thread_id});
   }
 
   void RecordRemoval(uint64_t node_id, pid_t thread_id) {
     const MutexLock lock(mutex_);
-    if (queries_.erase({node_id, thread_id}) > 0) removals_.emplace(node_id, thread_id);
+    if (!TakeQuery(node_id, thread_id)) return;
+    // ftruncate() asks before it takes the lock, and again after.
+    TakeQuery(node_id, thread_id);
+    removals_.emplace(node_id, thread_id);
   }
 
   // Call this for every change of attributes. Returns false for the kernel's own truncation.
@@ -44,8 +54,16 @@ class TruncationGuard {
   }
 
  private:
+  bool TakeQuery(uint64_t node_id, pid_t thread_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const auto entry = query_counts_.find({node_id, thread_id});
+    if (entry == query_counts_.end()) return false;
+    if (--entry->second == 0) query_counts_.erase(entry);
+    return true;
+  }
+
   Mutex mutex_;
-  std::set<std::pair<uint64_t, pid_t>> queries_ ABSL_GUARDED_BY(mutex_);
+  // All callers outside the PID namespace of the mount have the thread id 0.
+  std::map<std::pair<uint64_t, pid_t>, uint64_t> query_counts_ ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<uint64_t, pid_t>> removals_ ABSL_GUARDED_BY(mutex_);
 };
 

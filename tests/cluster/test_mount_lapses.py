@@ -1,5 +1,6 @@
 """The calls that the kernel would answer alone while its mount gets no recalls."""
 
+import collections
 import contextlib
 import ctypes
 import errno
@@ -17,12 +18,13 @@ import pytest
 
 import io_uring
 import native_aio
-from local_cluster import MIB, generate_bytes, wait_until
+from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount,
                     run_mount_process, start_blocking_call)
 from test_mount_coherence import get_kernel_size
 from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
 from test_mount_races import repeat_call
+from test_round_trip import has_thread_sanitizer
 
 CLUSTER_OPTIONS = "--racks=3", "--chunkservers-per-rack=1"
 
@@ -131,6 +133,27 @@ def test_stat_does_not_end_an_extension(memory_cluster, tmp_path):
         assert os.lseek(descriptor, 0, os.SEEK_END) == 2 * MIB
 
 
+def test_seek_does_not_wait_for_a_page_after_its_reply(memory_cluster, tmp_path):
+    """An extension could begin during that wait, and the call would return it."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    memory_cluster.write_file("/file", generate_bytes(MIB))
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+          ThreadPoolExecutor(1) as executor,
+          contextlib.ExitStack() as pauses):
+        program.stdout.readline()
+        for node in memory_cluster.get_nodes(role="chunkserver"):
+            pauses.enter_context(pause_process(node))
+        program.stdin.close()
+        wait_until(lambda: count_uninterruptible_threads(program) > 0)
+        os.utime(other_mount / "file", (1, 1))
+
+        assert executor.submit(os.lseek, descriptor, 0, os.SEEK_END).result(30) == MIB
+
+
 def test_writes_do_not_use_an_extended_size(shared_cluster, directory, tmp_path):
     shared_cluster.write_file(f"{directory}/file", b"first,")
     buffer = ctypes.create_string_buffer(b"second", 6)
@@ -171,6 +194,66 @@ def test_appends_wait_for_the_end_of_an_extension(memory_cluster, tmp_path, flag
         final_count = len(sizes) + 3
         wait_until(lambda: len(sizes) >= final_count)
     assert memory_cluster.read_file("/log") == b"line\n" * len(sizes)
+
+
+def test_appends_after_an_open_or_a_truncation_survive_a_failover(memory_cluster, tmp_path):
+    """The new leader answers these calls before the delegation has returned."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    call_counts = collections.Counter()
+
+    def open_and_append(path):
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            call_counts[path] += os.write(descriptor, b"x")
+
+    def truncate_and_append(descriptor):
+        os.ftruncate(descriptor, 0)
+        call_counts[descriptor] += os.write(descriptor, b"x")
+
+    with run_mount(memory_cluster, tmp_path / "mount") as mount, contextlib.ExitStack() as stack:
+        readers = []
+        for index in range(12):
+            flags = os.O_RDWR | os.O_APPEND if index % 2 else os.O_RDONLY
+            path = mount / str(index)
+            readers.append(stack.enter_context(open_descriptor(path, os.O_CREAT | flags)))
+            stack.enter_context(repeat_call(
+                functools.partial(truncate_and_append, readers[-1]) if index % 2
+                else functools.partial(open_and_append, path)))
+        wait_until(lambda: len(call_counts) == len(readers))
+        with contextlib.ExitStack() as pauses:
+            for node in memory_cluster.get_nodes(role="master"):
+                pauses.enter_context(pause_process(node))
+            wait_until(lambda: all(map(has_extended_size, readers)))
+        wait_until(lambda: not any(map(has_extended_size, readers)))
+
+
+def test_write_beyond_the_end_succeeds_during_an_extension(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"first")
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          open_descriptor(tmp_path / "mount/file", os.O_RDWR) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        with pause_process(process):
+            wait_until(lambda: has_extended_size(descriptor))
+            write = start_blocking_call(executor, os.pwrite, descriptor, b"second", 7)
+        assert write.result() == 6
+    assert shared_cluster.read_file(f"{directory}/file") == b"first\0\0second"
+
+
+@pytest.mark.root
+@pytest.mark.skipif(has_thread_sanitizer(), reason="ThreadSanitizer defers signals")
+def test_signal_that_dumps_core_ends_a_mount_with_a_waiting_probe(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    client = CommandLine(memory_cluster.config_file)
+    client.program[:0] = ["env", "--default-signal=QUIT", "prlimit", "--core=0"]
+    with (run_abortable_mount(client, tmp_path / "mount") as process,
+          contextlib.ExitStack() as stack):
+        log = os.open(tmp_path / "mount/log", os.O_CREAT | os.O_RDWR | os.O_APPEND)
+        for node in memory_cluster.get_nodes(role="master"):
+            stack.enter_context(pause_process(node))
+        wait_until(lambda: has_extended_size(log))
+        process.send_signal(signal.SIGQUIT)
+        assert process.wait(60) == -signal.SIGQUIT
+    with contextlib.suppress(OSError):
+        os.close(log)
 
 
 def test_lapse_starts_no_thread_for_each_open_file(shared_cluster, directory, tmp_path):

@@ -210,6 +210,7 @@ def test_truncation_from_another_pid_namespace_succeeds(shared_cluster, director
     with run_abortable_mount(client, path.parent, "--path", directory) as process:
         with (open_descriptor(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND) as log,
               open_descriptor(path, os.O_WRONLY) as descriptor,
+              repeat_call(lambda: get_errno(os.getxattr, log, "security.capability")),
               repeat_call(lambda: os.write(log, b"line\n"))):
             for _ in range(100):
                 os.ftruncate(descriptor, 0)

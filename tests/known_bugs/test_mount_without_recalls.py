@@ -1,6 +1,8 @@
 """Calls that Linux answers alone on a mount that gets no recalls (docs/mount.md)."""
 
+import errno
 import os
+import subprocess
 
 import pytest
 
@@ -21,6 +23,21 @@ def test_stopped_mount_reports_the_unread_bytes(shared_cluster, directory, mount
         append_bytes(mount / "file", b"second")
         size = get_kernel_size(descriptor)
     check_promise(size == 12, f"FIONREAD is {size} for a file of 12 bytes")
+
+
+def test_lazily_unmounted_mount_seeks_to_the_new_end(shared_cluster, directory, mount, tmp_path):
+    (mount / "file").write_bytes(b"first,")
+    with (run_mount(shared_cluster, tmp_path / "old", "--path", directory) as old_mount,
+          open_descriptor(old_mount / "file", os.O_RDONLY) as descriptor):
+        subprocess.run(["fusermount3", "-uz", old_mount], check=True)
+        append_bytes(mount / "file", b"second")
+        try:
+            size = os.lseek(descriptor, 0, os.SEEK_END)
+        except OSError as error:
+            assert error.errno == errno.EIO
+            size = None
+    assert size in (None, 12)
+    check_promise(size == 12, "lseek(SEEK_END) failed with EIO")
 
 
 @pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)

@@ -1,0 +1,13 @@
+# Appends failed at a failover if the file had a reader
+
+**Found.** A model that tested [the extension for writers](review6-3-false-end-after-resumption.md) killed the leader beside `open` or `ftruncate`, followed by an append. About 10 of 24
+appenders got `ESTALE` each time. It was a regression of that fix.
+
+**Cause.** The new leader answered those calls before the delegation had returned, so the append took its offset from the extended size.
+
+**Fix.** An open for writing waits for the delegation, and so do a change of attributes and `SEEK_DATA` beside an `O_APPEND` descriptor. Reading the code showed a second false
+`ESTALE`: every offset between the exact and the extended size counted as a possible end of the file, so a write beyond the end failed.
+
+**Test.** `test_appends_after_an_open_or_a_truncation_survive_a_failover` and `test_write_beyond_the_end_succeeds_during_an_extension`. The tester's script had no error in 7,698 appends and 10 failovers.
+
+**Limits.** Each file that is open for reading and appending takes two threads during a lapse. Beyond about 190 such files the others are extended without their lock, and their appends fail.
