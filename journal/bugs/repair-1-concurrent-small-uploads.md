@@ -24,5 +24,11 @@ sent once, in 69 s.
 **Cost and limits.** A client's first write of 1 MiB or more takes one more round trip through its chain. Under sustained overload a new write
 fails after 15 s instead of retrying for 60 s. Servers of earlier releases still drop a frame without a credit that takes over 30 s.
 
-With the masters' default timeouts of 1 min, the simulated frame of 70 s lost its chunk in 2 of 24 seeds and was sent twice, probably
-because the keep-alives queued behind it. That test therefore gives the session 5 min.
+With the masters' default timeouts of 1 min, the simulated frame of 70 s lost its chunk in 2 of 24 seeds and was sent twice. The test was
+given 5 min, which a model that checked the changed tests rejected; it has 1 min again.
+
+The first guess, keep-alives that queue behind the frame, was wrong. They arrived, but did not ask to keep the chunk open: only a commit that
+waited for its frames did that, and the small-file path has none. Now every late frame does. That took the test from 1 to 0 failures in
+96 seeds, and `ShortIdleTimeoutTest.ChunkStaysOpenWhileAFrameIsLate` fails without it.
+
+Sixteen concurrent small files on a simulated client link of 96 kbit/s still lose connections as stalled. That was not pursued.

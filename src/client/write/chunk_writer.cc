@@ -145,7 +145,7 @@ Task<> ChunkWriter::SendBurst() {
     ++context_.pending_frame_count;
     context_.runtime.Spawn(
         SendFrame(shared_from_this(), frame, std::move(request), bytes_in_flight));
-    if (!accepts_slow_link_ && !std::exchange(is_link_monitor_running_, true)) {
+    if (!std::exchange(is_link_monitor_running_, true)) {
       context_.runtime.Spawn(RunLinkMonitor(shared_from_this()));
     }
   }
@@ -153,8 +153,13 @@ Task<> ChunkWriter::SendBurst() {
 
 Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter> self) {
   WriteHealth& health = context_.write_health;
+  bool is_slow_write = false;
   do {
     co_await context_.runtime.Sleep(kLinkMonitorInterval);
+    // The writer of the frame may itself be waiting for a master behind the same link.
+    const bool was_slow_write = std::exchange(is_slow_write, HasLateFrame());
+    if (is_slow_write != was_slow_write) context_.session.AddSlowWrites(is_slow_write ? 1 : -1);
+    if (accepts_slow_link_) continue;
     if (HasLateFrame() && !health.HasSlowLink(chunk_.replicas()) && health.TryStartLinkCheck()) {
       health.FinishLinkCheck(co_await FindSlowLink(context_, chunk_.replicas()));
     }
@@ -162,6 +167,7 @@ Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter>
       Abandon(absl::UnavailableError("a link of the chain is far below its rate"));
     }
   } while (status_.ok() && pending_call_count_ > 0);
+  if (is_slow_write) context_.session.AddSlowWrites(-1);
   is_link_monitor_running_ = false;
 }
 

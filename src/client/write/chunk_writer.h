@@ -89,7 +89,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // `bytes_in_flight` is the result of SendWindow::AcquireBytes(), or zero for an exempt frame.
   Task<> SendFrame(std::shared_ptr<ChunkWriter> self, std::shared_ptr<ChunkFrame> frame,
                    proto::WriteChunkRequest request, uint64_t bytes_in_flight);
-  // Runs while frames await their reply.
+  // Runs while frames await their reply. Keeps the chunk open while one is late, and checks links.
   Task<> RunLinkMonitor(std::shared_ptr<ChunkWriter> self);
   bool HasLateFrame() const;
   void ReleaseSendWindow(uint64_t byte_count);

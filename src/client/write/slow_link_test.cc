@@ -10,12 +10,12 @@ namespace {
 
 using Upload = Promise<absl::StatusOr<FileInfo>>;
 
-// Keep-alives share the saturated link, so the session must outlast the transfer.
+// With the default timeouts of the masters, since keep-alives share the link.
 class SlowClientLinkTest : public ClientCoreTest {
  protected:
   static SimulatedClusterOptions MakeClusterOptions() {
     SimulatedClusterOptions options = MakeOptions(256 * kMiB);
-    options.master.chunk_idle_timeout = options.master.session_timeout = 5min;
+    options.master.chunk_idle_timeout = options.master.session_timeout = 1min;
     return options;
   }
 
@@ -42,6 +42,29 @@ TEST_F(SlowClientLinkTest, FilesThatWaitForTheSendWindowDoNotTimeOut) {
   }
 
   for (const Upload& upload : uploads) EXPECT_OK(WaitForResult(upload));
+}
+
+class ShortIdleTimeoutTest : public ClientCoreTest {
+ protected:
+  static SimulatedClusterOptions MakeClusterOptions() {
+    SimulatedClusterOptions options;
+    options.master.chunk_idle_timeout = options.master.session_timeout = 8s;
+    return options;
+  }
+
+  ShortIdleTimeoutTest() : ClientCoreTest(MakeClusterOptions()) {}
+};
+
+// No commit waits for the frame of a small file.
+TEST_F(ShortIdleTimeoutTest, ChunkStaysOpenWhileAFrameIsLate) {
+  for (ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) node.host->GetInterface().ingress.bytes_per_second = 10'000;
+  }
+
+  const Buffer data = WriteRandomFile("/file", 64 * kKiB);
+
+  // The frame, and the echoes of one link check.
+  EXPECT_LT(GetClientInterface().egress.transferred_bytes, 4 * data.size());
 }
 
 // The parameters are the index of the slow replica in its chain, and whether it receives slowly or
