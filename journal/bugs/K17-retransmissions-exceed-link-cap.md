@@ -7,8 +7,8 @@
 **Cause.** Retransmissions were charged only to the source's host, so no reservation on an uplink saw them. They are also known only afterwards:
 a stalled connection could hold a whole second of requests, which then crossed the links at once, with their retransmissions on top.
 
-**Fix.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, four times, to the rate of the copy,
-which is what the leader has reserved on every link of the path. A copy has at most a third of a second of its rate outstanding.
+**Fix.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, twice, to the rate of the copy,
+which is what the leader has reserved on every link of the path. A copy has at most half a second of its rate outstanding.
 
 | Charge for a retransmitted byte | Outstanding | Peak in each run, % | Idle CPU, % |
 |---|---|---|---|
@@ -18,13 +18,25 @@ which is what the leader has reserved on every link of the path. A copy has at m
 | 6 | 1 s | 22.80, **25.55**, 21.19, 24.84 | 6 to 50 |
 | 2 | 1/4 s | 23.58, 23.67, 23.98 | 18 to 50 |
 | 3 | 1/4 s | 22.61, 22.62, 22.77 | 19 to 50 |
-| 4 (chosen) | 1/3 s | 22.28, 22.31, 22.61 | 18 to 50 |
+| 4 | 1/3 s | 22.28, 22.31, 22.61 | 18 to 50 |
+| 1 | 1/4 s | 24.31, 24.41, 24.58 | 2 to 16 |
+| 2 | 1/3 s | 23.56, 23.57, 23.75 | 2 to 16 |
+| 2 (chosen) | 1/2 s | 23.40 to 24.15 in six runs | 5 to 14 |
 
-I expected the charge alone to suffice. It did not at any factor.
+I expected the charge alone to suffice. It did not at any factor. My first choice, 4 and 1/3 s, took most of the margin of the testbed's saturated FIFO case,
+and one run missed its bound by 0.01 s. The margins to that bound, at 0 to 19% idle CPU:
+
+| Charge, outstanding | Margin in each run, s |
+|---|---|
+| Before | 0.42, 0.83, 0.51, 0.69 |
+| 4, 1/3 s | 0.24, **-0.01**, 0.36, 0.16, 0.42, 0.28 |
+| 2, 1/4 s | **-0.03**, 0.36, 0.16 |
+| 2, 1/3 s | 0.63, 0.26, 0.50, 0.20, 0.24, 0.29, 0.21 |
+| 2, 1/2 s (chosen) | 0.53, 0.62, 0.36, 0.40 |
 
 **Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
 bound on outstanding bytes.
 
-**Cost.** With 5% loss the script's repair took 17 to 20 s, and 18 s before. Without loss, `repair_benchmark` is unchanged for `testbed` and `slow-syncs`.
+**Cost.** With 5% loss the script's repair took 16 to 22 s, and 18 s before. Without loss, and with my first choice, `repair_benchmark` was unchanged for `testbed` and `slow-syncs`.
 
 **Not covered.** The run on 100 separate machines was not repeated. A source of an earlier release reports no retransmissions.

@@ -25,10 +25,10 @@ constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
 
 // A retransmission is known only from a later reply. At most this part of a second's bytes is
 // requested at a time, so that the unknown ones are few when a stalled connection resumes.
-constexpr uint64_t kRunningBytesDivisor = 3;
+constexpr uint64_t kRunningBytesDivisor = 2;
 
 // A known retransmission also pays for those unknown ones, and for duplicate acknowledgements.
-constexpr uint64_t kRetransmissionFactor = 4;
+constexpr uint64_t kRetransmissionFactor = 2;
 
 }  // namespace
 
