@@ -264,11 +264,14 @@ struct StagingOptions {
   // the team, it stays until it has been idle for the staging lifetime of the cluster.
   std::string key;
   Attributes attributes;
-  // The next two are ignored below feature level 3. A part of another file does not count against
+  // The next three are ignored below feature level 3. A part of another file does not count against
   // the quota of files.
   bool is_part = false;
   // Staging files that this one will replace. From now on their bytes are charged as trash.
   std::vector<uint64_t> replaced_file_ids;
+  // The part repeats an earlier one, which keeps its quota. This one is charged as trash until it
+  // is the required file of a discard that frees enough quota.
+  bool is_duplicate = false;
 };
 
 struct UploadEntry {

@@ -8,16 +8,18 @@
 **Fix.** An attempt that exceeds the quota discards unfinished earlier ones and returns `SlowDown`, so the SDK's retry fits. It first gives
 each a new id, so that none can finish during the discard.
 
-From level 3, a part is a staging file whose bytes count but which is not a file for the quota. A new attempt names its finished predecessor,
-which must survive a failure of that attempt and is charged as trash from then on. Every publication checks the difference between the file
-and what its sources were charged, so neither rule lets a team publish beyond its quota. Exempting the new attempt instead was rejected
-without being built: each successful repetition would then need another command to end the exemption.
+From level 3, a part is a staging file whose bytes count but which is not a file for the quota. A repetition that is no larger than a finished
+attempt is charged as trash, and takes over that attempt's quota in the command that discards it. Every publication checks the difference
+between the file and what its sources were charged, so neither rule lets a team publish beyond its quota.
+
+The first version charged the predecessor as trash instead, which needed no handover. A model that reviewed it let a repetition fail and
+filled the freed quota, and the completion was refused (`failed_part_loses_quota_of_upload.py`).
 
 One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
 charges the excess as trash first. That was checked by a script with part copies under an exact quota, which takes 30 s and is not in CI.
 
-**Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object`,
-`QuotaChargeTest.PartCountsAsAFileOnlyWhenItIsPublished` and `QuotaChargeTest.ReplacedPartIsChargedAsTrash`.
+**Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object` and the tests of parts in
+`QuotaChargeTest`.
 
-**Cost and limits.** After a failed repetition, the predecessor stays charged as trash until the upload ends. Only the metadata budget
-bounds the number of parts.
+**Cost and limits.** A larger repetition needs room beside its predecessor. If a completion of 10,000 parts fails, its excess stays charged as
+trash. Only the metadata budget bounds the number of parts.

@@ -356,6 +356,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::CreateStagingFile(StagingOptions opti
   *operation.mutable_target() = EncodePublishOptions(options.target);
   operation.set_key(std::move(options.key));
   operation.set_is_part(options.is_part);
+  operation.set_is_duplicate(options.is_duplicate);
   operation.mutable_replaced_file_ids()->Add(options.replaced_file_ids.begin(),
                                              options.replaced_file_ids.end());
   EncodeAttributes(options.attributes, *operation.mutable_attributes());

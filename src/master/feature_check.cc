@@ -14,6 +14,7 @@ void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
     mutation.mutable_discard_staging_files()->clear_required_file_id();
   }
   if (mutation.has_create_staging_file()) {
+    mutation.mutable_create_staging_file()->clear_is_duplicate();
     mutation.mutable_create_staging_file()->clear_is_part();
     mutation.mutable_create_staging_file()->clear_replaced_file_ids();
   }

@@ -29,6 +29,12 @@ Usage MakeFileUsage(uint64_t size) {
   return {.byte_count = static_cast<int64_t>(size), .file_count = 1};
 }
 
+StagingCharge GetGrowthCharge(const Inode& file, uint64_t new_size) {
+  return GetStagingCharge(
+      file.detachment ? file.detachment->staging_role : StagingRole::kFile,
+      {.byte_count = static_cast<int64_t>(new_size) - file.GetUsage().byte_count});
+}
+
 // Returns nullopt if the CRC of an extent is unknown.
 std::optional<uint32_t> ComposeCrc32c(std::span<const Extent> extents) {
   uint32_t crc32c = 0;
@@ -194,8 +200,8 @@ absl::Status Mutation::CheckGrowth(const ResolvedFile& file, uint64_t end_offset
   RETURN_IF_ERROR(
       CheckSegmentCount(list.segments.GetCount() + extent_count / kMaxSegmentExtents + 2));
   if (end_offset <= list.GetSize()) return absl::OkStatus();
-  return tables_.teams.CheckQuota(
-      file.team_id, {.byte_count = static_cast<int64_t>(end_offset - list.GetSize())});
+  const StagingCharge growth = GetGrowthCharge(tables_.inodes[file.slot], end_offset);
+  return tables_.teams.CheckQuota(file.team_id, growth.active, growth.trashed);
 }
 
 absl::Status Mutation::CheckNoData(InodeSlot slot, uint64_t offset, uint64_t length) const {
@@ -252,9 +258,9 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
       return absl::InvalidArgumentError("discarded_file_ids contains the destination");
     }
     const StagingCharge discarded = SumStagingCharges(discarded_slots, file.team_id);
-    const Usage growth = MakeFileUsage(plan.size) - tables_.inodes[file.slot].GetUsage();
-    RETURN_IF_ERROR(
-        tables_.teams.CheckQuota(file.team_id, growth - discarded.active, -discarded.trashed));
+    const StagingCharge growth = GetGrowthCharge(tables_.inodes[file.slot], plan.size);
+    RETURN_IF_ERROR(tables_.teams.CheckQuota(file.team_id, growth.active - discarded.active,
+                                             growth.trashed - discarded.trashed));
     tree_.ModifyContent(file.slot, /*is_rewrite=*/true, [&](ExtentList& list) {
       ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
       tables_.extents.ClearList(old_list);

@@ -40,6 +40,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.Concatenate.Source.cuts_range",
     "rackfs.proto.Concatenate.Source.resolved_path",
     "rackfs.proto.CreateDirectory.unchanged_since_version",
+    "rackfs.proto.CreateStagingFile.is_duplicate",
     "rackfs.proto.CreateStagingFile.is_part",
     "rackfs.proto.CreateStagingFile.replaced_file_ids",
     "rackfs.proto.DiscardStagingFiles.required_file_id",

@@ -136,6 +136,13 @@ InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
   return new_slot;
 }
 
+void FileTree::SetStagingRole(InodeSlot slot, StagingRole role) {
+  const Inode& inode = tables_.inodes[slot];
+  Detachment detachment = *inode.detachment;
+  detachment.staging_role = role;
+  StageFile(slot, inode.name, std::move(detachment));
+}
+
 void FileTree::TouchStagingFile(InodeSlot slot) {
   const Inode& inode = tables_.inodes[slot];
   if (!inode.name.empty()) StageFile(slot, inode.name, *inode.detachment);

@@ -50,6 +50,9 @@ class FileTree {
   // Moves a staging file to a new inode, which it returns. The old id is invalid from then on.
   InodeSlot ReissueStagingFile(InodeSlot slot);
 
+  // Also restarts the idle time.
+  void SetStagingRole(InodeSlot slot, StagingRole role);
+
   // Restarts the idle time of a staging file.
   void TouchStagingFile(InodeSlot slot);
 

@@ -68,7 +68,7 @@ enum class StagingRole : uint8_t {
   // The next two need feature level 3. Only the bytes count.
   kPart = 1,
   // Only the bytes count, and as trash.
-  kReplacedPart = 2,
+  kDuplicatePart = 2,
 };
 
 // What a staged or trashed inode has instead of a parent.

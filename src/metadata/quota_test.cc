@@ -73,6 +73,24 @@ TEST_F(QuotaChargeTest, ReplacedPartIsChargedAsTrash) {
   EXPECT_EQ(team.trash_bytes(), 90U);
 }
 
+TEST_F(QuotaChargeTest, DuplicatePartTakesOverOnlyTheQuotaThatItsDiscardFrees) {
+  ASSERT_OK_AND_ASSIGN(const FileId first_id, StagePart(80));
+  ASSERT_OK_AND_ASSIGN(const FileId small_id, StagePart(10));
+  ASSERT_OK_AND_ASSIGN(
+      const auto response,
+      Mutate("create_staging_file {target {path: '/a/object'} is_part: true is_duplicate: true}"));
+  const FileId duplicate_id = response.file().file_id();
+  const std::string write = StrFormat("file {file_id: %d} write_at {}", duplicate_id);
+  EXPECT_THAT(CommitData(write, 111), HasReason(ErrorReason::kQuotaExceeded));
+  ASSERT_OK(CommitData(write, 70));
+
+  for (const auto& [file_id, used_bytes] : {std::pair(small_id, 80U), std::pair(first_id, 70U)}) {
+    ASSERT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d required_file_id: %d}", file_id,
+                               duplicate_id)));
+    EXPECT_EQ(Query("list_teams {}").value().teams(0).used_bytes(), used_bytes);
+  }
+}
+
 TEST_F(QuotaChargeTest, DiscardCanRequireAStagingFile) {
   ASSERT_OK_AND_ASSIGN(const FileId first_id, StagePart(10));
   ASSERT_OK_AND_ASSIGN(const FileId second_id, StagePart(10));

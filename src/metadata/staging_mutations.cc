@@ -14,6 +14,11 @@ std::optional<InodeSlot> FindStagingFile(const Tables& tables, FileId file_id) {
   return slot && tables.inodes[*slot].state == InodeState::kStaged ? slot : std::nullopt;
 }
 
+StagingRole GetStagingRole(const proto::CreateStagingFile& request) {
+  if (!request.is_part()) return StagingRole::kFile;
+  return request.is_duplicate() ? StagingRole::kDuplicatePart : StagingRole::kPart;
+}
+
 }  // namespace
 
 absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request) {
@@ -47,10 +52,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
                    ResolveDiscardedFiles(request.replaced_file_ids()));
 
   for (const InodeSlot replaced_slot : replaced_slots) {
-    const Inode& inode = tables_.inodes[replaced_slot];
-    Detachment detachment = *inode.detachment;
-    detachment.staging_role = StagingRole::kReplacedPart;
-    tree_.StageFile(replaced_slot, inode.name, std::move(detachment));
+    tree_.SetStagingRole(replaced_slot, StagingRole::kDuplicatePart);
   }
   const InodeSlot slot = tree_.CreateFile();
   tree_.SetAttributes(slot, std::move(attributes));
@@ -59,7 +61,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
                    .creator_team_id = caller_,
                    .session_id = request.key().empty() ? session_id_ : 0,
-                   .staging_role = request.is_part() ? StagingRole::kPart : StagingRole::kFile});
+                   .staging_role = GetStagingRole(request)});
   SetResultFile(slot);
   return absl::OkStatus();
 }
@@ -93,10 +95,21 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
 
 absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& request) {
   ASSIGN_OR_RETURN(const std::vector<InodeSlot> slots, ResolveDiscardedFiles(request.file_ids()));
-  if (request.required_file_id() != 0 && !FindStagingFile(tables_, request.required_file_id())) {
+  const std::optional<InodeSlot> required_slot =
+      FindStagingFile(tables_, request.required_file_id());
+  if (request.required_file_id() != 0 && !required_slot) {
     return absl::NotFoundError(absl::StrFormat(
         "the staging file has been published or discarded, or has expired: required_file_id=%d",
         request.required_file_id()));
+  }
+  if (required_slot) {
+    const Inode& inode = tables_.inodes[*required_slot];
+    const Detachment& staging = *inode.detachment;
+    if (staging.staging_role == StagingRole::kDuplicatePart && staging.creator_team_id == caller_ &&
+        inode.GetUsage().byte_count <=
+            SumStagingCharges(slots, staging.team_id).active.byte_count) {
+      tree_.SetStagingRole(*required_slot, StagingRole::kPart);
+    }
   }
   for (const InodeSlot slot : slots) tree_.ReleaseInode(slot);
   return absl::OkStatus();

@@ -187,7 +187,7 @@ class Loader : public SnapshotLoader {
         stored.time_unix_ms() < 0) {
       return MakeSnapshotError("a staged or trashed inode has an unknown team or a negative time");
     }
-    if (stored.staging_role() > static_cast<uint32_t>(StagingRole::kReplacedPart)) {
+    if (stored.staging_role() > static_cast<uint32_t>(StagingRole::kDuplicatePart)) {
       return MakeSnapshotError("a staging file has an unknown role");
     }
     return std::make_shared<Detachment>(

@@ -182,6 +182,7 @@ absl::Status VisitUploads(Client& client, const ObjectName& start,
 }
 
 absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t part_number,
+                               std::optional<uint64_t> size,
                                const std::function<absl::Status(Part& part)>& write_content) {
   Client& client = context.client;
   const std::string key_prefix = GetAttemptPrefix(upload, part_number);
@@ -190,18 +191,20 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   std::vector<uint64_t> superseded_ids;
   RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& attempt) {
     superseded_ids.push_back(attempt.file_id);
-    // A finished attempt must outlast a failure of this one, but must not hold its quota.
-    if (!attempt.attributes.empty()) options.replaced_file_ids.push_back(attempt.file_id);
+    // A finished attempt keeps its quota, and passes it on only after this one has succeeded.
+    options.is_duplicate |= !attempt.attributes.empty() && size && *size <= attempt.size;
     return true;
   }));
-  const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, std::move(options));
+  const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, options);
   Part part{.file_id = file.ok() ? file->file_id : 0};
   absl::Status status = file.ok() ? write_content(part) : file.status();
   if (status.ok()) status = FindUpload(context).status();
   if (status.ok()) status = CheckClientConnected(context);
   if (status.ok()) status = FinishPart(client, part);
   if (status.ok()) {
-    RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, superseded_ids)));
+    status = DiscardFiles(client, superseded_ids, options.is_duplicate ? part.file_id : 0);
+    // A later attempt, or the end of the upload, has discarded this one and its predecessors.
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(MarkPartiallyApplied(status));
     return part;
   }
   // Not awaited, so that a refusal stays fast. If it fails, the next attempt or the end of the

@@ -312,6 +312,11 @@ def test_upload_needs_only_the_quota_of_its_object(shared_cluster, gateway, add_
     assert team.get_report("team", "list")[0]["used_bytes"] == 10 * MIB
     with expect_error("QuotaExceeded"):
         s3.upload_part(**upload, PartNumber=2, Body=bytes(7 * MIB))
+    with expect_error("BadDigest"):
+        s3.upload_part(**upload, PartNumber=2, Body=b"x", ContentMD5="A" * 22 + "==")
+    # The failed attempts have left the quota with the acknowledged parts.
+    with expect_error("QuotaExceeded"):
+        s3.upload_part(**upload, PartNumber=3, Body=bytes(5 * MIB))
 
     s3.complete_multipart_upload(**upload, MultipartUpload={
         "Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]})
