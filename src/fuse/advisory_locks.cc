@@ -1,5 +1,6 @@
 #include "fuse/advisory_locks.h"
 
+#include <algorithm>
 #include <iterator>
 
 #include "common/status.h"
@@ -69,21 +70,12 @@ absl::StatusOr<LockResult> AdvisoryLocks::SendRequest(const FileLock& lock, Lock
   return result;
 }
 
-void AdvisoryLocks::RemoveIdleOwners() {
-  std::erase_if(owners_, [](const auto& entry) {
-    return entry.second.ranges.empty() && entry.second.uncertain_ranges.empty();
-  });
-}
-
 void AdvisoryLocks::RecordResult(const LockResult& result) {
-  has_lost_locks_ |= has_locks_ && !result.had_locks;
+  has_lost_locks_ |= has_owner_ && has_locks_ && !result.had_locks;
   has_locks_ = result.has_locks;
-  // No program unlocks what it was refused, so those ranges must not prolong the loss.
-  if (has_lost_locks_ && !has_locks_) {
-    for (auto& [key, owner] : owners_) owner.uncertain_ranges.clear();
-  }
-  RemoveIdleOwners();
-  has_owner_ = !owners_.empty();
+  // No program relies on a lock that it was refused, or unlocks it.
+  has_owner_ =
+      std::ranges::any_of(owners_, [](const auto& entry) { return !entry.second.ranges.empty(); });
   if (has_owner_) return;
   has_lost_locks_ = false;
   writes_.SetLockSession(0);
@@ -110,10 +102,10 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
     RemoveRange(lock, owner.uncertain_ranges);
     owner.uncertain_ranges[lock.first_byte] = lock.last_byte;
   }
-  RemoveIdleOwners();
+  if (owner.ranges.empty() && owner.uncertain_ranges.empty()) owners_.erase(key);
   ASSIGN_OR_RETURN(const LockResult result, reply);
   RecordResult(result);
-  if (!owners_.empty() && !is_release) writes_.SetLockSession(result.session_id);
+  if (has_owner_ && !is_release) writes_.SetLockSession(result.session_id);
   return result.conflicting_lock;
 }
 

@@ -52,7 +52,6 @@ class AdvisoryLocks {
   absl::StatusOr<LockResult> SendRequest(const FileLock& lock, LockOptions options,
                                          TimePoint start_time)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void RemoveIdleOwners() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;
@@ -60,6 +59,7 @@ class AdvisoryLocks {
   FifoMutex mutex_;
   // By FileLock::owner and FileLock::is_flock.
   std::map<std::pair<uint64_t, bool>, Owner> owners_ ABSL_GUARDED_BY(mutex_);
+  // Ignores the uncertain ranges, which are only kept to be released.
   std::atomic<bool> has_owner_ = false;
   // From the last reply of the masters.
   bool has_locks_ ABSL_GUARDED_BY(mutex_) = false;

@@ -133,6 +133,30 @@ def test_refused_lock_does_not_prolong_the_loss_of_another(memory_cluster, tmp_p
         fcntl.flock(contender, fcntl.LOCK_SH)
 
 
+def test_lock_with_an_unknown_outcome_ties_no_write_to_the_session(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
+    with (run_mount_process(memory_cluster, tmp_path / "paused", "--timeout=6s") as process,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          open_descriptor(tmp_path / "paused/file", os.O_CREAT | os.O_RDWR) as idle,
+          open_descriptor(tmp_path / "paused/file", os.O_RDWR) as writer,
+          open_descriptor(tmp_path / "paused/session", os.O_CREAT | os.O_RDWR) as marker,
+          open_descriptor(other_mount / "session", os.O_RDWR) as other_marker):
+        with contextlib.ExitStack() as pauses:
+            for node in memory_cluster.get_nodes(role="master"):
+                pauses.enter_context(pause_process(node))
+            assert get_errno(fcntl.flock, idle, fcntl.LOCK_SH) == errno.ENOLCK
+        (other_mount / "ready").touch()
+        fcntl.flock(writer, fcntl.LOCK_SH)
+        fcntl.flock(writer, fcntl.LOCK_UN)
+        fcntl.flock(marker, fcntl.LOCK_EX)
+        with pause_process(process):
+            fcntl.flock(other_marker, fcntl.LOCK_EX)
+        fcntl.flock(marker, fcntl.LOCK_UN)
+
+        os.write(writer, b"content")
+        os.fsync(writer)
+
+
 def test_write_back_does_not_wait_for_another_file(memory_cluster, tmp_path):
     file_count = 20
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
