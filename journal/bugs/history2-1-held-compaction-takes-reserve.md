@@ -12,8 +12,12 @@ them, and since [operator-15](operator-15-survivor-loses-compacted-file.md) so d
 take half. With a limit of 25% for both, a full cluster skipped larger extents and stayed full, which
 `FullClusterAcceptsWritesAfterAPurgeThatLeavesEveryChunkInUse` and a model that tested the change both showed.
 
+The same model showed that with 50 to 83% of the reserve left, no batch fitted. The leader now halves its batches after a pass in which none did;
+see `CompactionProceedsWithAPartOfTheReserve`. Reporting the reserve in each heartbeat would be exact, and was not built.
+
 A later variant of the script showed that the copies also filled a cluster that was still writable. Compaction now waits for a master that is
-behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`. The holds of a backup can still do that until the next backup.
+behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`. The holds of a backup can still do that until the next backup, as in 0.2.0. That is open, and no fix was built: the leader would have to know
+the space above the reserves.
 
 **Rejected.** No use of the reserve while sources would be held. With daily backups they always are, so a full cluster would never compact.
 

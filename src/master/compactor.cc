@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxJobExtentCount = 4096;
 constexpr size_t kMaxJobCount = 64;
 constexpr size_t kDisksPerJob = 4;
+constexpr uint64_t kMaxBatchDivisor = 64;
 
 // Keeps the search of a large namespace at a few percent of the event loop.
 constexpr Duration kPausePerSlice = 10ms;
@@ -65,10 +66,12 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   });
   const bool needs_chunk_order = IsSpaceScarce(context);
   is_out_of_space_ = false;
+  has_completed_job_ = false;
   CompactionOrder order(context.GetChunks());
   // If only the reserve is available, a batch and its headers must fit in half of it.
   const uint64_t max_job_bytes = FindReservePlacement(context.GetCatalog()).max_chunk_bytes;
-  Batch batch = {.max_bytes = std::min(settings_.chunk_bytes, max_job_bytes / 5 * 4)};
+  Batch batch = {.max_bytes =
+                     std::min(settings_.chunk_bytes, max_job_bytes / 5 * 4 / batch_divisor_)};
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
@@ -90,6 +93,12 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
   co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
+  // The leader does not know how much of its reserve a disk has left.
+  if (!is_out_of_space_) {
+    batch_divisor_ = 1;
+  } else if (!has_completed_job_) {
+    batch_divisor_ = std::min(2 * batch_divisor_, kMaxBatchDivisor);
+  }
   idle_version_ = planner.GetHighestVersion();
   co_return slice_count;
 }
@@ -141,6 +150,7 @@ Task<> Compactor::RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges) 
     source = MakeExtentSource(ranges.front(), *disk);
   CompactionJob job(term, log_, expiry_manager_, std::move(ranges));
   const absl::Status status = co_await job.RewriteRanges();
+  has_completed_job_ |= status.ok();
   is_out_of_space_ |=
       !source && GetReason(status) == ErrorReason::kNoSpace && IsSpaceScarce(term.GetContext());
   if (source && job.HasUnreadableSource()) unreadable_sources_.insert(*source);

@@ -67,6 +67,9 @@ class Compactor {
   TaskGroup jobs_;
   // A job of the current pass has failed for lack of space.
   bool is_out_of_space_ = false;
+  bool has_completed_job_ = false;
+  // Doubles after each pass in which no batch fitted.
+  uint64_t batch_divisor_ = 1;
   // An entry stays until its chunk is repaired or freed.
   absl::btree_set<ExtentSource> unreadable_sources_;
   // The highest file version of the previous pass. All files draw their versions from one counter,

@@ -347,6 +347,21 @@ TEST_F(SparseClusterTest, CompactionWhoseSourcesAreHeldLeavesHalfOfTheReserve) {
   }
 }
 
+TEST_F(SparseClusterTest, CompactionProceedsWithAPartOfTheReserve) {
+  for (const char* path : {"/log5", "/log6"}) {
+    ASSERT_OK(client_.RunTask(client_.core->Remove(path, {.purge = true})));
+  }
+  for (const ServerNode* node : SelectNodes()) {
+    SimulatedDisk& disk = *node->disks.front();
+    // Leaves 80% of the reserve, of which compaction can use enough for one record, but not two.
+    disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 1000 / 984;
+  }
+  GetWorld().RunFor(5s);
+  ASSERT_OK(SetCompactionRate(1));
+  GetWorld().RunFor(3min);
+  EXPECT_EQ(FetchStatus().writable_racks(), 3);
+}
+
 TEST_F(SparseClusterTest, CompactionOfAFullClusterFreesChunksThatSeveralFilesShare) {
   ASSERT_OK(SetCompactionRate(1));
   GetWorld().RunFor(3min);
