@@ -56,3 +56,9 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
     """Not strict, because the pause depends on the schedule, which most changes alter."""
     seconds = measure_scenario("ReadsOnFullLinksWithASilentRack", "longest_pause_seconds")
     check_promise(seconds <= 5, f"a read paused for {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_compaction_after_a_backup_does_not_end_writes(measure_scenario):
+    rack_count = measure_scenario("CompactionOfANearlyFullClusterAfterABackup", "writable_racks")
+    check_promise(rack_count == 3, f"a purge left {rack_count} writable racks")
