@@ -20,6 +20,20 @@ constexpr uint64_t kMaxBatchSeconds = 3;
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
 
+// For slow sources. A source reads at most 128 pieces at a time, so each fetch meets its deadline
+// on a disk of 250 kB/s. A healthy source with a round trip of 2 ms still delivers 60 MB/s.
+constexpr uint64_t kSlowSourcePieceBytes = 8 * kKiB;
+constexpr uint64_t kSlowSourceRunningBytes = 16 * kSlowSourcePieceBytes;
+
+RateLimit GetRequestLimit(const ChunkserverSettings& settings,
+                          const proto::RepairReplicasRequest& request) {
+  RateLimit limit = GetRepairRateLimit(settings, request.bytes_per_second());
+  if (request.expects_slow_sources()) {
+    limit.max_running_bytes = std::min(limit.max_running_bytes, kSlowSourceRunningBytes);
+  }
+  return limit;
+}
+
 // A one-second window holds only whole pieces, so a piece should be short. Below 16 KiB, the
 // overhead of a fetch costs more than that.
 uint64_t ChoosePieceBytes(const RateLimiter& limiter) {
@@ -59,13 +73,13 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       disk_(disk),
       request_(std::move(request)),
       deadline_(deadline),
-      request_limiter_(server.runtime,
-                       GetRepairRateLimit(server.options.settings, request_.bytes_per_second())),
+      request_limiter_(server.runtime, GetRequestLimit(server.options.settings, request_)),
       record_bytes_(std::clamp(
           std::min(std::bit_floor(request_.bytes_per_second()), disk.device.GetTransferBytes()),
           kBlockBytes, kMaxRecordBytes)),
-      piece_bytes_(std::min({record_bytes_, ChoosePieceBytes(request_limiter_),
-                             ChoosePieceBytes(server.ingress_cap)})),
+      piece_bytes_(
+          std::min({request_.expects_slow_sources() ? kSlowSourcePieceBytes : record_bytes_,
+                    ChoosePieceBytes(request_limiter_), ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
       fetch_mutex_(server.runtime, 1),
       state_change_(server.runtime) {

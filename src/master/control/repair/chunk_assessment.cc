@@ -47,7 +47,8 @@ class Assessor {
     }
     RepairRequest request = {.priority = RepairPriority::kTrim,
                              .sources = SelectFirstOfEachRack(candidates),
-                             .needs_all_sources = true};
+                             .needs_all_sources = true,
+                             .expiry_count = history_.expiry_count};
     if (request.sources.size() < kReplicaCount) return std::nullopt;
     request.sources.resize(kReplicaCount);
     std::ranges::sort(request.sources);
@@ -126,11 +127,14 @@ class Assessor {
   }
 
   std::optional<RepairRequest> PlanCopy(RepairPriority priority, DiskList kept_disks) const {
-    RepairRequest request = {.priority = priority,
-                             .sources = SelectGoodDisks(DiskCondition::kHealthy),
-                             .expiry_count = history_.expiry_count,
-                             .kept_disks = std::move(kept_disks),
-                             .avoided_destination = history_.failed_destination};
+    RepairRequest request = {
+        .priority = priority,
+        .sources = SelectGoodDisks(DiskCondition::kHealthy),
+        .expects_slow_sources = history_.expects_slow_sources,
+        .expiry_count = history_.expiry_count,
+        .kept_disks = std::move(kept_disks),
+        .avoided_destination = history_.failed_destination,
+        .failure_count = history_.failed_destination ? history_.failure_count : 0};
     if (request.sources.empty() || history_.has_unreadable_block || history_.failure_count >= 2) {
       // Includes replicas marked missing: a transient fault may have hidden them.
       request.needs_all_sources = true;
@@ -242,8 +246,9 @@ ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskVie
 }
 
 std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
-                                              std::span<const DiskView> disks) {
-  return Assessor(replicas, disks, {}, std::nullopt, {}).PlanVerification();
+                                              std::span<const DiskView> disks,
+                                              const RepairHistory& history) {
+  return Assessor(replicas, disks, history, std::nullopt, {}).PlanVerification();
 }
 
 }  // namespace rackfs

@@ -37,14 +37,18 @@ struct RepairRequest {
   bool allows_partial_update = false;
   // If all sources are read, the one after this disk is tried first.
   std::optional<DiskIndex> failed_source;
-  // The timeout of the task is doubled this many times.
+  // As in RepairReplicasRequest.
+  bool expects_slow_sources = false;
+  // The timeout of the task is doubled this many times. A trim quarters its rate instead.
   uint32_t expiry_count = 0;
   // Sorted. The destination must be outside their racks.
   DiskList kept_disks;
   // Used if it is writable.
   std::optional<DiskIndex> preferred_destination;
-  // Used only if there is no other.
+  // Used only if there is no other, and its rack only if there is no other rack.
   std::optional<DiskIndex> avoided_destination;
+  // With `avoided_destination`, it selects the order of the other destinations.
+  uint32_t failure_count = 0;
   // A disk with a bad replica. If no destination is writable, this one is used although it is full.
   std::optional<DiskIndex> in_place_destination;
   // That replica is damaged, not missing.
@@ -57,6 +61,12 @@ struct RepairRequest {
 
 // The failed attempts since the chunk last made progress.
 struct RepairHistory {
+  // Returns the part that outlasts a change of the chunk's disks, because the attempts themselves
+  // make a slow disk suspect for a while.
+  RepairHistory GetLastingPart() const {
+    return {.expiry_count = expiry_count, .expects_slow_sources = expects_slow_sources};
+  }
+
   uint32_t failure_count = 0;
   std::optional<DiskIndex> failed_destination;
   // The sources of the latest attempt could not supply some block.
@@ -67,6 +77,8 @@ struct RepairHistory {
   std::optional<DiskIndex> failed_source;
   // The attempts that have reached their timeout.
   uint32_t expiry_count = 0;
+  // An attempt other than the first has failed for a transient cause.
+  bool expects_slow_sources = false;
   // An attempt that read all sources has found an unreadable block.
   bool has_failed_merge = false;
   // The latest partial copy has found no block to store.
@@ -102,6 +114,7 @@ ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskVie
 // Returns a trim that removes nothing, and so only verifies three replicas in three racks, or
 // nullopt if there are none.
 std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
-                                              std::span<const DiskView> disks);
+                                              std::span<const DiskView> disks,
+                                              const RepairHistory& history = {});
 
 }  // namespace rackfs

@@ -134,6 +134,9 @@ void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome ou
   history.failed_source.reset();
   if (!is_unreadable && !task.sources.empty()) history.failed_source = task.sources.front();
   history.expiry_count += !is_unreadable && task.has_expired ? 1 : 0;
+  history.expects_slow_sources |= !is_unreadable && history.failure_count > 0;
+  // The timeout itself has spaced the attempts.
+  if (!is_unreadable && task.has_expired) backoff.delays = {};
   history.has_unreadable_block |= is_unreadable;
   history.allows_partial_copy =
       history.has_unreadable_block && context_.GetState().HasFeatureLevel(kFeatureLevel2);
@@ -313,14 +316,15 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
 ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
   const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   const auto backoff = backoffs_.find(chunk_id);
+  const RepairHistory history =
+      backoff == backoffs_.end() ? RepairHistory() : backoff->second.history;
   const auto move = moves_.find(chunk_id);
   ChunkAssessment assessment =
-      AssessChunk(replicas, assessed_disks_,
-                  backoff == backoffs_.end() ? RepairHistory() : backoff->second.history,
+      AssessChunk(replicas, assessed_disks_, history,
                   move == moves_.end() ? std::nullopt : std::optional(move->second),
                   context_.GetState().FindUnlistedReplicas(chunk_id));
   if (!assessment.request && verification_requests_.contains(chunk_id)) {
-    assessment.request = PlanVerification(replicas, assessed_disks_);
+    assessment.request = PlanVerification(replicas, assessed_disks_, history);
   }
   return assessment;
 }
@@ -336,7 +340,15 @@ void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
   if (busy_chunk_ids_.contains(chunk_id)) return;
   if (!request) {
     queue_.RemoveChunk(chunk_id);
-    ForgetBackoff(chunk_id);
+    const auto backoff = backoffs_.find(chunk_id);
+    if (backoff != backoffs_.end() && length > 0 &&
+        !HasOrdinaryReplicas(context_.GetChunks().GetReplicas(chunk_id), assessed_disks_)) {
+      backoff_timers_.erase({backoff->second.end_time, chunk_id});
+      backoff->second = {.history = backoff->second.history.GetLastingPart(),
+                         .end_time = TimePoint::min()};
+    } else {
+      ForgetBackoff(chunk_id);
+    }
     moves_.erase(chunk_id);
     verification_requests_.erase(chunk_id);
   } else if (queue_.GetChunkCount() < kMaxQueuedChunkCount ||
@@ -377,7 +389,7 @@ bool RedundancyTracker::ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex>
     return std::ranges::count(backoff.disks.readable_disks, disk) == 0;
   });
   backoff_timers_.erase({backoff.end_time, chunk_id});
-  backoff = {.history = has_new_source ? RepairHistory() : backoff.history,
+  backoff = {.history = has_new_source ? backoff.history.GetLastingPart() : backoff.history,
              .end_time = TimePoint::min(),
              .disks = std::move(disks)};
   return has_new_source;

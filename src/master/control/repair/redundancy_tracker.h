@@ -113,7 +113,7 @@ class RedundancyTracker {
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
   void RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outcome, const RepairTask& task);
   // Ends the backoff if the disks of the chunk, other than `ignored_disk`, have changed, and
-  // forgets the history if they include a new source. Returns true in the second case.
+  // forgets most of the history if they include a new source. Returns true in the second case.
   bool ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ignored_disk);
   void ForgetBackoff(ChunkId chunk_id);
   ChunkDisks ListChunkDisks(ChunkId chunk_id) const;

@@ -29,6 +29,11 @@ Duration GetTaskTimeout(const RepairTask& task) {
          (1 << std::min(request.expiry_count, kMaxTimeoutDoublingCount));
 }
 
+// A chunkserver stops early enough for its reply to arrive in time.
+TimePoint ComputeExpiryTime(TimePoint start_time, Duration timeout) {
+  return start_time + timeout * 7 / 8;
+}
+
 }  // namespace
 
 RepairDispatcher::RepairDispatcher(LeaderContext& context, Dependencies dependencies)
@@ -153,8 +158,7 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   OutcomesByChunk outcomes;
   if (co_await handover_.ActivateRate(task)) {
     RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
-    // The destination stops early enough for its reply to arrive in time.
-    const TimePoint expiry_time = context_.GetTime() + GetTaskTimeout(task) * 7 / 8;
+    const TimePoint expiry_time = ComputeExpiryTime(context_.GetTime(), GetTaskTimeout(task));
     outcomes = co_await SuperviseJob(task, job, job.StartJob());
     task.has_expired = context_.GetTime() >= expiry_time;
   }
@@ -208,6 +212,9 @@ Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
         dependencies_.checker.VerifyReplicas(disk, task.chunk_ids, task.bytes_per_second));
   }
   const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
+  const TimePoint expiry_time = ComputeExpiryTime(
+      context_.GetTime(),
+      GetTransferTimeout(task.byte_count, task.chunk_ids.size(), task.bytes_per_second));
   const auto promise =
       StartTask(context_.runtime, WaitForAll(context_.runtime, std::move(verifications)));
   std::optional<std::vector<absl::StatusOr<OutcomesByChunk>>> results;
@@ -220,6 +227,7 @@ Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
     co_return;
   }
   handover_.ReleaseRates(task);
+  task.has_expired = context_.GetTime() >= expiry_time;
 
   OutcomesByChunk outcomes = FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY);
   proto::ClusterCommand command;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <random>
 #include <tuple>
 #include <utility>
 
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxExaminedGroupCount = 16;
 constexpr size_t kMaxTaskChunkCount = 256;
 constexpr Duration kPostponement = 1s;
+constexpr uint32_t kMaxRateHalvingCount = 6;
 
 // A batch lasts long enough to amortize two log commands and a sync.
 constexpr double kMinTaskSeconds = 0.1;
@@ -202,8 +204,7 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
                            });
       candidates = placement_.FindSubstituteCandidates(present_disks);
     }
-    const auto* avoided = std::ranges::find(candidates, request.avoided_destination);
-    if (avoided != candidates.end() && candidates.size() > 1) candidates.erase(avoided);
+    if (request.avoided_destination) AvoidFailedDestination(request, candidates);
     const auto unusable = std::ranges::remove_if(group.used_destinations, [&](DiskIndex disk) {
       return !absl::c_linear_search(candidates, disk);
     });
@@ -211,6 +212,22 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
   }
   if (candidates.empty()) candidates = FindFullDestinations(group);
   return !candidates.empty();
+}
+
+void RepairScheduler::AvoidFailedDestination(const RepairRequest& request,
+                                             DiskList& candidates) const {
+  const auto erase_unless_all = [&](auto predicate) {
+    if (std::ranges::all_of(candidates, predicate)) return;
+    candidates.erase(std::ranges::remove_if(candidates, predicate).begin(), candidates.end());
+  };
+  // The fault may be that of the disk's server or uplink.
+  const RackIndex rack = catalog_.GetDisk(*request.avoided_destination).rack;
+  erase_unless_all([&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
+  erase_unless_all([&](DiskIndex disk) { return disk == request.avoided_destination; });
+  if (request.failure_count < 2 || candidates.empty()) return;
+  // Only the latest failure is known, so a fixed order could alternate between two bad racks.
+  std::mt19937 generator(request.failure_count);
+  std::ranges::rotate(candidates, candidates.begin() + generator() % candidates.size());
 }
 
 DiskList RepairScheduler::FindFullDestinations(const RepairGroup& group) const {
@@ -346,6 +363,11 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
                      .destination = candidate.destination,
                      .bytes_per_second = candidate.bytes_per_second,
                      .rate_fraction = GetRateFraction(group.request->priority)};
+  if (!task.destination) {
+    // The timeout follows the rate, and a slow disk should not hold the shares of the other two.
+    task.bytes_per_second = std::max<uint64_t>(
+        task.bytes_per_second >> std::min(2 * task.request.expiry_count, kMaxRateHalvingCount), 1);
+  }
   task.resources = budget_.ListResources(task.sources, task.destination,
                                          ReplacesFile(task.request, task.destination));
   budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);

@@ -25,7 +25,7 @@ struct RepairTask {
   ResourceList resources;
   // The fraction of each capacity that the priority of the task may use.
   double rate_fraction = 1;
-  // Set when a copy has run until its timeout.
+  // Set when the task has run until its timeout.
   bool has_expired = false;
 
   Duration GetNominalDuration() const {
@@ -88,6 +88,8 @@ class RepairScheduler {
 
   // Returns false if `group` lacks a reachable source or a destination.
   bool RefreshDestinations(RepairGroup& group) const;
+  // Requires `request.avoided_destination`.
+  void AvoidFailedDestination(const RepairRequest& request, DiskList& candidates) const;
 
   // Returns the disks whose reserve `group` may use: for a repair in place, which frees as much
   // space as it takes, and for a last replica.

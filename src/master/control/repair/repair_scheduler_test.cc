@@ -1,6 +1,7 @@
 #include "master/control/repair/repair_scheduler.h"
 
 #include <algorithm>
+#include <set>
 
 #include <gmock/gmock.h>
 
@@ -117,6 +118,25 @@ TEST_F(RepairSchedulerTest, CopiesALongChunkBeforeShortOnes) {
   queue_.PutChunk(2, kChunkBytes, {.sources = {0}, .kept_disks = {0, 2}});
   queue_.PutChunk(3, 4 * kMiB, {.sources = {0}, .kept_disks = {0, 3}});
   EXPECT_THAT(RunPass(), ElementsAre(Field(&RepairTask::chunk_ids, ElementsAre(2))));
+}
+
+TEST_F(RepairSchedulerTest, FailedAttemptsLeaveTheRackOfTheirDestinationAndReachEveryOther) {
+  for (DiskIndex disk = 5; disk < 40; ++disk) {
+    catalog_.PutDisk(disk, DiskView(catalog_.GetDisk(disk % 5)));
+  }
+  RepairRequest request = {.sources = {0}, .kept_disks = {0, 1}};
+  std::set<RackIndex> racks;
+  for (; request.failure_count < 12; ++request.failure_count) {
+    queue_.PutChunk(1, kChunkBytes, request);
+    const std::vector<RepairTask> tasks = RunPass();
+    ASSERT_THAT(tasks, SizeIs(1));
+    budget_.GetPlannedRates().ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+    const RackIndex rack = catalog_.GetDisk(tasks[0].destination.value_or(0)).rack;
+    EXPECT_NE(rack, catalog_.GetDisk(request.avoided_destination.value_or(0)).rack);
+    racks.insert(rack);
+    request.avoided_destination = tasks[0].destination;
+  }
+  EXPECT_THAT(racks, ElementsAre(2, 3, 4));
 }
 
 TEST_F(RepairSchedulerTest, ChargesEverySourceOfAMerge) {
