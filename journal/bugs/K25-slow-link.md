@@ -9,11 +9,14 @@ neither end of a connection can tell whose link is slow.
 **Fix.** When a frame has had no acknowledgement for 2 s, the client sends a payload to each of the three replicas, which echo it. The
 payload grows only while one replica lags. That replica's link is slow if, twice in a row, it needs a second and eight times as long as the
 others, while it carries less than an eighth of its bandwidth. The client then avoids its disk and resends elsewhere. A slow client link
-delays all three echoes alike. A chunk that is allocated on the avoided disk is kept, so a cluster without another chain still progresses.
+delays all three echoes alike. It leaves the chain only if the masters then allocate one without that disk.
+
+The first version left the chain in any case, and kept only the next one. A model that tested it found that this doubled a small upload on
+three servers, from 12.7 to 25.8 s (`slow_link_without_alternative.py`).
 
 A timeout for frames was not restored: it had made 32 uploads store 81 to 84% of their bytes twice.
 
-**Test.** `DegradedLinkTest.WriterLeavesTheChain`, for each position and direction, and `UnavoidableLinkTest.WriterResendsOnlyOnce`. On a
+**Test.** `DegradedLinkTest.WriterLeavesTheChain`, for each position and direction, and `UnavoidableLinkTest.WriterDoesNotResend`. On a
 busy machine, the script's eight uploads took 3.5 to 16.3 s.
 
 **Cost and limits.** A new chunkserver method, which older servers refuse, so a chain with one is not checked. A client with late frames

@@ -163,7 +163,12 @@ Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter>
     if (HasLateFrame() && !health.HasSlowLink(chunk_.replicas()) && health.TryStartLinkCheck()) {
       health.FinishLinkCheck(co_await FindSlowLink(context_, chunk_.replicas()));
     }
-    if (HasLateFrame() && health.HasSlowLink(chunk_.replicas())) {
+    if (!HasLateFrame() || !health.HasSlowLink(chunk_.replicas())) continue;
+    // The chunk returns to the pool, from which the frames then take it.
+    const auto lease = co_await context_.chunk_pool.AcquireChunk(1, context_.GetDeadline());
+    if (!lease.ok()) continue;
+    accepts_slow_link_ = health.HasSlowLink((*lease)->writer->GetChunk().replicas());
+    if (!accepts_slow_link_ && HasLateFrame()) {
       Abandon(absl::UnavailableError("a link of the chain is far below its rate"));
     }
   } while (status_.ok() && pending_call_count_ > 0);

@@ -103,7 +103,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   const SessionId session_id_;
   const TimePoint allocation_time_;
   // The masters had no chain without a link that was known to be slow, so this one is kept.
-  const bool accepts_slow_link_;
+  bool accepts_slow_link_;
   ConditionVariable sender_wakeup_;
   ConditionVariable* observer_ = nullptr;
   absl::Status status_;

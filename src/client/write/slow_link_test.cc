@@ -114,12 +114,13 @@ class UnavoidableLinkTest : public DegradedLinkTest {
   UnavoidableLinkTest() : DegradedLinkTest(/*rack_count=*/3) {}
 };
 
-TEST_P(UnavoidableLinkTest, WriterResendsOnlyOnce) {
+TEST_P(UnavoidableLinkTest, WriterDoesNotResend) {
   const Buffer data = GenerateData(32 * kMiB);
 
   WriteOverSlowLink(data);
 
-  EXPECT_LT(GetClientInterface().egress.transferred_bytes, data.size() * 3 / 2);
+  // The rest is for the echoes.
+  EXPECT_LT(GetClientInterface().egress.transferred_bytes, data.size() + 4 * kMiB);
 }
 
 INSTANTIATE_TEST_SUITE_P(, UnavoidableLinkTest, testing::Values(std::tuple(1, true)));
