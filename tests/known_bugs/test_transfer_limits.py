@@ -1,0 +1,24 @@
+"""A change of its destination that `get` does not detect."""
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import COMMAND_TIMEOUT_SECONDS
+from traced_commands import TracedCommands
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
+
+
+def test_download_held_at_its_rename_keeps_a_newer_file(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"downloaded")
+    destination = tmp_path / "file"
+    destination.write_bytes(b"original")
+    (tmp_path / "newer").write_bytes(b"newer")
+
+    with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("rename,renameat,renameat2", 1, [], "get", "--overwrite",
+                                      f"{directory}/file", destination) as download:
+            (tmp_path / "newer").rename(destination)
+        download.wait(COMMAND_TIMEOUT_SECONDS)
+
+    check_promise(destination.read_bytes() == b"newer", "get replaced the newer local file")
