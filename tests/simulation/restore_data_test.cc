@@ -237,6 +237,9 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   StartNodes(SelectNodes());
   EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
   EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("a chunkserver has seen"));
+  EXPECT_THAT(ReadText("/data/file").substr(0, 200), HasSubstr("superseded by a restore"));
+  ASSERT_OK(AcceptRestore());
+  EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
 }
 
 TEST_F(RestoreDataTest, FailoverNeedsNoChunkserverOnceTheMastersHaveHeardOne) {

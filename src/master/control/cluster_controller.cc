@@ -2,6 +2,7 @@
 
 #include "master/control/leader_term.h"
 #include "master/control/server_administration.h"
+#include "paxos/protocol.h"
 
 namespace rackfs {
 namespace {
@@ -72,6 +73,12 @@ Task<absl::Status> ClusterController::AcceptRestore() {
 }
 
 absl::Status ClusterController::CheckHistoryIsConfirmed() const {
+  if (!superseding_server_name_.empty()) {
+    return WithReason(
+        absl::UnavailableError("these masters were superseded by a restore: chunkserver=" +
+                               superseding_server_name_),
+        ErrorReason::kNotLeader);
+  }
   const ClusterState& state = master_.GetClusterState();
   if (is_history_confirmed_ || (has_heard_server_ && !master_.GetLog().GetLeadership()) ||
       state.GetServers().GetServerCount() == 0 || !state.GetFreezeReason().empty()) {
@@ -80,6 +87,21 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
                                            "since its start; start the chunkservers"),
                     ErrorReason::kNotLeader);
+}
+
+std::string ClusterController::FindServerOfNewerGroup() const {
+  const ClusterState& state = master_.GetClusterState();
+  for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat == nullptr) continue;
+    const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
+    if (stamp.history_id() == state.GetHistoryId() && stamp.epoch() > state.GetEpoch() &&
+        paxos::GetRestoreEpoch({.round = stamp.ballot_round()}) >
+            master_.GetLog().GetRestoreEpoch()) {
+      return heartbeat->name();
+    }
+  }
+  return "";
 }
 
 void ClusterController::UpdateHistoryConfirmation() {
@@ -98,6 +120,11 @@ void ClusterController::UpdateHistoryConfirmation() {
 Task<> ClusterController::FollowLeadership() {
   while (true) {
     UpdateTerm();
+    // A leader that hears such a server later freezes the cluster.
+    if (!is_history_confirmed_ || !superseding_server_name_.empty() ||
+        !master_.GetClusterState().GetFreezeReason().empty()) {
+      superseding_server_name_ = FindServerOfNewerGroup();
+    }
     if (!is_history_confirmed_) UpdateHistoryConfirmation();
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {
       return !term->GetContext().HasRunningTasks();

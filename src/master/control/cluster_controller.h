@@ -72,12 +72,14 @@ class ClusterController {
   // Works on every master. A restore may have superseded these masters while they were stopped,
   // which only a chunkserver can show. Returns Unavailable with kNotLeader until one has been heard
   // since the start, and on the first leader until its stamp has been checked. Passes if the
-  // cluster is frozen or has no chunkservers.
+  // cluster is frozen or has no chunkservers, unless one has obeyed a later restore.
   absl::Status CheckHistoryIsConfirmed() const;
 
  private:
   Task<> FollowLeadership();
   void UpdateHistoryConfirmation();
+  // Returns the name of a chunkserver that has obeyed a later restore, or an empty string.
+  std::string FindServerOfNewerGroup() const;
 
   // Replaces `term_` if the leadership has changed.
   void UpdateTerm();
@@ -95,6 +97,7 @@ class ClusterController {
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
   bool has_heard_server_ = false;
   bool is_history_confirmed_ = false;
+  std::string superseding_server_name_;
 };
 
 }  // namespace rackfs
