@@ -62,3 +62,9 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
 def test_compaction_after_a_backup_does_not_end_writes(measure_scenario):
     rack_count = measure_scenario("CompactionOfANearlyFullClusterAfterABackup", "writable_racks")
     check_promise(rack_count == 3, f"a purge left {rack_count} writable racks")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_truncated_partial_copy_on_a_full_disk_is_replaced(measure_scenario):
+    rack_count = measure_scenario("TruncatedPartialCopyOnAFullDisk", "rack_count")
+    check_promise(rack_count >= 3, f"the intact blocks are in {rack_count} racks")

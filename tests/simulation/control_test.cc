@@ -258,7 +258,6 @@ TEST_F(ControlTest, ScrubYieldsToARepairAndKeepsItsDeadline) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;
   options_.master.control.scrub_period = 40min;
-  // The links limit the repair, so that every disk has a task.
   options_.bandwidth.host_bandwidth = 20'000'000;
   StartCluster(64);
   // The repair then takes longer than one period.

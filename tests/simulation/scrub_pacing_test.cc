@@ -20,7 +20,6 @@ class ScrubPacingTest : public ControlTest {
     options_.rack_count = 4;
     options_.chunkservers_per_rack = 1;
     options_.master.control.scrub_period = kDefaultPeriod;
-    // The links limit the repair, so that at least two of the three survivors have a task.
     options_.bandwidth.host_bandwidth = 20'000'000;
     StartCluster(64);
   }
@@ -54,7 +53,7 @@ TEST_F(ScrubPacingTest, SevenDayDeadlineHoldsThroughARackRepairThatOutlastsAPass
   const double initial_mib = CountScrubbedMib();
   // The schedule has up to 4 MiB for each of the three disks in this time.
   RunForHours(10);
-  EXPECT_LE(CountScrubbedMib() - initial_mib, 4);
+  EXPECT_EQ(CountScrubbedMib(), initial_mib);
   RunForHours(7 * 24 - 10);
   EXPECT_GT(FetchStatus().chunks().under_replicated(), 0);
   EXPECT_GE(CountScrubbedMib() - initial_mib, 3 * 48);
@@ -71,7 +70,7 @@ TEST_F(ScrubPacingTest, MinRateSetsThePaceAndYieldsToARepair) {
   StartRackRepair(/*repair_rate=*/0.001);
   initial_mib = CountScrubbedMib();
   GetWorld().RunFor(320s);
-  EXPECT_LE(CountScrubbedMib() - initial_mib, 21);
+  EXPECT_EQ(CountScrubbedMib(), initial_mib);
 }
 
 }  // namespace

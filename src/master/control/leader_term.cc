@@ -46,7 +46,7 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
                  environment.runtime.GetRandom()),
       budget_(context_.GetCatalog(),
               environment.settings.enable_pacing ? 1 : kUnpacedBandwidthFactor),
-      scrubber_(context_, checker_, budget_),
+      scrubber_(context_, checker_, budget_, repair_queue_),
       repair_queue_(context_.GetCatalog(), budget_),
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_),
       tracker_(context_, repair_queue_,

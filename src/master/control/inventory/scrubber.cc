@@ -52,10 +52,12 @@ ChunkSlot GetNextSlot(ChunkId cursor) { return cursor == 0 ? 0 : GetChunkSlot(cu
 
 }  // namespace
 
-Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget)
+Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget,
+                   const RepairQueue& repair_queue)
     : context_(context),
       checker_(checker),
       budget_(budget),
+      repair_queue_(repair_queue),
       queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return ScrubDisk(disk); }) {}
 
 void Scrubber::AddDisk(DiskIndex disk) {
@@ -340,8 +342,8 @@ void Scrubber::ExtendYield(DiskIndex disk) {
   // A batch cannot be recalled, so none starts while the repair of a silent rack is imminent.
   const bool is_rack_silent = catalog.GetRackInServiceCount() < catalog.GetRackWithSpaceCount();
   const ResourceList resources = budget_.ListResources({disk}, std::nullopt);
-  if (!is_rack_silent && budget_.GetAvailableRate(resources, 1) == resources.front().capacity)
-    return;
+  const bool has_task = budget_.GetAvailableRate(resources, 1) < resources.front().capacity;
+  if (!is_rack_silent && !has_task && !repair_queue_.IsRepairSource(disk)) return;
   disks_[disk].yield_end_time = context_.GetTime() + kYieldPollCount * GetPollInterval();
 }
 

@@ -10,6 +10,7 @@
 #include "master/control/inventory/replica_checker.h"
 #include "master/control/inventory/verification_history.h"
 #include "master/control/repair/bandwidth_budget.h"
+#include "master/control/repair/repair_queue.h"
 #include "master/control/work_queue.h"
 
 namespace rackfs {
@@ -20,7 +21,8 @@ namespace rackfs {
 // copies replicas or a rack is silent, both may be late by 3/8 of the slack.
 class Scrubber {
  public:
-  Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget);
+  Scrubber(LeaderContext& context, ReplicaChecker& checker, const BandwidthBudget& budget,
+           const RepairQueue& repair_queue);
 
   // Starts scrubbing `disk` and all disks with a lower index, unless that has happened.
   void AddDisk(DiskIndex disk);
@@ -104,6 +106,7 @@ class Scrubber {
   LeaderContext& context_;
   ReplicaChecker& checker_;
   const BandwidthBudget& budget_;
+  const RepairQueue& repair_queue_;
   std::vector<DiskProgress> disks_;
   const TimePoint start_time_ = context_.GetTime();
   uint64_t bad_replica_count_ = 0;

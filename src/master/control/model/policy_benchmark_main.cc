@@ -77,6 +77,13 @@ void MeasureSmallClusters() {
   MeasureRepair({"5x3 uplink 100x256MiB", reference, 100, 256 * kMiB, 1, 200});
   reference.bandwidths.disk_bandwidth = 150'000'000;
   MeasureRepair({"5x3 uplink, faster disks", reference, 100, 256 * kMiB, 1, 200});
+  const ClusterModel::Options hundred_servers = {
+      .rack_sizes = std::vector<size_t>(10, 10),
+      .bandwidths = {.host_bandwidth = 25'000'000, .disk_bandwidth = 31'500'000}};
+  MeasureRepair({"10x10 disk 307x256MiB", hundred_servers, 307, 256 * kMiB, 1, 100});
+  MeasureRepair({"10x10 disk 600x256MiB", hundred_servers, 600, 256 * kMiB, 1, 100});
+  MeasureRepair({"10x10 disk 3000x256MiB", hundred_servers, 3000, 256 * kMiB});
+  MeasureRepair({"4x1 host 64x1MiB", {std::vector<size_t>(4, 1), slow_hosts}, 64, kMiB});
   MeasureRepair({"12x6 disk 20000x8MiB", {twelve_racks}, 20000, 8 * kMiB});
 }
 

@@ -69,6 +69,12 @@ class RepairQueue {
   }
   const Source& GetSource(DiskIndex disk) const { return sources_[disk]; }
 
+  // True if `disk` is a source of an offered chunk that lacks a rack.
+  bool IsRepairSource(DiskIndex disk) const {
+    return disk < sources_.size() && !sources_[disk].groups.empty() &&
+           sources_[disk].groups.begin()->first.first <= RepairPriority::kRepair;
+  }
+
   // The time that each outgoing resource of a source needs for its share of the waiting chunks.
   std::array<double, 3> GetBacklogSeconds(DiskIndex disk) const;
 

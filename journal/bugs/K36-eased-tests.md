@@ -1,0 +1,14 @@
+# Tests that were eased after failing
+
+**Found by** a model that [reviewed changed tests](../reviews.md).
+
+**Scrubbing during a repair: fixed.** Both cases of `ScrubPacingTest` allowed 4 and 21 MiB instead of none, and `ScrubYieldsToARepairAndKeepsItsDeadline` passed only for some
+seeds. Two of the three survivors can copy to each other, which leaves the third without a task. It then scrubbed, and a batch cannot be recalled when its task starts.
+A disk now also yields while it is the source of a waiting repair. The two cases require zero again. Of seeds 1 to 16, the three tests failed for 4 to 6 each without the
+fix, and for none with it. The cost is that more disks use the allowed lag of 7.5% of the period during a repair, also during a paused one.
+
+**The testbed's priority and core count: not restored.** Both are preconditions of the measurement: a node stands for its own machine, and the load that saturates the
+links needs about seven cores. Beside other work, copies without any client took 1.13 times their nominal time at the default priority, and 1.02 times at the testbed's
+(2% and 0% idle CPU). I found no change to the system that removes a wait for the CPU.
+
+**`stat` under overload: not attempted.** It needs an idle machine.
