@@ -14,6 +14,8 @@ object, and one version for each directory would make puts conflict with the del
 Keys that end in `/` had the same fault, which a test that pauses the gateway showed within seconds: an abandoned put revived a deleted key,
 and an abandoned delete removed a newer one, because the directory keeps its id. A change of a directory's attributes is therefore recorded
 too, and each mutation of such a key has the condition. The first version answered 500 when that condition failed; two tests caught it.
+A model that reviewed it then showed the fault for buckets (`abandoned_bucket_request.py`). Their creation now has that condition, and their
+deletion requires the id; `test_abandoned_request_does_not_change_a_bucket` covers both.
 
 **Test.** `test_abandoned_put_does_not_recreate_a_deleted_key`, `test_abandoned_request_does_not_change_a_directory_key`,
 `AbsentPathTest` and `RemovalHistoryTest`.

@@ -87,10 +87,13 @@ absl::Status CreateBucket(Context& context) {
     RETURN_IF_ERROR(lookup);
   }
   const std::string path = context.request.object.GetPath();
-  const absl::Status status =
-      context.client.CreateDirectory(path, {.create_parents = true}).Get().status();
-  if (absl::IsAlreadyExists(status)) return MakeError("KeyConflict", path + " is a file");
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(RepeatWhileChanged(context, [&]() -> absl::Status {
+    CreateDirectoryOptions options{.create_parents = true};
+    ASSIGN_OR_RETURN(options.unchanged_since_version, FetchOptionalVersion(context.client));
+    RETURN_IF_ERROR(CheckClientConnected(context));
+    const absl::Status status = context.client.CreateDirectory(path, options).Get().status();
+    return absl::IsAlreadyExists(status) ? MakeError("KeyConflict", path + " is a file") : status;
+  }));
   return context.exchange.SendResponse(200, {{"Location", path}});
 }
 
@@ -101,9 +104,13 @@ absl::Status HeadBucket(Context& context) {
 
 absl::Status DeleteBucket(Context& context) {
   const ObjectName& name = context.request.object;
-  RETURN_IF_ERROR(CheckClientConnected(context));
-  const absl::Status status =
-      context.client.Remove(name.GetPath(), {.expected_kind = EntryKind::kDirectory}).Get();
+  const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
+    RemoveOptions options{.expected_kind = EntryKind::kDirectory};
+    ASSIGN_OR_RETURN(options.expected_file_id,
+                     GetExpectedFileId(context.client.GetFileInfo(name.GetPath()).Get()));
+    RETURN_IF_ERROR(CheckClientConnected(context));
+    return context.client.Remove(name.GetPath(), options).Get();
+  });
   if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
     return MakeError("BucketNotEmpty", "the bucket " + name.bucket + " is not empty");
   }

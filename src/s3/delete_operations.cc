@@ -41,13 +41,6 @@ bool IsOutage(const absl::Status& status) {
          GetReason(status) == ErrorReason::kOutcomeUnknown;
 }
 
-// Deletes work without the version at every feature level.
-absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client) {
-  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
-  if (absl::IsInvalidArgument(version.status())) return std::nullopt;
-  return version;
-}
-
 // Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
 absl::Status UnmarkDirectory(Context& context, const ObjectName& name) {
   Client& client = context.client;

@@ -27,6 +27,12 @@ absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client) {
   return GetDetail(status, ErrorDetail::kNamespaceVersion);
 }
 
+absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client) {
+  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
+  if (absl::IsInvalidArgument(version.status())) return std::nullopt;
+  return version;
+}
+
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
   const Request& request = context.request;
   PublishOptions target{.path = request.object.GetPath(),

@@ -23,6 +23,8 @@ absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry
 // Replaces the lookup for a key that ends in "/", because a put or delete of that key can keep the
 // id of its directory. Returns nullopt at feature level 2, and InvalidArgument at level 1.
 absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client);
+// Returns nullopt at level 1 too.
+absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client);
 
 // Returns the options that publish the request's object, under its If-Match or If-None-Match.
 // They would also create a missing bucket, so the caller must rule that out.

@@ -140,6 +140,25 @@ def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gatew
             assert gateway.send_request("GET", target)[0] == (404 if method == "PUT" else 200)
 
 
+@pytest.mark.parametrize("method, opposite_method", [("PUT", "DELETE"), ("DELETE", "PUT")])
+def test_abandoned_request_does_not_change_a_bucket(shared_cluster, gateway, bucket, method,
+                                                    opposite_method):
+    target = f"/{bucket}"
+    with Gateway(shared_cluster) as paused_gateway:
+        for delay_microseconds in range(0, 1000, 20):
+            connection = paused_gateway.start_request(method, target, b"")
+            time.sleep(delay_microseconds / 1e6)
+            paused_gateway.process.send_signal(signal.SIGSTOP)
+            try:
+                connection.sock.shutdown(socket.SHUT_WR)
+                assert gateway.send_request(method, target, b"")[0] in (200, 204, 404)
+                assert gateway.send_request(opposite_method, target, b"")[0] in (200, 204)
+            finally:
+                paused_gateway.process.send_signal(signal.SIGCONT)
+            read_response(connection)
+            assert gateway.send_request("HEAD", target)[0] == (404 if method == "PUT" else 200)
+
+
 def test_concurrent_writes_of_one_directory_key_all_succeed(gateway, bucket):
     target = f"/{bucket}/parent/key/"
 
