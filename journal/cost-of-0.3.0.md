@@ -1,19 +1,25 @@
 # What the fixes of 0.3.0 cost
 
-Release 0.2.0 and commit a933247 ran alternately, three times each, on an otherwise idle machine with 32 cores. Each run started a default local
-cluster (`rackfs cluster up`), and ran `rackfs bench stream --size 1GiB` and `rackfs bench metadata`. Figures are operations per second, as the median (range).
+Release 0.2.0 and commit 9c02ee3 ran alternately, three times each, on an otherwise idle machine with 32 cores. Each run started a default local
+cluster (`rackfs cluster up`), and ran `rackfs bench stream --size 1GiB` and `rackfs bench metadata`. Figures are the median (range).
 
-| Operation | 0.2.0 | a933247 |
+| Operation | 0.2.0 | 9c02ee3 |
 |---|---|---|
-| Append of 64 KiB | 611 (535–637) | 595 (553–659) |
-| Range read of 4 KiB | 1,816 (1,690–1,846) | 1,880 (1,826–1,948) |
-| Small write | 5,702 (4,935–6,216) | 5,754 (5,381–5,792) |
-| Small read | 38,396 (34,495–39,159) | 36,696 (36,047–37,995) |
-| Create | 17,144 (16,370–17,166) | 16,341 (15,704–17,367) |
-| `stat` | 162,776 (154,683–164,359) | 143,470 (131,775–144,083) |
-| 90% `stat`, 10% create | 90,995 (84,548–97,958) | 70,506 (60,107–87,495) |
+| One writer, MB/s | 1,079 (1,003–1,199) | 998 (842–1,197) |
+| 16 writers, MB/s | 1,371 (1,188–1,399) | 1,220 (1,096–1,348) |
+| One reader, MB/s | 2,971 (2,839–3,099) | 2,734 (2,709–3,087) |
+| 16 readers, MB/s | 3,235 (3,162–3,429) | 3,057 (2,888–3,354) |
+| Appends of 64 KiB a second | 571 (550–609) | 562 (518–590) |
+| Range reads of 4 KiB a second | 1,671 (1,617–1,768) | 1,666 (1,625–1,666) |
+| Small writes a second | 5,633 (5,576–5,677) | 5,296 (5,104–5,387) |
+| Small reads a second | 35,646 (35,516–38,990) | 37,205 (29,707–37,769) |
+| Creates a second | 16,853 (16,233–17,168) | 16,042 (15,899–16,743) |
+| `stat` calls a second | 147,231 (130,878–150,359) | 140,398 (125,466–144,007) |
+| 90% `stat`, 10% create, a second | 75,648 (74,993–76,892) | 76,554 (75,042–84,859) |
 
-`stat` is 12% slower and the mix 23%, with a wide range. Neither was profiled. The throughput of large streams was cut from the recorded output, and
-the main job was not run again.
+Small writes are 6% slower, which is the only difference with disjoint ranges. The medians of the streams are 5 to 11% lower. An earlier
+comparison, with a933247, had `stat` 12% and the mix 23% slower than 0.2.0, whose own figures were then 162,776 and 90,995, so the variation between
+machines is as large as these differences. Nothing was profiled, and the main job was not run again.
 
-Puts of 4 KiB through the gateway fell from 1,574 to 961 a second, as the median of nine runs on a machine with a load above 100.
+Puts of 4 KiB through the gateway fell from 1,574 to 961 a second, as the median of nine runs on a machine with a load above 100. That predates
+the fencing of absent keys.
