@@ -10,4 +10,9 @@ appenders got `ESTALE` each time. It was a regression of that fix.
 
 **Test.** `test_appends_after_an_open_or_a_truncation_survive_a_failover` and `test_write_beyond_the_end_succeeds_during_an_extension`. The tester's script had no error in 7,698 appends and 10 failovers.
 
-**Limits.** Each file that is open for reading and appending takes two threads during a lapse. Beyond about 190 such files the others are extended without their lock, and their appends fail.
+**Limits.** Each file that is open for reading and appending takes two threads during a lapse. Beyond about 700 such files the others are extended without their lock, and their appends fail.
+With the fix below, five failovers on a loaded machine gave no error with 100 files in two runs, but 7 in 10,275 appends with 300 files and 1 in 12,600 with 600. That cause was not established,
+and only the tester's script shows it. `test_append_flag_succeeds_during_an_outage` is an expected failure for `RWF_APPEND`, which always fails.
+
+**Failed attempts.** The first version gave up the lock whenever probes were queued, and its waiting tasks delayed the recalls that would end their wait. The same tester saw errors with 100 files
+(r2-clients-7). Those tasks now get threads of their own, and a probe must have been queued for 300 ms.

@@ -195,8 +195,8 @@ void FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> m
 }
 
 void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply) {
-  tasks_.StartTask([this, file_id = nodes_.GetFileId(inode), send_reply = std::move(send_reply),
-                    locked_request = sizes_.BeginLockedRequest(inode)] {
+  tasks_.StartLongTask([this, file_id = nodes_.GetFileId(inode), send_reply = std::move(send_reply),
+                        locked_request = sizes_.BeginLockedRequest(inode)] {
     WaitForDelegation(file_id, [&] { return sizes_.ShouldBlockAppends(file_id); });
     send_reply();
   });

@@ -1,5 +1,6 @@
 #include "fuse/background_tasks.h"
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -7,6 +8,7 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kMaxImmediateWorkerCount = 192;
+constexpr size_t kMaxLongTaskCount = 512;
 constexpr Duration kStallTimeout = 5ms;
 
 }  // namespace
@@ -15,8 +17,17 @@ void BackgroundTasks::StartTask(absl::AnyInvocable<void()> task) {
   const MutexLock lock(mutex_);
   if (is_stopping_) return;
   queue_.push_back(std::move(task));
-  if (worker_count_ < kMaxImmediateWorkerCount) TryStartWorker();
+  const size_t long_task_count = std::min(long_task_count_.load(), kMaxLongTaskCount);
+  if (worker_count_ < kMaxImmediateWorkerCount + long_task_count) TryStartWorker();
   if (queue_.size() > starting_count_) backlog_change_.notify_one();
+}
+
+void BackgroundTasks::StartLongTask(absl::AnyInvocable<void()> task) {
+  ++long_task_count_;
+  StartTask([this, task = std::move(task)]() mutable {
+    task();
+    --long_task_count_;
+  });
 }
 
 void BackgroundTasks::TryStartWorker() {

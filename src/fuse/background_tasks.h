@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -31,6 +32,10 @@ class BackgroundTasks {
 
   // Discards `task` once Stop() has been called.
   void StartTask(absl::AnyInvocable<void()> task);
+
+  // The same for a task that waits for the end of an outage. A number of them do not count against
+  // the threads of the others.
+  void StartLongTask(absl::AnyInvocable<void()> task);
 
   // Returns false, possibly early, once Stop() has been called.
   bool Sleep(Duration duration);
@@ -68,6 +73,7 @@ class BackgroundTasks {
   size_t worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // The workers that have not taken their first task.
   size_t starting_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<size_t> long_task_count_ = 0;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::jthread supervisor_{&BackgroundTasks::RunSupervisor, this};
 };

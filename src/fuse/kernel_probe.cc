@@ -54,7 +54,7 @@ std::string KernelProbe::GetNodePath(uint64_t node_id) {
 
 void KernelProbe::StartProbe(const std::string& path, ProbeCall call,
                              std::function<void(absl::StatusOr<uint64_t>)> callback) {
-  tasks_.StartTask([=, this, callback = std::move(callback)] {
+  auto task = [=, this, callback = std::move(callback)] {
     {
       const MutexLock lock(mutex_);
       thread_ids_.insert(gettid());
@@ -62,7 +62,12 @@ void KernelProbe::StartProbe(const std::string& path, ProbeCall call,
     callback(ReadSize(path, call));
     const MutexLock lock(mutex_);
     thread_ids_.erase(gettid());
-  });
+  };
+  if (call == ProbeCall::kHoldInode) {
+    tasks_.StartLongTask(std::move(task));
+  } else {
+    tasks_.StartTask(std::move(task));
+  }
 }
 
 bool KernelProbe::IsProbeThread(pid_t thread_id) {

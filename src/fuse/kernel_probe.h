@@ -26,6 +26,8 @@ enum class ProbeCall {
   kLookUp,
   // Reads the size after the kernel has completed the writes and truncations that were in progress.
   kLockInode,
+  // Like kLockInode, but the mount keeps the lock during an outage.
+  kHoldInode,
   // Opens the file, which drops its cached pages. The result is zero.
   kDropPages,
 };

@@ -16,6 +16,8 @@ constexpr Duration kLocklessProbeInterval = 5ms;
 constexpr size_t kMaxLocklessProbeCount = 8;
 // An older request is taken to wait for the masters, and to keep a probe from the lock.
 constexpr Duration kMinBlockedRequestAge = 150ms;
+// With two periodic checks, this stays below the 600 ms by which the leader outlasts a delegation.
+constexpr Duration kMaxProbeQueueTime = 300ms;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
@@ -392,13 +394,13 @@ absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id
       const Node& node = nodes_[node_id];
       if (node_id == skipped_node_id || HasSize(node_id, file->GetSize())) continue;
       if (node.failure_sequence > start_sequence) return last_failure_;
-      StartProbe(file_id, node_id, /*locks_inode=*/true);
+      StartProbe(file_id, node_id, ProbeCall::kLockInode);
       // The reply to a truncation will have the current size.
       if (node.verified_sequence > start_sequence || node.truncation_count > 0) continue;
       is_complete = false;
       // The holder of the lock can wait for another mount that waits for this one. It also proves
       // that the kernel has completed the earlier holders.
-      if (node.locked_request_count > 0) StartProbe(file_id, node_id, /*locks_inode=*/false);
+      if (node.locked_request_count > 0) StartProbe(file_id, node_id, ProbeCall::kLookUp);
     }
     if (is_complete) return absl::OkStatus();
     if (TimePoint::clock::now() >= deadline) {
@@ -450,12 +452,14 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
 }
 
 bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
-  if (probe_.HasBacklog()) return true;
   bool is_locked = true;
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
     if (file.blocked_node_ids.contains(node_id)) continue;
-    StartProbe(file_id, node_id, /*locks_inode=*/true);
+    StartProbe(file_id, node_id, ProbeCall::kHoldInode);
     const Node& node = nodes_[node_id];
+    if (TimePoint::clock::now() >= node.locking_probe_time + kMaxProbeQueueTime &&
+        probe_.HasBacklog())
+      continue;
     is_locked &= node.locked_request_count + node.truncation_count > 0 &&
                  TimePoint::clock::now() >= node.lock_time + kMinBlockedRequestAge;
   }
@@ -511,27 +515,28 @@ bool KernelSizes::HasSize(uint64_t node_id, uint64_t size) {
 void KernelSizes::StartLockingProbes(uint64_t file_id) {
   const File& file = files_.at(file_id);
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    if (!HasSize(node_id, file.GetSize())) StartProbe(file_id, node_id, /*locks_inode=*/true);
+    if (!HasSize(node_id, file.GetSize())) StartProbe(file_id, node_id, ProbeCall::kLockInode);
   }
 }
 
-void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inode) {
+void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call) {
+  const bool locks_inode = call != ProbeCall::kLookUp;
   Node& node = nodes_[node_id];
   if (is_cancelled_) return;
   if (locks_inode) {
     if (std::exchange(node.has_locking_probe, true)) return;
+    node.locking_probe_time = TimePoint::clock::now();
   } else {
     const TimePoint now = TimePoint::clock::now();
     if (node.lockless_probe_count == kMaxLocklessProbeCount ||
         (node.lockless_probe_count > 0 &&
-         now < node.lockless_probe_time + kLocklessProbeInterval)) {
+         (now < node.lockless_probe_time + kLocklessProbeInterval || probe_.HasBacklog()))) {
       return;
     }
     ++node.lockless_probe_count;
     node.lockless_probe_time = now;
   }
-  probe_.StartProbe(KernelProbe::GetNodePath(node_id),
-                    locks_inode ? ProbeCall::kLockInode : ProbeCall::kLookUp,
+  probe_.StartProbe(KernelProbe::GetNodePath(node_id), call,
                     std::bind_front(&KernelSizes::CompleteProbe, this, file_id, node_id,
                                     locks_inode, ++sequence_));
 }

@@ -176,6 +176,7 @@ class KernelSizes {
     // When the sum of those two last became positive.
     TimePoint lock_time;
     bool has_locking_probe = false;
+    TimePoint locking_probe_time;
     size_t lockless_probe_count = 0;
     TimePoint lockless_probe_time;
     // The values of `sequence_` at the start of the last probe that found the current size, and of
@@ -242,7 +243,7 @@ class KernelSizes {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasSize(uint64_t node_id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartLockingProbes(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void StartProbe(uint64_t file_id, uint64_t node_id, bool locks_inode)
+  void StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode, uint64_t start_sequence,
                      const absl::StatusOr<uint64_t>& size);

@@ -1,5 +1,6 @@
 """Calls that Linux answers alone on a mount that gets no recalls (docs/mount.md)."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -8,8 +9,10 @@ import pytest
 
 import io_uring
 from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import wait_until
 from mounts import open_descriptor, pause_process, run_mount, run_mount_process
 from test_mount_coherence import append_bytes, get_kernel_size
+from test_mount_lapses import has_extended_size
 from test_stored_cluster import stored_cluster  # noqa: F401
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
@@ -23,6 +26,23 @@ def test_stopped_mount_reports_the_unread_bytes(shared_cluster, directory, mount
         append_bytes(mount / "file", b"second")
         size = get_kernel_size(descriptor)
     check_promise(size == 12, f"FIONREAD is {size} for a file of 12 bytes")
+
+
+def test_append_flag_succeeds_during_an_outage(memory_cluster, tmp_path):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    has_failed = False
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+          contextlib.ExitStack() as pauses):
+        for node in memory_cluster.get_nodes(role="master"):
+            pauses.enter_context(pause_process(node))
+        wait_until(lambda: has_extended_size(descriptor))
+        try:
+            os.pwritev(descriptor, [b"content"], 0, os.RWF_APPEND)
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+            has_failed = True
+    check_promise(not has_failed, "RWF_APPEND failed with ESTALE before the timeout")
 
 
 def test_lazily_unmounted_mount_seeks_to_the_new_end(shared_cluster, directory, mount, tmp_path):
