@@ -28,13 +28,13 @@ def test_stopped_mount_reports_the_unread_bytes(shared_cluster, directory, mount
     check_promise(size == 12, f"FIONREAD is {size} for a file of 12 bytes")
 
 
-def test_append_flag_succeeds_during_an_outage(memory_cluster, tmp_path):
-    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+def test_append_flag_succeeds_during_an_outage(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     has_failed = False
-    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+    with (run_mount(cluster, tmp_path / "mount") as mount,
           open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor,
           contextlib.ExitStack() as pauses):
-        for node in memory_cluster.get_nodes(role="master"):
+        for node in cluster.get_nodes(role="master"):
             pauses.enter_context(pause_process(node))
         wait_until(lambda: has_extended_size(descriptor))
         try:
