@@ -26,7 +26,7 @@ now reserves three times the rate there. The test took 18.1 s and, with a reader
 **Tests.** `PacingTest.BothEndsEnforceTheDiskCap` has its original form again. It, `DividedTransfersUseMostOfTheDiskCap`,
 `ReadBackOfARepairInPlaceIsInsideTheDiskCap` and `PaddingOfTinyAppendsIsInsideTheDiskCap` failed before the fix. The share of compaction's read-back has no test.
 
-**Cost.** A repair in place that the disk limits runs at a third of the rate of another copy. A chunk of tiny appends is copied at the rate of its sectors.
+**Cost.** A repair in place that the disk limits runs at a third of the rate of another copy. A chunk of tiny appends is copied at the rate of its sectors, and [its copies can expire](r2-storage-4-tiny-appends-delay-repair.md).
 
 **Remains.** The index of a replica is read and written outside the share. With chunks of 64 KiB and an empty cache, a source reaches 32.8%.
 The time of a disk, as opposed to its bytes, can still exceed 25% of one second by one transfer, as the design allows.

@@ -20,6 +20,9 @@ constexpr uint64_t kMaxBatchSeconds = 3;
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
 
+// Enough fetches to keep the share of a source's disk in use.
+constexpr uint64_t kContinuationSlotCount = 3;
+
 // For slow sources. A source reads at most 128 pieces at a time, so each fetch meets its deadline
 // on a disk of 250 kB/s. A healthy source with a round trip of 2 ms still delivers 60 MB/s.
 constexpr uint64_t kSlowSourcePieceBytes = 8 * kKiB;
@@ -82,6 +85,7 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
                     ChoosePieceBytes(request_limiter_), ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
       fetch_mutex_(server.runtime, 1),
+      continuation_slots_(server.runtime, kContinuationSlotCount),
       state_change_(server.runtime) {
   for (const proto::ChunkSummary& chunk : request_.chunks()) remaining_bytes_ += chunk.length();
   for (const proto::ReplicaLocation& location : request_.sources()) {
@@ -102,6 +106,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const std::string path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom());
   RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, request_limiter_,
                         deadline_);
+  sources.SetContinuationSlots(continuation_slots_);
   const std::optional<uint64_t> initial_generation = disk_.store.FindGeneration(name.chunk_id);
   co_await sources.AddLocalReplica(committed);
 

@@ -94,6 +94,7 @@ class RepairJob {
   Semaphore chunk_slots_;
   // Held while the fetches of one chunk are started.
   Semaphore fetch_mutex_;
+  Semaphore continuation_slots_;
   // The bytes whose first fetch has not started.
   uint64_t remaining_bytes_ = 0;
   // The chunks whose data is fetched and verified, but perhaps not written.

@@ -402,6 +402,20 @@ TEST_F(PacingTest, PaddingOfTinyAppendsIsInsideTheDiskCap) {
   EXPECT_LT(RunRequests(source.disk->GetCounters().read_bytes).peak_window_bytes, 1e6);
 }
 
+TEST_F(PacingTest, ChunksOfTinyAppendsCompleteInTurn) {
+  const TestNode& source =
+      AddPacedNode([](auto& options) { options.bandwidth.disk_bandwidth = 15e6; });
+  const TestNode& destination = AddPacedNode();
+  // The sectors of each chunk take about two seconds.
+  std::vector<TestChunk> chunks(6);
+  for (TestChunk& chunk : chunks) chunk = WriteSealedChunk({&source}, 150'000, /*frame_bytes=*/100);
+  timeout_ = 7s;
+  ASSERT_OK_AND_ASSIGN(const auto reply,
+                       Await(Call(kRepairReplicasMethod, destination,
+                                  MakeRepairRequest(destination, chunks, {&source}, 3'500'000))));
+  EXPECT_GE(std::ranges::count(reply.header.outcomes(), kOk), 2);
+}
+
 TEST_F(PacingTest, SourceThatResumesAfterAPauseCausesNoBurst) {
   const TestNode& source =
       AddPacedNode([](auto& options) { options.settings.enable_pacing = false; });

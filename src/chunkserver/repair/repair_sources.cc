@@ -63,8 +63,13 @@ Task<absl::Status> RepairSources::RemoveUnverifiedLocalFiles(bool is_replica_lis
 Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t length) {
   // Acquired once, since the prefixes that the sources return do not overlap.
   RateLimiter::Permit ingress_permit;
+  Semaphore::Permit continuation_slot;
   std::vector<Buffer> parts;
   for (const uint64_t end = offset + length; offset < end; offset += parts.back().size()) {
+    // The holder of a slot must not wait for an ingress permit, which a waiting range may hold.
+    if (ingress_permit && !continuation_slot && continuation_slots_ != nullptr) {
+      continuation_slot = co_await continuation_slots_->Acquire(1, deadline_);
+    }
     uint64_t unreadable_end = end;
     CO_ASSIGN_OR_RETURN(Buffer part,
                         co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end));

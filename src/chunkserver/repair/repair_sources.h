@@ -37,6 +37,11 @@ class RepairSources {
                 std::vector<RemoteSource>& remote_sources, RateLimiter& request_limiter,
                 TimePoint deadline);
 
+  // After a short reply, the rest of a range is fetched only with a permit of `slots`, which must
+  // outlive this object. A source sends tiny records in many short replies, and ranges that took
+  // turns would all be incomplete at the deadline.
+  void SetContinuationSlots(Semaphore& slots) { continuation_slots_ = &slots; }
+
   // Makes the files on the destination disk the first sources, and lets the other sources use their
   // duplicates that match `committed`.
   Task<> AddLocalReplica(proto::ChunkSummary committed);
@@ -98,6 +103,7 @@ class RepairSources {
   const ChunkId chunk_id_;
   RateLimiter& request_limiter_;
   const TimePoint deadline_;
+  Semaphore* continuation_slots_ = nullptr;
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
   // Empty if it is not known.
