@@ -114,7 +114,8 @@ absl::Status DeleteBucket(Context& context) {
   if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
     return MakeError("BucketNotEmpty", "the bucket " + name.bucket + " is not empty");
   }
-  RETURN_IF_ERROR(TranslateLookupError(context.client, name, status));
+  if (IsMissingEntry(status)) return MakeMissingBucketError(name.bucket);
+  RETURN_IF_ERROR(status);
   return context.exchange.SendResponse(204);
 }
 

@@ -26,12 +26,16 @@ absl::StatusOr<ContentDigest> ComputeRangeDigest(Context& context, const FileInf
 
 }  // namespace
 
+absl::Status MakeMissingBucketError(const std::string& bucket) {
+  return MakeError("NoSuchBucket", "the bucket " + bucket + " does not exist");
+}
+
 absl::Status CheckBucket(Client& client, const std::string& bucket) {
   const absl::StatusOr<FileInfo> directory = client.GetFileInfo("/" + bucket).Get();
   if (directory.ok() ? directory->is_directory : !IsMissingEntry(directory.status())) {
     return directory.status();
   }
-  return MakeError("NoSuchBucket", "the bucket " + bucket + " does not exist");
+  return MakeMissingBucketError(bucket);
 }
 
 absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl::Status status) {

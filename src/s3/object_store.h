@@ -16,6 +16,7 @@ namespace rackfs::s3 {
 
 // Returns NoSuchBucket or AccessDenied unless the caller can read `bucket`.
 absl::Status CheckBucket(Client& client, const std::string& bucket);
+absl::Status MakeMissingBucketError(const std::string& bucket);
 
 // Turns the library's error for a missing `object` into NoSuchBucket or NoSuchKey.
 absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl::Status status);

@@ -33,6 +33,17 @@ def format_completion(upload):
             "</Part></CompleteMultipartUpload>").encode()
 
 
+def test_delete_of_a_bucket_that_is_being_created_names_no_key(gateway, bucket):
+    def create_and_delete(_):
+        gateway.send_request("PUT", f"/{bucket}")
+        return gateway.send_request("DELETE", f"/{bucket}")
+
+    with ThreadPoolExecutor(8) as executor:
+        results = set(executor.map(create_and_delete, range(400)))
+
+    assert {body for status, body in results if status == 404} <= {b"NoSuchBucket"}
+
+
 def test_put_without_a_key_is_not_taken_for_create_bucket(gateway, bucket):
     assert gateway.send_request("PUT", f"/{bucket}/", b"content") == (400, b"MalformedXML")
     assert gateway.send_request(
