@@ -15,7 +15,9 @@ hosts. A master now serves no client after its start until it has heard a chunks
 stamps. A failover does not wait. Asking silent chunkservers for their stamps was rejected, because they may be gone.
 
 A model that tested this fix showed that an old group which heard chunkservers of the new one froze, but still served overwritten data
-(`superseded_masters_serve_old_data.py`). Every master now refuses reads while a chunkserver has a stamp of a later restore.
+(`superseded_masters_serve_old_data.py`). Every master now refuses reads while a chunkserver has a stamp of a later restore. The next
+model restarted them without chunkservers, and they served it again, because every freeze was exempt from the wait for a chunkserver
+(`restarted_superseded_masters_serve_old_state.py`). Now only the freeze of an operator's restore is.
 
 **What remains, and why.** Two racks return with their masters and chunkservers, and cannot reach the third, where `recover` has run. They
 observe exactly what they would if the third rack were lost, which they must survive. No rule can tell the two cases apart.

@@ -238,6 +238,10 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
   EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("a chunkserver has seen"));
   EXPECT_THAT(ReadText("/data/file").substr(0, 200), HasSubstr("superseded by a restore"));
+  CutPower(SelectNodes(""));
+  StartNodes({masters[1], masters[2]});
+  EXPECT_FALSE(client_.RunTask(client_.core->GetFileInfo("/data")).ok());
+  StartNodes(SelectNodes());
   ASSERT_OK(AcceptRestore());
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
 }

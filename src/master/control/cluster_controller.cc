@@ -80,8 +80,11 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
         ErrorReason::kNotLeader);
   }
   const ClusterState& state = master_.GetClusterState();
-  if (is_history_confirmed_ || (has_heard_server_ && !master_.GetLog().GetLeadership()) ||
-      state.GetServers().GetServerCount() == 0 || !state.GetFreezeReason().empty()) {
+  const bool is_frozen = !state.GetFreezeReason().empty();
+  const bool is_restored =
+      is_frozen && state.GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
+  if (is_history_confirmed_ || is_restored || state.GetServers().GetServerCount() == 0 ||
+      (has_heard_server_ && (is_frozen || !master_.GetLog().GetLeadership()))) {
     return absl::OkStatus();
   }
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "

@@ -72,7 +72,7 @@ class ClusterController {
   // Works on every master. A restore may have superseded these masters while they were stopped,
   // which only a chunkserver can show. Returns Unavailable with kNotLeader until one has been heard
   // since the start, and on the first leader until its stamp has been checked. Passes if the
-  // cluster is frozen or has no chunkservers, unless one has obeyed a later restore.
+  // cluster is being restored or has no chunkservers, unless one has obeyed a later restore.
   absl::Status CheckHistoryIsConfirmed() const;
 
  private:
