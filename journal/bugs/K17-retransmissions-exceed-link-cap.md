@@ -1,4 +1,4 @@
-# Repair exceeded 25% of a link with packet loss
+# Repair exceeded 25% of a link with packet loss (open)
 
 **Found by** the run on [100 machines](../hundred-machines.md), with up to 26.0%, and by a model that tested repair (`repair_exceeds_link_cap.py`).
 
@@ -7,7 +7,7 @@
 **Cause.** Retransmissions were charged only to the source's host, so no reservation on an uplink saw them. They are also known only afterwards:
 a stalled connection could hold a whole second of requests, which then crossed the links at once, with their retransmissions on top.
 
-**Fix.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, twice, to the rate of the copy,
+**Attempt.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, twice, to the rate of the copy,
 which is what the leader has reserved on every link of the path. A copy has at most half a second of its rate outstanding.
 
 | Charge for a retransmitted byte | Outstanding | Peak in each run, % | Idle CPU, % |
@@ -33,6 +33,12 @@ and one run missed its bound by 0.01 s. The margins to that bound, at 0 to 19% i
 | 2, 1/4 s | **-0.03**, 0.36, 0.16 |
 | 2, 1/3 s | 0.63, 0.26, 0.50, 0.20, 0.24, 0.29, 0.21 |
 | 2, 1/2 s (chosen) | 0.53, 0.62, 0.36, 0.40 |
+
+**Partly withdrawn.** On idle cores the chosen values still missed the time bound of the saturated FIFO case in one of six runs (margins of -0.11 to
+0.68 s), and in 4 of 16 runs beside other work. A retransmission is now charged once, and a copy may have a second outstanding, as before. That had
+margins of 0.15 to 0.64 s in six runs on idle cores, and 0.33 to 0.83 s in five beside two other runs. The code before this attempt missed in three of six
+runs beside others, so the case is marginal in any version. By the first table, the cap is again exceeded with 5% loss; the script was not run with these
+values before this was written. Keeping both needs more margin from elsewhere, or a bound on outstanding bytes that applies only under heavy loss.
 
 **Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
 bound on outstanding bytes.

@@ -27,6 +27,7 @@ DETERMINISTIC_SCRIPTS = [
 TIMING_DEPENDENT_SCRIPTS = [
     "uploads_starve_repair.py",
     "repair_with_few_chunks_exceeds_bound.py",
+    "repair_exceeds_link_cap.py",
 ]
 
 
