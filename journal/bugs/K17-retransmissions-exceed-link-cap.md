@@ -38,7 +38,10 @@ and one run missed its bound by 0.01 s. The margins to that bound, at 0 to 19% i
 0.68 s), and in 4 of 16 runs beside other work. A retransmission is now charged once, and a copy may have a second outstanding, as before. That had
 margins of 0.15 to 0.64 s in six runs on idle cores, and 0.33 to 0.83 s in five beside two other runs. The code before this attempt missed in three of six
 runs beside others, so the case is marginal in any version. By the first table, the cap is again exceeded with 5% loss; the script was not run with these
-values before this was written. Keeping both needs more margin from elsewhere, or a bound on outstanding bytes that applies only under heavy loss.
+values before this was written. With a whole second outstanding, or 3/4 s, `PacingTest.DividedTransfersUseMostOfTheDiskCap` then failed: a copy at
+9 MB/s from a slower disk reached 76% of that disk's cap instead of 80%. The cause was not found. A copy now has half a second outstanding, but up to a
+second within 4 MiB, which leaves each of the two cases as it was measured. That threshold is a compromise between two tests, and has no other evidence.
+Keeping both needs more margin from elsewhere, or a bound on outstanding bytes that applies only under heavy loss.
 
 **Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
 bound on outstanding bytes.

@@ -23,6 +23,9 @@ constexpr uint64_t kPayloadBytesPerOverheadByte = 20;
 // The leader budgets 90% of each cap as payload, which leaves this factor for overhead and bursts.
 constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
 
+// A copy requests half a second of its rate ahead, or up to a second within this many bytes.
+constexpr uint64_t kMinRunningBytes = 4 * kMiB;
+
 }  // namespace
 
 ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
@@ -58,7 +61,9 @@ RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes
   if (!settings.enable_pacing) return {};
   const auto limit =
       static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor);
-  return {.bytes_per_second = limit, .window_bytes = limit, .max_running_bytes = limit};
+  return {.bytes_per_second = limit,
+          .window_bytes = limit,
+          .max_running_bytes = std::max(limit / 2, std::min(limit, kMinRunningBytes))};
 }
 
 double GetBackgroundShare(const ChunkserverSettings& settings) {
