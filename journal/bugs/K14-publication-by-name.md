@@ -17,6 +17,4 @@ repetition replaces the file under that name, which fences a suspended download.
 **Cost and limits.** One `link` and one `unlink` for each file. Without hard links, one more rename and sync, and a download that is killed
 just after its last rename leaves the sticky bit on the complete file.
 
-One race remains (`download_held_at_its_rename_keeps_a_newer_file`), because Linux has no conditional rename: a `get --overwrite` that is held between its last check and its
-rename replaces a file that appears then. Its lock excludes a repetition, unless someone deletes its partial file. `RENAME_EXCHANGE`
-with a check afterwards was rejected without being built: it shows the wrong file for a moment, and a kill would leave the replaced one behind.
+The race with a file that appears at the destination has [its own entry](get-replaces-newer-file.md).

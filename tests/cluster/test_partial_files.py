@@ -1,10 +1,11 @@
 """A download uses and publishes only its own partial file, on any local file system."""
 
 import stat
+import subprocess
 
 import pytest
 
-from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, generate_bytes, wait_until
+from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, MIB, generate_bytes, wait_until
 from test_transfer_fidelity import get_partial_name
 from traced_commands import TracedCommands
 
@@ -99,11 +100,98 @@ def test_suspended_download_does_not_publish_the_partial_file_of_another(downloa
     assert downloads.list_files() == [partial_file]
 
 
+@pytest.mark.parametrize("has_original", [False, True])
 def test_suspended_download_without_links_does_not_replace_its_repetition(shared_cluster,
-                                                                          downloads):
-    with downloads.suspend_download(RENAME_CALLS, 2, [NO_LINKS], "--overwrite") as process:
+                                                                          downloads, has_original):
+    if has_original:
+        (downloads.output_directory / "file").write_bytes(b"original")
+    # strace counts each system call separately, and only a rename with flags is renameat2().
+    last_rename = (RENAME_CALLS, 2) if has_original else ("renameat2", 1)
+    with downloads.suspend_download(*last_rename, [NO_LINKS], "--overwrite") as process:
         shared_cluster.run_command("put", "--overwrite", "-", downloads.source, stdin=b"newer")
         assert downloads.run_download([NO_LINKS], "--overwrite") == 0
 
     assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
     assert downloads.read_files() == {"file": b"newer"}
+
+
+def replace_file(path, content):
+    temporary_path = path.parent.with_name("replacement")
+    temporary_path.write_bytes(content)
+    temporary_path.rename(path)
+
+
+@pytest.mark.parametrize("has_original, injections", [(True, []), (False, []), (False, [NO_LINKS])],
+                         ids=["replaced", "created", "created_without_links"])
+def test_download_held_at_its_rename_keeps_a_newer_file(downloads, has_original, injections):
+    destination = downloads.output_directory / "file"
+    if has_original:
+        destination.write_bytes(b"original")
+
+    # Without links, the move to the second name is a call of renameat().
+    calls = "renameat2" if injections else RENAME_CALLS
+    with downloads.suspend_download(calls, 1, injections, "--overwrite") as process:
+        replace_file(destination, b"newer")
+
+    assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+    assert downloads.read_files() == {"file": b"newer"}
+
+
+def test_download_held_at_its_rename_keeps_a_new_directory(downloads):
+    destination = downloads.output_directory / "file"
+    destination.write_bytes(b"original")
+
+    with downloads.suspend_download(RENAME_CALLS, 1, [], "--overwrite") as process:
+        destination.unlink()
+        destination.mkdir()
+
+    assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+    assert downloads.list_files() == [destination]
+    assert destination.is_dir()
+
+
+def test_download_held_at_its_rename_recreates_a_removed_file(downloads):
+    (downloads.output_directory / "file").write_bytes(b"original")
+
+    with downloads.suspend_download(RENAME_CALLS, 1, [], "--overwrite") as process:
+        (downloads.output_directory / "file").unlink()
+
+    assert process.wait(COMMAND_TIMEOUT_SECONDS) == 0
+    assert downloads.read_files() == {"file": CONTENT}
+
+
+def test_download_overwrites_without_rename_flags(downloads):
+    for _ in range(2):
+        assert downloads.run_download(["renameat2:error=EINVAL"], "--overwrite") == 0
+        assert downloads.read_files() == {"file": CONTENT}
+
+
+def test_repetition_removes_the_file_that_a_killed_download_displaced(downloads):
+    (downloads.output_directory / "file").write_bytes(b"original")
+    with downloads.suspend_download("unlink,unlinkat", 1, [], "--overwrite") as process:
+        process.kill()
+    process.wait()
+    assert downloads.read_files()["file"] == CONTENT
+    assert b"original" in downloads.read_files().values()
+
+    assert downloads.run_download([], "--overwrite") == 0
+
+    assert downloads.read_files() == {"file": CONTENT}
+
+
+@pytest.mark.root
+def test_download_overwrites_a_lower_file_of_an_overlay(shared_cluster, downloads, tmp_path):
+    for name in ("lower", "upper", "work", "merged"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "lower/file").write_bytes(b"original")
+    script = ("mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none merged "
+              '|| exit 77; "$0" get --overwrite "$1" merged')
+
+    result = subprocess.run(["unshare", "--mount", "sh", "-c", script, BINARY, downloads.source],
+                            cwd=tmp_path, env=shared_cluster.environment, check=False)
+
+    if result.returncode == 77:
+        pytest.skip("the temporary directory cannot hold an overlay")
+    assert result.returncode == 0
+    assert {path.name: path.read_bytes() for path in (tmp_path / "upper").iterdir()} == {
+        "file": CONTENT}

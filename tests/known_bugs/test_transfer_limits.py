@@ -9,15 +9,15 @@ from traced_commands import TracedCommands
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
 
 
-def test_download_held_at_its_rename_keeps_a_newer_file(shared_cluster, directory, tmp_path):
+def test_download_without_exchange_keeps_a_newer_file(shared_cluster, directory, tmp_path):
     shared_cluster.write_file(f"{directory}/file", b"downloaded")
     destination = tmp_path / "file"
     destination.write_bytes(b"original")
     (tmp_path / "newer").write_bytes(b"newer")
 
     with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
-        with commands.suspend_command("rename,renameat,renameat2", 1, [], "get", "--overwrite",
-                                      f"{directory}/file", destination) as download:
+        with commands.suspend_command("rename,renameat", 1, ["renameat2:error=EINVAL"], "get",
+                                      "--overwrite", f"{directory}/file", destination) as download:
             (tmp_path / "newer").rename(destination)
         download.wait(COMMAND_TIMEOUT_SECONDS)
 

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <random>
 #include <utility>
 
@@ -55,18 +54,6 @@ std::string ReadTrailer(const LocalFile& file) {
 
 std::array<timespec, 2> GetTimes(const FileInfo& source) {
   return {timespec{.tv_nsec = UTIME_OMIT}, FromUnixTimeNs(source.modification_time_unix_ns)};
-}
-
-absl::Status RenameLocalFile(const fs::path& source, const fs::path& destination, bool overwrite) {
-  if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(),
-                overwrite ? 0 : RENAME_NOREPLACE) != 0) {
-    // EINVAL means that the file system, such as NFS, does not support RENAME_NOREPLACE.
-    if (overwrite || errno != EINVAL || link(source.c_str(), destination.c_str()) != 0) {
-      return MakeLocalError("cannot create", destination.string());
-    }
-    unlink(source.c_str());
-  }
-  return absl::OkStatus();
 }
 
 absl::Status MakeConcurrentDownloadError(const fs::path& path) {
@@ -134,26 +121,11 @@ absl::Status LocalPartialFile::PublishFile(const FileInfo& source) {
   }
   absl::Status status = CheckNamesThisFile(link_path);
   if (status.ok()) status = SyncWithAttributes(source, mode);
-  if (status.ok()) status = ReplaceDestination(link_path);
-  RemoveFile();
-  if (!status.ok()) unlink(link_path.c_str());
-  return status;
+  return PublishLink(link_path, std::move(status));
 }
 
 void LocalPartialFile::RemoveFile() {
   if (CheckNamesThisFile(path_).ok()) unlink(path_.c_str());
-}
-
-std::optional<LocalPartialFile::FileIdentity> LocalPartialFile::FindFileIdentity(
-    const fs::path& path) {
-  struct statx attributes = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &attributes) !=
-      0) {
-    return std::nullopt;
-  }
-  if ((attributes.stx_mask & STATX_BTIME) == 0) attributes.stx_btime = {};
-  return FileIdentity(attributes.stx_ino, attributes.stx_btime.tv_sec,
-                      attributes.stx_btime.tv_nsec);
 }
 
 fs::path LocalPartialFile::SelectPath(NameKind kind) const {
@@ -249,7 +221,9 @@ void LocalPartialFile::RemoveEarlierFile() const {
   const std::optional<struct stat> attributes = FindAttributes(path_);
   if (!attributes || !BelongsToDownload(path_, *attributes)) return;
   unlink(path_.c_str());
-  if (const fs::path link_path = GetLinkPath(*attributes); NamesFile(link_path, *attributes)) {
+  // After the publication, the second name is that of the replaced file.
+  const fs::path link_path = GetLinkPath(*attributes);
+  if (NamesFile(link_path, *attributes) || (overwrite_ && NamesFile(final_path_, *attributes))) {
     unlink(link_path.c_str());
   }
 }
@@ -286,7 +260,10 @@ absl::Status LocalPartialFile::PublishWithoutLink(const FileInfo& source, mode_t
   const fs::path complete_path = SelectPath(NameKind::kComplete);
   RETURN_IF_ERROR(RenameLocalFile(path_, complete_path, /*overwrite=*/true));
   absl::Status status = CheckNamesThisFile(complete_path);
-  if (status.ok()) status = ReplaceDestination(complete_path);
+  if (status.ok()) {
+    status = overwrite_ ? RenameAfterCheck(complete_path, final_path_, replaced_file_)
+                        : RenameLocalFile(complete_path, final_path_, /*overwrite=*/false);
+  }
   if (status.ok()) return marker == 0 ? status : SyncWithAttributes(source, mode);
   if (CheckNamesThisFile(complete_path).ok()) {
     unlink(complete_path.c_str());
@@ -301,23 +278,23 @@ absl::Status LocalPartialFile::PublishSymlink(const FileInfo& source, const std:
   if (symlink(target.c_str(), link_path.c_str()) != 0) {
     return MakeLocalError("cannot create symbolic link", file_.GetName());
   }
-  const absl::Status status =
+  return PublishLink(
+      link_path,
       utimensat(AT_FDCWD, link_path.c_str(), GetTimes(source).data(), AT_SYMLINK_NOFOLLOW) == 0
-          ? ReplaceDestination(link_path)
-          : MakeLocalError("cannot set the modification time of", file_.GetName());
-  if (!status.ok()) unlink(link_path.c_str());
-  RemoveFile();
-  return status;
+          ? absl::OkStatus()
+          : MakeLocalError("cannot set the modification time of", file_.GetName()));
 }
 
 // A download that was suspended must not replace what a later one has published.
-absl::Status LocalPartialFile::ReplaceDestination(const fs::path& source_path) const {
-  const std::optional<FileIdentity> current = FindFileIdentity(final_path_);
-  if (overwrite_ && current && current != replaced_file_) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "another process has created or replaced %s during the download", final_path_.string()));
+absl::Status LocalPartialFile::PublishLink(const fs::path& link_path, absl::Status status) {
+  const std::optional<LocalFileIdentity> linked_file = FindFileIdentity(link_path);
+  if (status.ok()) {
+    status = overwrite_ ? RenameByExchange(link_path, final_path_, replaced_file_)
+                        : RenameLocalFile(link_path, final_path_, /*overwrite=*/false);
   }
-  return RenameLocalFile(source_path, final_path_, overwrite_);
+  RemoveFile();
+  if (!status.ok() && FindFileIdentity(link_path) == linked_file) unlink(link_path.c_str());
+  return status;
 }
 
 // If the file of a suspended download was deleted, its path may name that of a later download.

@@ -7,11 +7,11 @@
 #include <optional>
 #include <stop_token>
 #include <string>
-#include <tuple>
 
 #include "client/transfer/bulk_file_writer.h"
 #include "client/transfer/download.h"
 #include "client/transfer/local_file.h"
+#include "client/transfer/local_rename.h"
 
 namespace rackfs {
 
@@ -34,13 +34,8 @@ class LocalPartialFile final : public PartialFile {
   void RemoveFile() override;
 
  private:
-  // The inode number and, because that is reused, the creation time.
-  using FileIdentity = std::tuple<uint64_t, int64_t, uint32_t>;
-
   // The purposes for which a download has a sequence of names.
   enum class NameKind : uint64_t { kLocked, kUnlocked, kComplete };
-
-  static std::optional<FileIdentity> FindFileIdentity(const std::filesystem::path& path);
 
   // Returns the first name of `kind` that is unused or belongs to a download.
   std::filesystem::path SelectPath(NameKind kind) const;
@@ -64,13 +59,15 @@ class LocalPartialFile final : public PartialFile {
   absl::Status SyncWithAttributes(const FileInfo& source, mode_t mode) const;
   absl::Status PublishWithoutLink(const FileInfo& source, mode_t mode, mode_t marker) const;
   absl::Status PublishSymlink(const FileInfo& source, const std::string& target);
-  absl::Status ReplaceDestination(const std::filesystem::path& source_path) const;
+  // If `status` is OK, moves `link_path`, which no other download uses, to the final path. Removes
+  // the names of this download in any case.
+  absl::Status PublishLink(const std::filesystem::path& link_path, absl::Status status);
   absl::Status CheckNamesThisFile(const std::filesystem::path& path) const;
 
   const std::filesystem::path final_path_;
   const bool overwrite_;
   const std::stop_token stop_token_;
-  const std::optional<FileIdentity> replaced_file_;
+  const std::optional<LocalFileIdentity> replaced_file_;
   std::filesystem::path path_;
   std::optional<FileDescriptor> descriptor_;
   LocalFile file_{-1, ""};
