@@ -72,6 +72,10 @@ std::string FormatUnixTime(int64_t unix_ms) {
 
 std::string FormatIdentifier(uint64_t identifier) { return absl::StrFormat("%016x", identifier); }
 
+Json ConvertToExactJson(uint64_t value) {
+  return value < uint64_t{1} << 53 ? Json(value) : Json(absl::StrCat(value));
+}
+
 std::string FormatCrc32c(uint32_t crc32c) { return absl::StrFormat("%08x", crc32c); }
 
 void PrintLine(std::string_view line) {

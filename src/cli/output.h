@@ -27,6 +27,10 @@ std::string FormatUnixTime(int64_t unix_ms);
 // Returns the 16 hexadecimal digits of a chunk or disk id.
 std::string FormatIdentifier(uint64_t identifier);
 
+// Returns a number, or above 2^53 - 1 a decimal string, because jq and JavaScript round such a
+// number. Key ids and versions are that large after a restore.
+Json ConvertToExactJson(uint64_t value);
+
 // Returns the 8 hexadecimal digits of a checksum.
 std::string FormatCrc32c(uint32_t crc32c);
 

@@ -73,6 +73,14 @@ FeatureLevel GetFeatureLevel(const proto::ClusterStatus& status) {
   return std::max(kFeatureLevel1, status.feature_level());
 }
 
+// Release 0.1.0 counts a chunk as under-replicated alone both if it has two racks and if it has
+// none on a live server.
+bool HasAmbiguousChunkCounts(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  return status.feature_level() == 0 &&
+         chunks.under_replicated() > chunks.single_replica() + chunks.lost();
+}
+
 std::string FormatFeatureLevel(FeatureLevel level) {
   if (level >= kMaxFeatureLevel) return absl::StrCat(level);
   return absl::StrFormat("%d; once every server is upgraded, run `rackfs raise-feature-level %d`",
@@ -204,6 +212,12 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
         FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"));
   }
+  if (HasAmbiguousChunkCounts(status)) {
+    return absl::StrFormat(
+        "DATA MAY BE UNAVAILABLE: fewer than three racks hold %s, and a leader of release 0.1.0 "
+        "does not report how many do.",
+        FormatCount(chunks.under_replicated(), "chunk"));
+  }
   if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
     return absl::StrFormat(
         "DATA MAY BE %s: several racks have faults, and their chunks are still being counted.",
@@ -268,9 +282,13 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   add_line("Masters", FormatMasters(status));
   add_line("Chunkservers", FormatChunkservers(status));
   add_line("Feature level", FormatFeatureLevel(GetFeatureLevel(status)));
-  add_line("Chunks", absl::StrFormat("%d total, %d under-replicated, %d unavailable, %d lost",
-                                     status.chunks().total(), status.chunks().under_replicated(),
-                                     status.chunks().unavailable(), status.chunks().lost()));
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  add_line("Chunks",
+           absl::StrFormat("%d total, %d under-replicated, %s unavailable, %d lost", chunks.total(),
+                           chunks.under_replicated(),
+                           HasAmbiguousChunkCounts(status) ? "an unknown number"
+                                                           : absl::StrCat(chunks.unavailable()),
+                           chunks.lost()));
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   add_line("Background", FormatBackgroundPolicy(status.background_policy()));
@@ -298,7 +316,8 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
-  const uint32_t rack_count = CountAssuredRacks(status.chunks());
+  const uint32_t rack_count =
+      HasAmbiguousChunkCounts(status) ? 0 : CountAssuredRacks(status.chunks());
   Json report = {{"safety",
                   {{"is_all_data_readable", rack_count > 0},
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},

@@ -11,6 +11,7 @@ using testing::HasSubstr;
 
 TEST(StatusReportTest, FirstLineStatesWorstRedundancy) {
   proto::ClusterStatus status;
+  status.set_feature_level(1);
   EXPECT_THAT(FormatStatus(status).front(), HasSubstr("any 2 rack failures"));
   status.mutable_chunks()->set_under_replicated(5);
   EXPECT_THAT(FormatStatus(status).front(), HasSubstr("1 more rack failure"));
@@ -22,6 +23,7 @@ TEST(StatusReportTest, FirstLineStatesWorstRedundancy) {
 
 TEST(StatusReportTest, UnavailableAndUncountedChunksAreNotSafe) {
   proto::ClusterStatus status;
+  status.set_feature_level(1);
   status.mutable_chunks()->set_under_replicated(5);
   status.mutable_chunks()->set_max_missing_racks(3);
   EXPECT_THAT(FormatSafety(status), HasSubstr("MAY BE UNAVAILABLE"));
@@ -29,6 +31,20 @@ TEST(StatusReportTest, UnavailableAndUncountedChunksAreNotSafe) {
   EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("tolerated_rack_failures"), 0);
   status.mutable_chunks()->set_unavailable(5);
   EXPECT_THAT(FormatSafety(status), HasSubstr("IS UNAVAILABLE"));
+}
+
+TEST(StatusReportTest, LeaderOfFirstReleaseAssuresOnlyTheChunksThatItClassifies) {
+  proto::ClusterStatus status;
+  const auto get_safety = [&] { return ConvertStatusToJson(status).at("safety"); };
+  EXPECT_EQ(get_safety().at("tolerated_rack_failures"), 2);
+  status.mutable_chunks()->set_under_replicated(5);
+  EXPECT_THAT(FormatSafety(status), HasSubstr("MAY BE UNAVAILABLE"));
+  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("an unknown number unavailable")));
+  EXPECT_EQ(get_safety().at("is_all_data_readable"), false);
+  EXPECT_EQ(get_safety().at("tolerated_rack_failures"), 0);
+  status.mutable_chunks()->set_single_replica(5);
+  EXPECT_THAT(FormatSafety(status), HasSubstr("IS AT RISK"));
+  EXPECT_EQ(get_safety().at("is_all_data_readable"), true);
 }
 
 TEST(StatusReportTest, WarningsNameServersDisksMastersAndMaintenance) {

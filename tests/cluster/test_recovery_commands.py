@@ -1,5 +1,6 @@
 """The operator's commands around a restore, when a key or a mount is missing."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -22,6 +23,21 @@ def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_pa
                         *master_config)
 
     cluster.run_command("stat", "/file", "--config", tmp_path / "new.toml")
+
+    def parse_like_javascript(*arguments):
+        return json.loads(cluster.run_command(*arguments, "--json"),
+                          parse_int=lambda digits: int(float(digits)))
+
+    # Of two consecutive ids above 2^53, a double can hold at most one.
+    for index in range(2):
+        cluster.run_command("team", "key", "create", "admin", "--client-config",
+                            tmp_path / f"{index}.toml")
+        cluster.write_file(f"/{index}", b"")
+    for arguments in ("team", "list"), ("stat", "/0"), ("stat", "/1"):
+        assert parse_like_javascript(*arguments) == cluster.get_report(*arguments)
+    key_ids = parse_like_javascript("team", "list", "admin")[0]["key_ids"]
+    cluster.run_command("team", "key", "revoke", "admin", "--id", key_ids[-1])
+    assert parse_like_javascript("team", "list", "admin")[0]["key_ids"] == key_ids[:-1]
 
 
 def test_failed_recovery_formats_no_directory(cluster, tmp_path):

@@ -69,7 +69,7 @@ void AddStatCommand(Command& root) {
     if (file.is_directory) {
       report["file_count"] = file.file_count;
     } else {
-      report["version"] = file.version;
+      report["version"] = ConvertToExactJson(file.version);
       report["extent_count"] = file.extent_count;
       report["verified_since"] = FormatOptionalTime(file.verified_since_unix_ms);
       report["retain_until"] = FormatOptionalTime(file.retain_until_unix_ms);

@@ -71,6 +71,12 @@ std::map<std::string, std::string> FormatGrants(const TeamInfo& team) {
   return grants;
 }
 
+Json ConvertKeyIdsToJson(const std::vector<uint64_t>& key_ids) {
+  Json array = Json::array();
+  for (const uint64_t key_id : key_ids) array.push_back(ConvertToExactJson(key_id));
+  return array;
+}
+
 void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
   JsonArrayPrinter printer;
   for (const TeamInfo& team : teams) {
@@ -82,8 +88,8 @@ void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
                           {"trash_bytes", team.trash_bytes},
                           {"trash_files", team.trash_files},
                           {"unreferenced_bytes", team.unreferenced_bytes},
-                          {"key_ids", team.key_ids},
-                          {"read_only_key_ids", team.read_only_key_ids},
+                          {"key_ids", ConvertKeyIdsToJson(team.key_ids)},
+                          {"read_only_key_ids", ConvertKeyIdsToJson(team.read_only_key_ids)},
                           {"grants", FormatGrants(team)}});
   }
   printer.FinishArray();

@@ -59,7 +59,7 @@ def create_teams(environment):
         environment, "team", "key", "create", team, "--client-config",
         environment.get_config("revoked"))
     (owner,) = json.loads(run_setup_command(environment, "team", "list", team, "--json"))
-    newest_key_id = str(max(owner["key_ids"]))
+    newest_key_id = str(max(map(int, owner["key_ids"])))
     run_setup_command(environment, "team", "key", "revoke", team, "--id", newest_key_id)
 
 
