@@ -73,21 +73,23 @@ Task<> ExpiryManager::ExpireIdleSessions() {
       return renewed_sessions.contains(session_id) || pinned_sessions_.contains(session_id) ||
              !idle_counter.Observe(session_id, 0);
     });
-    co_await ExpireSessions(std::move(session_ids));
+    co_await ExpireSessions(std::move(session_ids), /*keeps_renewed=*/true);
   }
 }
 
-Task<> ExpiryManager::ExpireSessions(std::vector<SessionId> session_ids) {
+Task<> ExpiryManager::ExpireSessions(std::vector<SessionId> session_ids, bool keeps_renewed) {
   for (size_t index = 0; index < session_ids.size();) {
     proto::Command command;
     auto& ids = *command.mutable_expire_sessions()->mutable_session_ids();
     for (size_t resource_count = 0; index < session_ids.size() && ids.size() < kMaxIdsPerCommand &&
                                     resource_count < kMaxResourcesPerCommand;
          ++index) {
+      // The client can have returned during an earlier command.
+      if (keeps_renewed && renewed_sessions_.contains(session_ids[index])) continue;
       ids.Add(session_ids[index]);
       resource_count += log_.GetState().CountSessionResources(session_ids[index]);
     }
-    if (!(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
+    if (ids.empty() || !(co_await log_.ProposeInternalCommand(std::move(command))).ok()) break;
   }
 }
 
@@ -107,6 +109,7 @@ Task<> ExpiryManager::SealIdleChunks() {
         cursor = chunk->first;
         if (!pinned_sessions_.contains(chunk->second) &&
             !writing_sessions.contains(chunk->second) &&
+            !writing_sessions_.contains(chunk->second) &&
             idle_counter.Observe(cursor, cluster.GetChunks().FindChunk(cursor)->length)) {
           command.mutable_seal_chunks()->add_chunk_ids(cursor);
         }
@@ -137,7 +140,7 @@ Task<> ExpiryManager::MaintainNamespace() {
   while (true) {
     // A session of the restored state would let its client continue behind lost changes.
     if (log_.GetLog().GetLeadership() && !log_.GetClusterState().CheckNotFrozen().ok()) {
-      co_await ExpireSessions(log_.GetState().ListSessionIds());
+      co_await ExpireSessions(log_.GetState().ListSessionIds(), /*keeps_renewed=*/false);
     }
     if (log_.IsRollbackPending()) rollback_time_ = runtime_.GetTime();
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));

@@ -40,7 +40,7 @@ class ExpiryManager {
   Task<> ExpireIdleSessions();
   Task<> SealIdleChunks();
   Task<> MaintainNamespace();
-  Task<> ExpireSessions(std::vector<SessionId> session_ids);
+  Task<> ExpireSessions(std::vector<SessionId> session_ids, bool keeps_renewed);
 
   // Returns an infinite lifetime during a freeze and for `lifetime` after it: the lost history may
   // have undeleted or published what is due to expire in the restored state.

@@ -63,6 +63,25 @@ TEST_F(SessionEndTest, LargeSessionsExpireSeparately) {
   ExpectSessionsToEndSeparately();
 }
 
+TEST_F(SessionEndTest, RenewalDuringTheExpiryOfOtherSessionsKeepsASession) {
+  for (const ClientNode& client : clients_) client.process->Pause();
+  // Makes each command take longer than a renewal.
+  for (ServerNode* master : SelectNodes("master")) {
+    master->disks.front()->GetConditions().sync_latency = 100ms;
+  }
+  const TimePoint deadline = GetWorld().GetTime() + 3 * options_.master.session_timeout;
+  while (CountLargeSessions() == kClientCount) {
+    GetWorld().RunFor(1ms);
+    ASSERT_LT(GetWorld().GetTime(), deadline);
+  }
+
+  for (const ClientNode& client : clients_) client.process->Resume();
+  GetWorld().RunFor(3 * options_.master.session_timeout);
+
+  // The command for the second session was proposed before the renewals.
+  EXPECT_EQ(CountLargeSessions(), kClientCount - 2);
+}
+
 TEST_F(SessionEndTest, LargeSessionsCloseSeparately) {
   for (const ClientNode& client : clients_) {
     client.process->GetRuntime().Spawn(CloseSession(*client.core));
