@@ -19,7 +19,6 @@ TIMEOUT_SECONDS = 420
 
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
-    "status_overstates_with_released_leader.py",
     "known_k2_released_put_overwrites_repetition.py",
 ]
 
