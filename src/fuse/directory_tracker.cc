@@ -32,7 +32,7 @@ bool IsAtPath(const NodeTable::Node& node, std::span<const FileInfo> path, uint6
 absl::Status DirectoryTracker::Start(dev_t device) {
   device_ = device;
   ASSIGN_OR_RETURN(const DirectoryChanges changes,
-                   client_.ListDirectoryChanges(root_file_id_, 0).Get());
+                   client_.ListDirectoryChanges(GetRootId(), 0).Get());
   applied_version_ = changes.version;
   RETURN_IF_ERROR(AcquireDelegation());
   tasks_.StartTask([this] { RunMaintenance(); });
@@ -49,7 +49,7 @@ absl::Status DirectoryTracker::AcquireDelegation() {
     if (const auto tracker = weak_tracker.lock()) tracker->RequestUpdate();
   };
   ASSIGN_OR_RETURN(auto delegation,
-                   tasks_.WaitForResult(client_.AcquireDelegation(root_file_id_, on_recall)));
+                   tasks_.WaitForResult(client_.AcquireDelegation(GetRootId(), on_recall)));
   const MutexLock lock(mutex_);
   delegation_ = std::move(delegation);
   return absl::OkStatus();
@@ -105,9 +105,20 @@ void DirectoryTracker::RequestUpdate() {
   });
 }
 
+absl::Status DirectoryTracker::ReplacePurgedRoot() {
+  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(NodeTable::kRootNodeId));
+  ASSIGN_OR_RETURN(const FileInfo root, tasks_.WaitForResult(client_.GetFileInfo(path)));
+  if (!root.is_directory) return absl::FailedPreconditionError("not a directory: " + path);
+  nodes_.SetRootFileId(root.file_id);
+  needs_full_check_ = true;
+  return AcquireDelegation();
+}
+
 absl::Status DirectoryTracker::ApplyChanges() {
-  ASSIGN_OR_RETURN(DirectoryChanges changes, tasks_.WaitForResult(client_.ListDirectoryChanges(
-                                                 root_file_id_, applied_version_)));
+  absl::StatusOr<DirectoryChanges> listing =
+      tasks_.WaitForResult(client_.ListDirectoryChanges(GetRootId(), applied_version_));
+  if (absl::IsNotFound(listing.status())) RETURN_IF_ERROR(ReplacePurgedRoot());
+  ASSIGN_OR_RETURN(DirectoryChanges changes, std::move(listing));
   const bool is_full_check = needs_full_check_.exchange(false);
   const uint64_t rollback_count = count_rollbacks_();
   changes.is_incomplete |= is_full_check || rollback_count != applied_rollback_count_;
@@ -156,7 +167,7 @@ bool DirectoryTracker::CorrectMismatch(Mismatch& mismatch, TimePoint deadline) {
   for (const NodeTable::Node& node : mismatch.nodes) {
     if (!mismatch.path.empty()) {
       const bool is_last = &node == &mismatch.nodes.back();
-      if (!is_last && IsAtPath(node, mismatch.path, root_file_id_)) continue;
+      if (!is_last && IsAtPath(node, mismatch.path, GetRootId())) continue;
       if (kernel_.MoveNode(node, mismatch.path, deadline)) continue;
       if (TimePoint::clock::now() < deadline) return false;
       spdlog::warn("revoking a directory that the kernel has not moved: file_id={}", node.file_id);
@@ -192,13 +203,13 @@ absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMi
     queries.pop_front();
     mismatch.is_removed = absl::IsNotFound(path.status());
     if (path.ok()) {
-      const auto root = std::ranges::find(path->entries, root_file_id_, &FileInfo::file_id);
+      const auto root = std::ranges::find(path->entries, GetRootId(), &FileInfo::file_id);
       if (root != path->entries.end()) mismatch.path.assign(root + 1, path->entries.end());
     } else if (!mismatch.is_removed && !absl::IsPermissionDenied(path.status())) {
       return path.status();
     }
     const auto is_at_path = [&](const auto& node) {
-      return IsAtPath(node, mismatch.path, root_file_id_);
+      return IsAtPath(node, mismatch.path, GetRootId());
     };
     if (!std::ranges::all_of(mismatch.nodes, is_at_path)) mismatches.push_back(std::move(mismatch));
   }
@@ -212,7 +223,7 @@ absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMi
 absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
   if (HasExpired() && nodes_.HasSubdirectory(node_id)) {
     ASSIGN_OR_RETURN(const DirectoryChanges changes,
-                     WaitForResult(client_.ListDirectoryChanges(root_file_id_, applied_version_)));
+                     WaitForResult(client_.ListDirectoryChanges(GetRootId(), applied_version_)));
     const BlockingLock lock(lapse_check_mutex_);
     if (HasExpired()) {
       ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
@@ -264,7 +275,7 @@ std::set<uint64_t> DirectoryTracker::ListFormerAncestors(const Mismatch& mismatc
     const std::vector<NodeTable::Node> ancestry = nodes_.ListAncestry(node.node_id);
     for (size_t distance = 1; distance < ancestry.size(); ++distance) {
       const uint64_t expected_id =
-          distance < path.size() ? path[path.size() - 1 - distance].file_id : root_file_id_;
+          distance < path.size() ? path[path.size() - 1 - distance].file_id : GetRootId();
       if (distance > path.size() || ancestry[distance].file_id != expected_id) {
         node_ids.insert(ancestry[distance].node_id);
       }

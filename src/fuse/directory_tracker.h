@@ -62,6 +62,11 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
     std::vector<FileInfo> path;
   };
 
+  uint64_t GetRootId() const { return nodes_.GetFileId(NodeTable::kRootNodeId); }
+  // Serves the directory that now has the path of the mount. An S3 delete purges an emptied one,
+  // and the next put creates it again.
+  absl::Status ReplacePurgedRoot();
+
   absl::Status AcquireDelegation();
   bool HasExpired();
   void RunMaintenance();
@@ -84,7 +89,6 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   BackgroundTasks& tasks_;
   const RollbackCounter count_rollbacks_;
   dev_t device_ = 0;
-  const uint64_t root_file_id_ = nodes_.GetFileId(NodeTable::kRootNodeId);
 
   // The kernel has all changes up to this version.
   std::atomic<uint64_t> applied_version_ = 0;

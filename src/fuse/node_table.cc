@@ -22,6 +22,12 @@ NodeTable::NodeTable(std::string root_path, uint64_t root_file_id)
                {.node_id = kRootNodeId, .file_id = root_file_id, .parent_file_id = root_file_id}},
               {kProbeNodeId, {.node_id = kProbeNodeId, .file_id = ~uint64_t{0}}}}) {}
 
+void NodeTable::SetRootFileId(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  Node& root = nodes_.at(kRootNodeId);
+  root.file_id = root.parent_file_id = file_id;
+}
+
 uint64_t NodeTable::GetFileId(uint64_t node_id) const {
   const MutexLock lock(mutex_);
   return nodes_.at(node_id).file_id;

@@ -48,6 +48,8 @@ class NodeTable {
 
   NodeTable(std::string root_path, uint64_t root_file_id);
 
+  void SetRootFileId(uint64_t file_id);
+
   // The kernel must hold `node_id`. The other methods ignore a node that it has forgotten.
   uint64_t GetFileId(uint64_t node_id) const;
   State GetState(uint64_t node_id) const;
