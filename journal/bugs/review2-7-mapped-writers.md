@@ -11,7 +11,7 @@ lock. If one of them blocks on the page, another follows.
 
 **Test.** `test_mounts_that_write_and_map_one_file_stay_current`. `mapped_writers_see_false_end_of_file.py` had no false end in three runs.
 
-**Cost and limits.** In that state, `sendfile` can return an old page of the mapping until the mount's own write has completed.
+**Cost and limits.** In that state, `sendfile` could return an old page of the mapping; see the second fix.
 `mapped_writers_stall_each_other.py` made about 660 writes in 15 s on a loaded machine, the slowest in 1.2 s; its control made 4,202, the
 slowest in 0.8 s.
 
@@ -19,5 +19,12 @@ slowest in 0.8 s.
 nothing, because a blocked first lookup holds up all others in its directory. The mount now looks up the hidden name when a file is mapped.
 Doing that only once it was also writable still left 7 slow runs of 112. The stall can return if the kernel evicts that name.
 
-**What remains.** `test_sendfile_returns_no_old_page_while_two_mounts_write_and_map` is an expected failure. No remedy was built. Failing the blocked read can give `SIGBUS`.
-`POSIX_FADV_DONTNEED` skips mapped pages, a smaller size discards the private copies of mappings, and a notification for the other pages can block while it holds the device.
+**Second fix.** The cycle needs a locked page that waits for a write. While a file is mapped, each write now completes before its reply, so no read of pages has to wait. Only the first one
+completes the earlier writes, when no page is cached yet, and only then does the limit of 20 ms apply. A write drops the pages before its reply if a read of them has overlapped it.
+`test_sendfile_returns_no_old_page_while_two_mounts_write_and_map` was an expected failure, and passes.
+
+**Cost of the second fix.** On a loaded machine, in two runs each, 200 writes of 4 KiB to a mapped file and an `fsync` took 0.9 to 1.3 s instead of 0.02 s, and 1.7 s instead of 0.06 to 0.3 s
+beside a process that scanned it. Files without a mapping on the writer's mount are not affected.
+
+**Rejected.** Failing the blocked read can give `SIGBUS`. `POSIX_FADV_DONTNEED` skips mapped pages, a smaller size discards the private copies of mappings, and a notification for the other
+pages can block while it holds the device.

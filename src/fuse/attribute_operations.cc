@@ -58,8 +58,16 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
       open_file->delegation->ObserveState(GetContentState(info));
     }
     if (!is_seek) {
-      const struct stat attributes = sizes_.OfferExactAttributes(inode, info);
-      fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
+      const auto send_reply = [=, this](const absl::Status& /*status*/) {
+        const struct stat attributes = sizes_.OfferExactAttributes(inode, info);
+        fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
+      };
+      if (sizes_.IsLimitedByPage(inode, info)) {
+        SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/0,
+                        TimePoint::clock::now() + kKernelUpdateTimeout);
+      } else {
+        send_reply(absl::OkStatus());
+      }
       return;
     }
     const KernelSizes::Seek seek = {request_id, inode, info, needs_mode,
@@ -121,7 +129,8 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
   auto complete_request = [=, this, locked_request = std::move(locked_request)]() mutable {
     // A recall after this point must wait until the kernel has applied the reply.
     locked_request.reset();
-    const struct stat attributes = sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true);
+    const struct stat attributes =
+        sizes_.OfferAttributes(inode, info, /*is_unconditional=*/true, is_truncation);
     // The file has further nodes if it has been opened under several names.
     const auto send_reply = [=, this](const absl::Status& /*status*/) {
       fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));

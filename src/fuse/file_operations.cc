@@ -23,11 +23,8 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
-// An asynchronous transfer occupies one of the kernel's background requests, for which the read of
-// a page or the holder of the inode's lock can wait. It must therefore not wait for those
-// indefinitely.
-constexpr Duration kKernelUpdateTimeout = 1s;
-// The same for the size after an extending write, which load alone must not reach.
+// Like kKernelUpdateTimeout, for the size after an extending write, which load alone must not
+// reach.
 constexpr Duration kWriteSizeTimeout = 10s;
 
 // Short, because the answer to a recall waits for the reply to a create.
@@ -207,23 +204,31 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
-  if (file->lock_owner == 0 && !VerifyMapping(descriptor, fuse_req_ctx(request)->pid)) {
+  if (file->lock_owner == 0 && !VerifyMapping(descriptor, inode, fuse_req_ctx(request)->pid)) {
     return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }
   if (file->lock_owner == 0) {
     descriptor.file->has_new_pages = true;
+    descriptor.file->page_reads.RecordRead(offset, size);
   } else {
     RETURN_IF_ERROR(
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
   RETURN_IF_ERROR(CheckHistory(descriptor));
   // A writer must not take the content without its failed writes for the whole.
-  const absl::Status write_status =
-      FlushForRead(descriptor, inode, /*is_page_read=*/file->lock_owner == 0);
+  WriteQueue& writes = descriptor.file->writes;
+  const absl::Status write_status = file->lock_owner == 0
+                                        ? writes.GetFailureSince(descriptor.initial_failure_count)
+                                        : writes.Flush(descriptor.initial_failure_count);
   if (descriptor.is_writable) RETURN_IF_ERROR(write_status);
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
   const std::optional<ContentState> state =
       delegation ? delegation->GetCurrentState() : std::nullopt;
+  std::optional<PageRead> page_read;
+  if (file->lock_owner == 0) {
+    page_read = {inode, static_cast<uint64_t>(offset), size,
+                 state ? state->version : sizes_.GetVersion(descriptor.file->file_id)};
+  }
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
     ASSIGN_OR_RETURN(
@@ -244,10 +249,9 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   // The query for these bytes can be the first to show a restore.
   RETURN_IF_ERROR(CheckHistory(descriptor));
-  const auto send_reply = [=, this, file_id = descriptor.file->file_id,
-                           is_page_read = file->lock_owner == 0](std::vector<Buffer> data) {
-    if (is_page_read) {
-      ReplyToPageRead(request, file_id, inode, offset, size, std::move(data));
+  const auto send_reply = [=, this](std::vector<Buffer> data) {
+    if (page_read) {
+      ReplyToPageRead(request, *page_read, std::move(data));
     } else {
       ReplyWithData(request, std::move(data));
     }
@@ -269,32 +273,26 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
 }
 
 // A short read of pages lowers the kernel's size, and so would end an extension.
-void FileSystem::ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode,
-                                 uint64_t offset, size_t size, std::vector<Buffer> parts) {
-  size_t missing_bytes = size;
+void FileSystem::ReplyToPageRead(fuse_req_t request, PageRead read, std::vector<Buffer> parts) {
+  const uint64_t file_id = nodes_.GetFileId(read.inode);
+  size_t missing_bytes = read.size;
   for (const Buffer& part : parts) missing_bytes -= part.size();
-  const bool is_extended = missing_bytes > 0 && sizes_.PreserveExtension(file_id, inode);
-  if (missing_bytes > 0 && !is_extended)
-    sizes_.RecordKernelSize(inode, offset + size - missing_bytes);
+  const uint64_t end_offset = read.offset + read.size - missing_bytes;
+  if (missing_bytes > 0 && !sizes_.RecordPageEnd(file_id, read.inode, end_offset, read.version)) {
+    read.version = sizes_.GetVersion(file_id);
+    replies_.AddReply(
+        request, client_.ReadFile(FileReference::FromId(file_id), {read.offset, read.size}),
+        [=, this](Buffer data) { ReplyToPageRead(request, read, {std::move(data)}); });
+    return;
+  }
+  const bool is_extended = missing_bytes > 0 && sizes_.PreserveExtension(file_id, read.inode);
+  if (missing_bytes > 0 && !is_extended) sizes_.RecordKernelSize(read.inode, end_offset);
   // The kernel would keep a page after the end as zeros. After an error it reads single pages.
   if (is_extended && std::cmp_greater_equal(missing_bytes, getpagesize())) {
     ReplyWithError(request, absl::OutOfRangeError("a page is after the end of the file"));
   } else {
     ReplyWithData(request, std::move(parts));
   }
-}
-
-absl::Status FileSystem::FlushForRead(const Descriptor& descriptor, fuse_ino_t inode,
-                                      bool is_page_read) {
-  SharedFile& file = *descriptor.file;
-  if (!is_page_read || !file.has_writer) {
-    return file.writes.Flush(descriptor.initial_failure_count);
-  }
-  // The locked page blocks a probe as the lock of the inode does.
-  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
-  ++file.blocked_page_read_count;
-  const absl::Cleanup end_wait = [&] { --file.blocked_page_read_count; };
-  return file.writes.Flush(descriptor.initial_failure_count);
 }
 
 // The kernel serializes the first lookups of names in a directory. If that of a probe changed the
@@ -305,14 +303,27 @@ void FileSystem::CacheProbeNames(const SharedFile& file) {
   }
 }
 
-bool FileSystem::VerifyMapping(Descriptor& descriptor, pid_t thread_id) {
+bool FileSystem::VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id) {
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
-  if (!descriptor.is_mapped && IsReadingMapping(thread_id, descriptor.identity)) {
-    descriptor.is_mapped = descriptor.file->has_cached_pages = true;
-    CacheProbeNames(*descriptor.file);
+  if (descriptor.is_mapped) return true;
+  if (!IsReadingMapping(thread_id, descriptor.identity)) return false;
+  SharedFile& file = *descriptor.file;
+  descriptor.is_mapped = file.has_cached_pages = true;
+  CacheProbeNames(file);
+  // The locked page blocks a probe as the lock of the inode does.
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
+  file.writes.AddMapping();
+  return true;
+}
+
+void FileSystem::EndMapping(const std::shared_ptr<SharedFile>& file, fuse_ino_t inode) {
+  if (file == nullptr) return;
+  // Without a remaining descriptor, the next open() drops the pages.
+  if (std::ranges::count(sizes_.ListOpenNodes(file->file_id), inode) > 0) {
+    pages_.DropPages(inode, /*ends_wait=*/[] { return false; }).IgnoreError();
   }
-  return descriptor.is_mapped;
+  file->writes.RemoveMapping();
 }
 
 // A request has the flags of the descriptor, but not RWF_APPEND and RWF_NOAPPEND. For an append the
@@ -356,6 +367,9 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   const bool may_extend = is_append || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
   bool is_exact_append = false;
+  const auto watch = descriptor.file->has_cached_pages
+                         ? descriptor.file->page_reads.WatchRange(offset, size)
+                         : nullptr;
   {
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
@@ -395,14 +409,19 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
         },
         /*skipped_inode=*/0, TimePoint::clock::now() + kWriteSizeTimeout);
   };
-  // The kernel drops the cached pages of `inode` only, not those of the file's other names.
-  if (!descriptor.file->has_cached_pages || sizes_.ListOpenNodes(file_id).size() == 1) {
+  // The kernel drops only the pages of `inode`, not those of the file's other names, and older
+  // versions do so only before the write.
+  const fuse_ino_t skipped_inode = watch && !watch->has_read ? inode : 0;
+  if (!descriptor.file->has_cached_pages ||
+      sizes_.ListOpenNodes(file_id) == std::vector<uint64_t>{skipped_inode}) {
     send_reply();
     return absl::OkStatus();
   }
-  tasks_.StartTask([this, inode, send_reply, shared_file = descriptor.file] {
+  tasks_.StartTask([this, skipped_inode, send_reply, shared_file = descriptor.file] {
     const TimePoint deadline = TimePoint::clock::now() + kKernelUpdateTimeout;
-    open_files_->DropPages(*shared_file, inode, [=] { return TimePoint::clock::now() >= deadline; })
+    open_files_
+        ->DropPages(*shared_file, skipped_inode,
+                    [=] { return TimePoint::clock::now() >= deadline; })
         .IgnoreError();
     send_reply();
   });
@@ -458,12 +477,11 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   const bool has_released_locks = release_locks();
   // An asynchronous write can complete after the flush of close().
   if (descriptor.is_writable) descriptor.file->writes.Drain();
-  const auto send_reply = [=, this, file = *file, file_id = descriptor.file->file_id,
-                           is_mapped = descriptor.is_mapped.load()] {
+  const auto send_reply = [=, this, file = *file, is_mapped = descriptor.is_mapped.load(),
+                           shared_file = std::weak_ptr(descriptor.file)] {
     DetachDescriptor(inode, file);
-    // Without a remaining descriptor, the next open() drops the pages.
-    if (is_mapped && std::ranges::count(sizes_.ListOpenNodes(file_id), inode) > 0) {
-      pages_.StartDroppingPages(inode);
+    if (is_mapped && !shared_file.expired()) {
+      tasks_.StartTask([=, this] { EndMapping(shared_file.lock(), inode); });
     }
     fuse_reply_err(request, 0);
   };

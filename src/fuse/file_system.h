@@ -129,6 +129,10 @@ class FileSystem {
   // The handle of a descriptor of KernelProbe, which is in no table.
   static constexpr uint64_t kProbeHandleId = 0;
   static constexpr Duration kDelegationPollInterval = 10ms;
+  // An asynchronous transfer occupies one of the kernel's background requests, for which the read
+  // of a page or the holder of the inode's lock can wait. It must therefore not wait for those
+  // indefinitely.
+  static constexpr Duration kKernelUpdateTimeout = 1s;
 
   struct Descriptor {
     std::shared_ptr<SharedFile> file;
@@ -157,9 +161,15 @@ class FileSystem {
   // Fails if the masters were restored after the descriptor was opened. What it has read, written
   // or locked may be lost then.
   absl::Status CheckHistory(const Descriptor& descriptor) const;
-  absl::Status FlushForRead(const Descriptor& descriptor, fuse_ino_t inode, bool is_page_read);
-  void ReplyToPageRead(fuse_req_t request, uint64_t file_id, fuse_ino_t inode, uint64_t offset,
-                       size_t size, std::vector<Buffer> parts);
+  // A read into the page cache.
+  struct PageRead {
+    fuse_ino_t inode = 0;
+    uint64_t offset = 0;
+    size_t size = 0;
+    // The result has at least this version.
+    uint64_t version = 0;
+  };
+  void ReplyToPageRead(fuse_req_t request, PageRead read, std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
   absl::Status FlushWrites(Descriptor& descriptor) const;
 
@@ -214,7 +224,9 @@ class FileSystem {
   bool TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id);
 
   // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
-  bool VerifyMapping(Descriptor& descriptor, pid_t thread_id);
+  bool VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id);
+  // Follows the release of a mapped descriptor, and blocks. `file` is null if it has been closed.
+  void EndMapping(const std::shared_ptr<SharedFile>& file, fuse_ino_t inode);
   void CacheProbeNames(const SharedFile& file);
 
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,

@@ -18,6 +18,8 @@ constexpr size_t kMaxLocklessProbeCount = 8;
 constexpr Duration kMinBlockedRequestAge = 150ms;
 // With two periodic checks, this stays below the 600 ms by which the leader outlasts a delegation.
 constexpr Duration kMaxProbeQueueTime = 300ms;
+// Pages that are being read block their removal. The same bound applies.
+constexpr Duration kPageDropTimeout = 150ms;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
@@ -52,6 +54,10 @@ uint64_t KernelSizes::File::GetExactSize() const {
 
 uint64_t KernelSizes::File::GetSize() const {
   return GetExactSize() + (is_extended ? kExtensionBytes : 0);
+}
+
+uint64_t KernelSizes::File::GetSizeLimit(const Node& node) const {
+  return is_extended ? GetSize() : std::min(GetSize(), node.page_end);
 }
 
 bool KernelSizes::File::NeedsExtension() const {
@@ -94,6 +100,10 @@ void KernelSizes::RemoveDescriptor(uint64_t file_id, uint64_t node_id) {
   if (--counts[node_id] == 0) {
     counts.erase(node_id);
     watchdog_.RemoveNode(node_id);
+    // The next open() drops the pages.
+    if (const auto node = nodes_.find(node_id); node != nodes_.end()) {
+      node->second.page_end = node->second.recent_page_end = kUnbounded;
+    }
   }
   if (counts.empty()) files_.erase(file_id);
   change_.notify_all();
@@ -123,10 +133,15 @@ void KernelSizes::ObserveState(uint64_t file_id, const ContentState& state) {
 }
 
 struct stat KernelSizes::OfferAttributes(uint64_t node_id, const FileInfo& file,
-                                         bool is_unconditional) {
+                                         bool is_unconditional, bool is_truncation) {
   if (IsSymlink(file)) return ConvertToStat(file);
   const MutexLock lock(mutex_);
   Node& node = UpdateAttributes(node_id, file);
+  if (is_truncation) {
+    // The added bytes are zeros.
+    node.page_end = std::max(node.page_end, file.size);
+    node.recent_page_end = std::max(node.recent_page_end, file.size);
+  }
   const bool is_extended = OfferCurrentSize(node);
   if (is_unconditional) {
     node.SetOnlySize(node.attributes.st_size, is_extended);
@@ -143,6 +158,9 @@ struct stat KernelSizes::OfferExactAttributes(uint64_t node_id, const FileInfo& 
     // stat() returns the attributes of a reply that the kernel discards.
     InvalidateAttributes(device_, node_id);
     node.attributes.st_size -= kExtensionBytes;
+  } else if (node.page_end < file.size && std::cmp_equal(node.attributes.st_size, node.page_end)) {
+    InvalidateAttributes(device_, node_id);
+    node.attributes.st_size = static_cast<off_t>(file.size);
   }
   return node.attributes;
 }
@@ -168,7 +186,7 @@ struct stat KernelSizes::RepeatAttributes(uint64_t node_id) {
 bool KernelSizes::OfferCurrentSize(Node& node) {
   const File* const file = FindFile(node.attributes.st_ino);
   if (file != nullptr) {
-    node.attributes.st_size = static_cast<off_t>(file->GetSize());
+    node.attributes.st_size = static_cast<off_t>(file->GetSizeLimit(node));
     node.attributes.st_blocks = CountBlocks(file->GetExactSize());
   }
   const bool is_extended = file != nullptr && file->is_extended;
@@ -305,6 +323,34 @@ void KernelSizes::RecordKernelSize(uint64_t node_id, uint64_t size) {
   RecordSizeChange(*file);
 }
 
+uint64_t KernelSizes::GetVersion(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  return file == nullptr ? 0 : file->state.version;
+}
+
+bool KernelSizes::RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset,
+                                uint64_t version) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  if (file == nullptr) return true;
+  Node& node = nodes_[node_id];
+  if (file->state.version > version && std::min(file->state.size, node.max_size) > end_offset) {
+    return false;
+  }
+  node.page_end = std::min(node.page_end, end_offset);
+  node.recent_page_end = std::min(node.recent_page_end, end_offset);
+  return true;
+}
+
+bool KernelSizes::IsLimitedByPage(uint64_t node_id, const FileInfo& file) {
+  const MutexLock lock(mutex_);
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end() || node->second.page_end >= file.size) return false;
+  UpdateAttributes(node_id, file);
+  return true;
+}
+
 void KernelSizes::AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset,
                                   uint64_t length) {
   const MutexLock lock(mutex_);
@@ -392,7 +438,7 @@ absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id
     bool is_complete = true;
     for (const auto& [node_id, count] : file->descriptor_counts_by_node) {
       const Node& node = nodes_[node_id];
-      if (node_id == skipped_node_id || HasSize(node_id, file->GetSize())) continue;
+      if (node_id == skipped_node_id || HasSize(node_id, *file)) continue;
       if (node.failure_sequence > start_sequence) return last_failure_;
       StartProbe(file_id, node_id, ProbeCall::kLockInode);
       // The reply to a truncation will have the current size.
@@ -435,9 +481,14 @@ KernelSizes::File* KernelSizes::FindFile(uint64_t file_id) {
 
 void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
   const bool needs_extension = file.NeedsExtension();
-  if (!needs_extension) file.blocked_node_ids.clear();
+  if (!needs_extension) {
+    file.blocked_node_ids.clear();
+    file.page_drop_deadline.reset();
+  }
   if (needs_extension == file.is_extended) return;
+  const bool waits_for_pages = needs_extension && DropLastPages(file_id, file);
   if (needs_extension && file.appender_count > 0 && !LockNodes(file_id, file)) return;
+  if (waits_for_pages) return;
   if (needs_extension && TimePoint::clock::now() < file.seek_time + kSeekCompletionDelay) return;
   file.is_extended = needs_extension;
   file.extension_sequence = ++sequence_;
@@ -449,6 +500,18 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
   }
   RecordSizeChange(file);
   if (!needs_extension) StartLockingProbes(file_id);
+}
+
+bool KernelSizes::DropLastPages(uint64_t file_id, File& file) {
+  if (!file.page_drop_deadline)
+    file.page_drop_deadline = TimePoint::clock::now() + kPageDropTimeout;
+  bool has_last_page = false;
+  for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
+    if (nodes_[node_id].page_end == kUnbounded) continue;
+    StartPageProbe(file_id, node_id);
+    has_last_page = true;
+  }
+  return has_last_page && TimePoint::clock::now() < *file.page_drop_deadline;
 }
 
 bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
@@ -500,22 +563,23 @@ void KernelSizes::ApplyWatchdogExtensions() {
 bool KernelSizes::HasCurrentSizes(const File& file, uint64_t skipped_node_id) {
   bool has_current_sizes = true;
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    has_current_sizes &= node_id == skipped_node_id || HasSize(node_id, file.GetSize());
+    has_current_sizes &= node_id == skipped_node_id || HasSize(node_id, file);
   }
   return has_current_sizes;
 }
 
-bool KernelSizes::HasSize(uint64_t node_id, uint64_t size) {
+bool KernelSizes::HasSize(uint64_t node_id, const File& file) {
+  const uint64_t size = file.GetSize();
   const Node& node = nodes_[node_id];
   // The range is empty before the first reply.
   return node.min_size >= size && node.max_size <= size &&
-         node.verified_sequence >= node.uncertain_sequence;
+         node.verified_sequence >= node.uncertain_sequence && file.GetSizeLimit(node) == size;
 }
 
 void KernelSizes::StartLockingProbes(uint64_t file_id) {
   const File& file = files_.at(file_id);
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    if (!HasSize(node_id, file.GetSize())) StartProbe(file_id, node_id, ProbeCall::kLockInode);
+    if (!HasSize(node_id, file)) StartProbe(file_id, node_id, ProbeCall::kLockInode);
   }
 }
 
@@ -523,6 +587,10 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
   const bool locks_inode = call != ProbeCall::kLookUp;
   Node& node = nodes_[node_id];
   if (is_cancelled_) return;
+  if (const File& file = files_.at(file_id); file.GetSizeLimit(node) < file.GetSize()) {
+    StartPageProbe(file_id, node_id);
+    if (call != ProbeCall::kHoldInode) return;
+  }
   if (locks_inode) {
     if (std::exchange(node.has_locking_probe, true)) return;
     node.locking_probe_time = TimePoint::clock::now();
@@ -539,6 +607,27 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
   probe_.StartProbe(KernelProbe::GetNodePath(node_id), call,
                     std::bind_front(&KernelSizes::CompleteProbe, this, file_id, node_id,
                                     locks_inode, ++sequence_));
+}
+
+void KernelSizes::StartPageProbe(uint64_t file_id, uint64_t node_id) {
+  Node& node = nodes_[node_id];
+  if (is_cancelled_ || std::exchange(node.has_page_probe, true)) return;
+  node.recent_page_end = kUnbounded;
+  probe_.StartProbe(KernelProbe::GetNodePath(node_id), ProbeCall::kDropPages,
+                    std::bind_front(&KernelSizes::CompletePageProbe, this, file_id, node_id));
+}
+
+void KernelSizes::CompletePageProbe(uint64_t file_id, uint64_t node_id,
+                                    const absl::StatusOr<uint64_t>& result) {
+  const MutexLock lock(mutex_);
+  change_.notify_all();
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end()) return;
+  Node& node = entry->second;
+  node.has_page_probe = false;
+  // After a failure, a limit would stay until the file is closed.
+  node.page_end = result.ok() ? node.recent_page_end : kUnbounded;
+  if (files_.contains(file_id)) StartLockingProbes(file_id);
 }
 
 void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode,

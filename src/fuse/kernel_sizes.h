@@ -54,6 +54,9 @@ enum class SizeMatch {
 // its position from an extended size and fail, so with an O_APPEND descriptor, the extension begins
 // only once a request holds the lock of the inode.
 //
+// The last cached page has zeros after the end of the file, which sendfile() returns if the size
+// grows. So replies keep the size at that end until the pages have been dropped.
+//
 // Thread ownership: thread-safe; only Synchronize() and CompleteSeek() block.
 // Lifetime: must outlive the probes.
 class KernelSizes {
@@ -82,7 +85,8 @@ class KernelSizes {
 
   // Observes `file`, and returns the attributes for a reply about `node_id`. The kernel never
   // discards a reply with `is_unconditional`, which are those to CREATE and SETATTR.
-  struct stat OfferAttributes(uint64_t node_id, const FileInfo& file, bool is_unconditional);
+  struct stat OfferAttributes(uint64_t node_id, const FileInfo& file, bool is_unconditional,
+                              bool is_truncation = false);
   // The same for a reply that stat() returns, which never has an extended size.
   struct stat OfferExactAttributes(uint64_t node_id, const FileInfo& file);
   // Returns the attributes of the last reply with the current size, for the reply to a probe.
@@ -119,6 +123,15 @@ class KernelSizes {
   void RecordProbeRelease(uint64_t node_id, uint64_t request_id);
   // Records a size that the kernel has, or is about to take, without a reply with attributes.
   void RecordKernelSize(uint64_t node_id, uint64_t size);
+
+  // Returns the newest known version of an open file.
+  uint64_t GetVersion(uint64_t file_id);
+  // Precedes the reply to a read of pages that has found the end of the file at `end_offset`, in
+  // `version` or a later one. Returns false if the read must be repeated, because the kernel can
+  // have the larger size of a newer version.
+  bool RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset, uint64_t version);
+  // Observes `file`, and returns true if a cached page keeps the kernel's size below that of it.
+  bool IsLimitedByPage(uint64_t node_id, const FileInfo& file);
 
   // The progress of the WriteQueue. An append has no `offset`.
   void AddPendingWrite(uint64_t file_id, std::optional<uint64_t> offset, uint64_t length);
@@ -186,12 +199,19 @@ class KernelSizes {
     uint64_t verified_size = 0;
     // The kernel can have a size below the range until a probe that starts after this value.
     uint64_t uncertain_sequence = 0;
+    // The lowest end of the file in a cached page, and in one that was read after the start of the
+    // last probe that drops them.
+    uint64_t page_end = kUnbounded;
+    uint64_t recent_page_end = kUnbounded;
+    bool has_page_probe = false;
   };
 
   struct File {
     uint64_t GetExactSize() const;
     // Returns the size that the kernel should have.
     uint64_t GetSize() const;
+    // Returns the size that `node` may get now.
+    uint64_t GetSizeLimit(const Node& node) const;
     bool NeedsExtension() const;
     // Takes `observed` and returns true if it is newer than `state` or is the first state after a
     // rollback.
@@ -207,6 +227,8 @@ class KernelSizes {
     uint64_t extension_sequence = 0;
     // The nodes whose lock a probe has taken in this lapse.
     std::set<uint64_t> blocked_node_ids;
+    // Set at the start of a lapse.
+    std::optional<TimePoint> page_drop_deadline;
     // The time of the last reply to an lseek().
     TimePoint seek_time = TimePoint::min();
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
@@ -223,6 +245,9 @@ class KernelSizes {
   // Returns null unless the file is open. Its extension is up to date.
   File* FindFile(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Starts dropping the pages whose zeros an extension would expose. Returns true if the extension
+  // should wait for that.
+  bool DropLastPages(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if every node is locked, or if no probe would start in time. Otherwise starts the
   // probes that will lock them.
   bool LockNodes(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -241,10 +266,13 @@ class KernelSizes {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasCurrentSizes(const File& file, uint64_t skipped_node_id)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool HasSize(uint64_t node_id, uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasSize(uint64_t node_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartLockingProbes(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartPageProbe(uint64_t file_id, uint64_t node_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CompletePageProbe(uint64_t file_id, uint64_t node_id,
+                         const absl::StatusOr<uint64_t>& result);
   void CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode, uint64_t start_sequence,
                      const absl::StatusOr<uint64_t>& size);
 

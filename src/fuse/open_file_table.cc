@@ -149,10 +149,10 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
     }
     if (is_inode_missing && !tasks_.Sleep(kInodePollInterval)) return;
   }
-  // A page can wait for a write, and that for another mount, whose recall waits in the same way.
+  // The first page can wait for a write, and that for another mount, whose recall waits likewise.
   const TimePoint end_time = TimePoint::clock::now() + kBlockedPageTimeout;
   absl::Status status = DropPages(file, /*skipped_node_id=*/0, [&] {
-    return file.blocked_page_read_count > 0 && TimePoint::clock::now() >= end_time;
+    return file.writes.IsBlockingFirstPage() && TimePoint::clock::now() >= end_time;
   });
   if (status.ok() || absl::IsDeadlineExceeded(status)) status = sizes_.Synchronize(file.file_id);
   if (status.ok()) {

@@ -14,6 +14,7 @@
 #include "fuse/background_tasks.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
+#include "fuse/page_read_watches.h"
 #include "fuse/replies.h"
 #include "fuse/truncation_guard.h"
 #include "fuse/write_queue.h"
@@ -36,6 +37,7 @@ struct SharedFile {
   WriteQueue writes;
   AdvisoryLocks locks;
   TruncationGuard truncations;
+  PageReadWatches page_reads;
   // The recalls that no task has answered yet.
   std::atomic<uint64_t> recall_count = 0;
   // Set by the first writable descriptor.
@@ -44,8 +46,6 @@ struct SharedFile {
   std::atomic<bool> has_cached_pages = false;
   // Set by each such read, and cleared when a lapse drops the pages.
   std::atomic<bool> has_new_pages = false;
-  // The reads into the page cache that wait for this mount's writes to the file.
-  std::atomic<int> blocked_page_read_count = 0;
   // Set while the file waits for a write-back, and during it.
   std::atomic<bool> has_write_back = false;
 };

@@ -162,9 +162,13 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
     }
     if (!is_stopped || has_extended_sizes) continue;
     CompleteSeeks(state, descriptors.device);
-    if (++stopped_count < kStoppedPollCount) continue;
-    has_extended_sizes = ExtendSizes(state, descriptors.device);
-    if (dropping_process_id == 0) dropping_process_id = StartDroppingPages(state, descriptors);
+    if (++stopped_count >= kStoppedPollCount) {
+      has_extended_sizes = ExtendSizes(state, descriptors.device);
+    }
+    // The first time precedes the extension, which would expose the zeros of a last page.
+    if (stopped_count >= kStoppedPollCount - 1 && dropping_process_id == 0) {
+      dropping_process_id = StartDroppingPages(state, descriptors);
+    }
   }
   // This ends the requests that the mount has received. The kernel ends the connection, and so the
   // others, only after the clone is closed too.

@@ -51,8 +51,23 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
   const BlockingLock lock(mutex_);
   RETURN_IF_ERROR(GetFailureSince(failure_count));
   may_have_runs_ = true;
-  RecordResult(AddWrite(offset, options, bytes));
+  const bool is_mapped = mapping_count_ > 0;
+  RecordResult(AddWrite(offset, options, bytes, is_mapped));
+  if (is_mapped) DrainLocked();
   return GetFailureSince(failure_count);
+}
+
+void WriteQueue::AddMapping() {
+  const BlockingLock lock(mapping_mutex_);
+  if (mapping_count_++ > 0) return;
+  is_blocking_first_page_ = true;
+  Drain();
+  is_blocking_first_page_ = false;
+}
+
+void WriteQueue::RemoveMapping() {
+  const BlockingLock lock(mapping_mutex_);
+  --mapping_count_;
 }
 
 absl::Status WriteQueue::Flush(uint64_t failure_count) {
@@ -92,7 +107,7 @@ absl::StatusOr<FileWriter> WriteQueue::OpenWriter(uint64_t offset, WriteAtOption
 }
 
 absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
-                                  std::string_view bytes) {
+                                  std::string_view bytes, bool is_mapped) {
   const auto is_continued = [&](const Run& run) { return run.IsContinuedBy(offset, options); };
   RETURN_IF_ERROR(CompleteRuns([&](const Run& run) {
     return !is_continued(run) && (NeedsAppender(options) || NeedsAppender(run.options) ||
@@ -113,7 +128,8 @@ absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions
   }
 
   Run& run = runs_.back();
-  sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
+  // The kernel's size must not include bytes that a read of pages would miss.
+  if (!is_mapped) sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
   if (offset) run.end_offset = *offset + bytes.size();
   run.has_recent_write = true;
   run.buffered_writes.push_back(Buffer::CopyFrom(bytes));

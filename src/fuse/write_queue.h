@@ -50,6 +50,14 @@ class WriteQueue {
   // Completes the pending writes, so that a read or stat sees them. Only records a failure.
   void Drain();
 
+  // While the file has a mapping, Write() completes each write, so that a read of pages need not.
+  // The locked pages would block a recall, for which the writes of another mount wait. AddMapping()
+  // completes the earlier writes. Call RemoveMapping() after the mapping's pages have been dropped.
+  void AddMapping();
+  void RemoveMapping();
+  // Returns true while AddMapping() waits for writes. No page is cached then. Does not block.
+  bool IsBlockingFirstPage() const { return is_blocking_first_page_; }
+
   // Call this periodically. Sends the buffered bytes, and ends each run without a write since the
   // last call.
   void WriteBack();
@@ -84,7 +92,8 @@ class WriteQueue {
 
   // Pass the result of these four to RecordResult().
   absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
-                        std::string_view bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+                        std::string_view bytes, bool is_mapped)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CompleteRuns(absl::FunctionRef<bool(const Run&)> is_selected)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status SubmitBuffers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -101,6 +110,11 @@ class WriteQueue {
   KernelSizes& sizes_;
   std::atomic<uint64_t> lock_session_id_ = 0;
   std::atomic<bool> may_have_runs_ = false;
+
+  // These two change only under `mapping_mutex_`.
+  std::atomic<int> mapping_count_ = 0;
+  std::atomic<bool> is_blocking_first_page_ = false;
+  FifoMutex mapping_mutex_;
 
   FifoMutex mutex_;
   // In the order of their latest writes. A run of O_APPEND writes is the only one.

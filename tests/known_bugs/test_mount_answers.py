@@ -1,6 +1,5 @@
 """Calls on a connected mount that Linux answers without a request (docs/mount.md)."""
 
-import contextlib
 import errno
 import fcntl
 import itertools
@@ -15,9 +14,11 @@ import pytest
 
 import io_uring
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import MIB, CommandLine
+from local_cluster import MIB, CommandLine, wait_until
 from mounts import open_descriptor, run_mount
-from test_mount_liveness import SCAN_PROGRAM
+from test_mount_lapses import CLUSTER_OPTIONS, has_extended_size
+from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
+from test_mount_pages import send_range
 from test_mount_races import repeat_call
 from test_s3_limits import RACE_SECONDS
 
@@ -123,27 +124,23 @@ def test_current_directory_never_appears_removed_during_a_rename(mount, other_mo
                           f"the current directory appeared removed in rename {index}")
 
 
-@pytest.mark.root
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_sendfile_returns_no_old_page_while_two_mounts_write_and_map(mount, other_mount):
-    (mount / "file").write_bytes(bytes(4 * MIB))
-    offset = 4 * MIB - 8
-    deadline = time.monotonic() + RACE_SECONDS
-    with contextlib.ExitStack() as stack:
-        for mount_point in (mount, other_mount):
-            scanner = stack.enter_context(subprocess.Popen(
-                [sys.executable, "-c", SCAN_PROGRAM, mount_point / "file"], stdout=subprocess.PIPE))
-            stack.callback(scanner.kill)
-            scanner.stdout.readline()
-        local, remote = (stack.enter_context(open_descriptor(path / "file", os.O_RDWR | os.O_SYNC))
-                         for path in (mount, other_mount))
-        mapping = stack.enter_context(mmap.mmap(local, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
-        assert mapping[offset] == 0
-        copy = os.memfd_create("copy")
-        stack.callback(os.close, copy)
-        stack.enter_context(repeat_call(lambda: os.pwrite(local, b"x", 0)))
-        for index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
-            expected = index.to_bytes(8)
-            os.pwrite(remote, expected, offset)
-            assert os.sendfile(copy, local, offset, 8) == 8
-            check_promise(os.pread(copy, 8, 8 * index) == expected, f"write {index} was missed")
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_sendfile_returns_no_zeros_during_a_lapse(memory_cluster, tmp_path):
+    """The first page blocks the removal of the last."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    size = 16 * MIB + 1
+    memory_cluster.write_file("/file", b"x" * size)
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+          mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping):
+        program.stdout.readline()
+        assert mapping[-1:] == b"x"
+        with memory_cluster.pause_nodes(role="chunkserver"):
+            program.stdin.close()
+            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            with memory_cluster.pause_nodes(role="master"):
+                wait_until(lambda: has_extended_size(descriptor))
+                content = send_range(descriptor, size, 8)
+    check_promise(content == b"", f"sendfile returned {content!r} after the end of the file")

@@ -1,0 +1,77 @@
+"""sendfile() of a mapped file, which some kernels answer from the page cache."""
+
+import contextlib
+import mmap
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import MIB, wait_until
+from mounts import open_descriptor, run_mount
+from test_mount_lapses import CLUSTER_OPTIONS, get_cached_size
+from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, count_uninterruptible_threads
+from test_mount_races import repeat_call
+
+
+def send_range(descriptor, offset, length):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), length, 0) if os.sendfile(
+            copy.fileno(), descriptor, offset, length) else b""
+
+
+@pytest.mark.root
+def test_sendfile_returns_no_old_page_while_two_mounts_write_and_map(mount, other_mount):
+    (mount / "file").write_bytes(bytes(4 * MIB))
+    offset = 4 * MIB - 8
+    with contextlib.ExitStack() as stack:
+        for mount_point in (mount, other_mount):
+            scanner = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", SCAN_PROGRAM, mount_point / "file"], stdout=subprocess.PIPE))
+            stack.callback(scanner.kill)
+            scanner.stdout.readline()
+        local, remote = (stack.enter_context(open_descriptor(path / "file", os.O_RDWR | os.O_SYNC))
+                         for path in (mount, other_mount))
+        mapping = stack.enter_context(mmap.mmap(local, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
+        assert mapping[offset] == 0
+        stack.enter_context(repeat_call(lambda: os.pwrite(local, b"x", 0)))
+        for index in range(40):
+            os.pwrite(remote, index.to_bytes(8), offset)
+            assert send_range(local, offset, 8) == index.to_bytes(8)
+
+
+def test_pages_have_the_writes_before_and_after_the_mapping(mount):
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor:
+        os.write(descriptor, b"old,old")
+        with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            os.pwrite(descriptor, b"one", 0)
+            assert mapping[:] == b"one,old"
+            os.pwrite(descriptor, b"two,end", 4)
+            assert send_range(descriptor, 0, 100) == b"one,two,end"
+
+
+def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_path):
+    """The read of the first page blocks the removal of the last one."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    size = 16 * MIB + 1
+    memory_cluster.write_file("/file", b"x" * size)
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+          mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping,
+          ThreadPoolExecutor(1) as executor):
+        program.stdout.readline()
+        assert mapping[-1:] == b"x"
+        with memory_cluster.pause_nodes(role="chunkserver"):
+            program.stdin.close()
+            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            growth = executor.submit(os.truncate, other_mount / "file", size + 8)
+            cached_sizes = set()
+            wait_until(lambda: cached_sizes.add(get_cached_size(descriptor)) or growth.done())
+            growth.result()
+        assert size + 8 not in cached_sizes
+        assert os.lseek(descriptor, 0, os.SEEK_END) == size + 8
