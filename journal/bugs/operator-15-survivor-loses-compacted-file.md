@@ -12,8 +12,9 @@ prefers a backup that is newer than all survivors.
 **Rejected and wrong guesses.** Delaying all deletions while a master is down needs no feature level, but then no purge would free space
 during the loss of a rack.
 
-**Older levels.** Their log cannot hold the chunks, so the leader now postpones compaction while a master is behind, except for damaged chunks.
-Those, and a compaction in the second before the failure is noticed, remain exposed. No compaction at all below level 3 would close that too, but a
+**Older levels.** Their log cannot hold the chunks, so the leader now postpones compaction while a master is behind, except for damaged chunks
+at level 1, where nothing else saves their intact files. At level 2 they were exempt at first too
+(`SalvageTest.FileLeavesADamagedChunkAtLevel2OnlyWhileNoMasterIsBehind` failed). Those, and a compaction in the second before the failure is noticed, remain exposed. No compaction at all below level 3 would close that too, but a
 cluster can stay there for weeks, and would reclaim no space. `CompactionAtLevel2WaitsForAMasterThatIsDown` fails without this.
 
 **Cost.** While a master is down, compaction frees its space only after `trash.lifetime`.

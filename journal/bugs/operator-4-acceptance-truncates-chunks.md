@@ -16,7 +16,16 @@ the original disks and trimmed the longer files, which the test of operator-1 sh
 The preference alone still let a move trim the last longer file, so a trim now leaves such a file on its disk, like the other replicas of
 a lost history; see `MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes`.
 
-**What remains.** A copy to another disk holds only the accepted length, so the later bytes leave with a drained or lost disk.
+**Second fix.** A copy to another disk holds only the accepted length, and a chunk of the lost history is not copied at all, so `drain`
+called three disks safe to remove that held the only bytes of the latest backup. `drain` and `remove-server` now list a running disk, and
+refuse while it has such a replica. They stop doing so at the next finished backup, or after `trash.lifetime`, since the promise covers only
+the latest backup within that time. A first design waited for the lifetime alone, which would have blocked every drain for three days after
+an ordinary restore. `ServerWithChunksOfALaterBackupIsRemovableOnlyAfterANewBackup` and
+`DrainWaitsForALaterBackupOnlyForTheLifetimeOfTheTrash` fail without it. `MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` asserted the false
+report, and now requires that the listed bytes have moved and that the drain names the backup.
+
+**What remains, and why.** Those bytes are not repaired when a disk fails. The accepted state has neither their length nor their CRC, so a copy
+could only trust the replica itself, and the slot of a lost chunk's id can belong to a new chunk.
 
 **Cost.** The digest of a disk with a longer replica differs from the masters', so its periodic audit lists the disk.
 

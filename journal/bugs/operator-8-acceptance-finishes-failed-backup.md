@@ -8,7 +8,12 @@
 
 **Fix.** From feature level 3 on, the first command of a restored group says whether it came from a backup file, and only then finishes it.
 
-**What remains.** Levels 1 and 2 keep the old rule, since all releases must compute the same state. Raising the level before the acceptance
-avoids it.
+**Older levels.** Levels 1 and 2 keep the old rule, since all releases must compute the same state. Their log forgets the chunks, but the
+older backup lists the disks itself, so the leader now keeps the files: it deletes no chunk of an earlier epoch until a backup that started after
+the restore has finished, or for `trash.lifetime`. Until then a purge of older data frees no space. Withholding the command that ends the holds was
+rejected, because that command also empties the trash. The first version compared with the restore epoch, which is rounded down to a second; on
+real processes the failed backup fell into that second and counted as new. `RecoveryAtLevel2KeepsTheReplicasOfTheLastGoodBackup` and
+`NewBackupAtLevel2FreesTheReplicasThatARecoveryKept` fail without the fix. These levels record no time for a freeze without a restore, so the
+protection does not start there.
 
 **Test.** `RestoreDataTest.RecoveryFromASurvivorDoesNotFinishAFailedBackup` failed before the fix.

@@ -138,6 +138,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   const auto conditional = delegations_.CopyIfConditional(mutation);
   DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
+  CO_RETURN_IF_ERROR(CheckKeyIsUnique(mutation, log_.GetClusterState()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
   if (conditional) {

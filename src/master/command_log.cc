@@ -25,8 +25,12 @@ Task<absl::StatusOr<Result>> RefuseWithoutClusterTime() {
 }  // namespace
 
 CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-                       const LivenessMonitor& liveness)
-    : runtime_(runtime), log_(log), state_(state), liveness_(liveness) {}
+                       const LivenessMonitor& liveness, Duration trash_lifetime)
+    : runtime_(runtime),
+      log_(log),
+      state_(state),
+      liveness_(liveness),
+      trash_lifetime_(trash_lifetime) {}
 
 bool CommandLog::IsRollbackPending() const {
   const ClusterState& state = GetClusterState();
@@ -42,6 +46,17 @@ uint64_t CommandLog::GetHistoryVersion() const {
 
 bool CommandLog::HasClientState() const {
   return !state_.ListSessionIds().empty() || state_.HasCollectableGarbage();
+}
+
+bool CommandLog::MayRestoreOtherBackup() const {
+  const ClusterState& state = GetClusterState();
+  // The restore epoch is the second of the restore. Only level 3 records the time of the
+  // acceptance.
+  const int64_t rollback_unix_ms = state.GetEpochStartUnixMs() != 0
+                                       ? state.GetEpochStartUnixMs()
+                                       : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
+  return state.GetBackupHolds().GetLastBackupUnixMs() < rollback_unix_ms &&
+         GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);
 }
 
 uint64_t CommandLog::GetClientRequestCount() const {

@@ -21,7 +21,7 @@ class CommandLog : public MasterContext {
  public:
   // `liveness` is not used during construction.
   CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-             const LivenessMonitor& liveness);
+             const LivenessMonitor& liveness, Duration trash_lifetime);
 
   const ReplicatedLog& GetLog() const override { return log_; }
   ReplicatedLog& GetLog() { return log_; }
@@ -38,6 +38,7 @@ class CommandLog : public MasterContext {
   uint64_t GetHistoryVersion() const;
 
   bool HasClientState() const override;
+  bool MayRestoreOtherBackup() const override;
 
   uint64_t GetClientRequestCount() const override;
 
@@ -80,6 +81,7 @@ class CommandLog : public MasterContext {
   ReplicatedLog& log_;
   MetadataState& state_;
   const LivenessMonitor& liveness_;
+  const Duration trash_lifetime_;
 
   mutable uint64_t client_request_count_ = 0;
   uint64_t waiting_request_count_ = 0;

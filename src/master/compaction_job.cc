@@ -58,8 +58,9 @@ bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>
   const auto is_behind = [](const MemberStatus& master) {
     return !master.is_reachable || !master.IsUpToDate();
   };
-  return (is_space_scarce || !log.GetClusterState().HasFeatureLevel(kFeatureLevel3)) &&
-         std::ranges::none_of(ranges, &CompactionRange::is_in_damaged_chunk) &&
+  const FeatureLevel level = log.GetClusterState().GetFeatureLevel();
+  const bool is_salvage = std::ranges::any_of(ranges, &CompactionRange::is_in_damaged_chunk);
+  return (is_salvage ? level == kFeatureLevel2 : is_space_scarce || level < kFeatureLevel3) &&
          std::ranges::any_of(log.GetLog().GetMemberStatuses(), is_behind);
 }
 

@@ -1,5 +1,6 @@
 #include "master/feature_check.h"
 
+#include <algorithm>
 #include <string>
 
 #include "common/status.h"
@@ -48,6 +49,31 @@ absl::Status CheckFeatureLevel(std::span<const std::string_view> mutations, Feat
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckKeyIsUnique(const proto::MutationRequest& mutation, const ClusterState& state) {
+  const bool issues_key = mutation.has_create_team() || mutation.has_create_access_key() ||
+                          mutation.has_create_read_only_key();
+  if (!issues_key || state.GetEpoch() == 0 || state.HasFeatureLevel(kFeatureLevel3)) {
+    return absl::OkStatus();
+  }
+  const ServerTable& servers = state.GetServers();
+  size_t server_count = 0;
+  size_t confirmed_count = 0;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    ++server_count;
+    confirmed_count += std::ranges::any_of(
+        server.disks, [&](DiskIndex disk) { return servers.GetDisk(disk).is_reconciled; });
+  }
+  if (server_count == 0 || 2 * confirmed_count > server_count) return absl::OkStatus();
+  return WithReason(
+      absl::UnavailableError(absl::StrFormat(
+          "after a restore below feature level 3, a new key needs a majority of the chunkservers; "
+          "start them, or remove those that are gone: running_servers=%d servers=%d",
+          confirmed_count, server_count)),
+      ErrorReason::kTooFewRacks);
 }
 
 }  // namespace rackfs

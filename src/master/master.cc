@@ -84,7 +84,7 @@ struct Master::Components {
                .can_hold_second_state = [this,
                                          &options] { return CanHoldSecondState(state, options); },
                .request_restart = options.request_restart}),
-        log(runtime, paxos, state, liveness),
+        log(runtime, paxos, state, liveness, options.settings.trash_lifetime),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
                  options.settings.control, options.name),
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,

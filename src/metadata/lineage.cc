@@ -1,5 +1,6 @@
 #include "metadata/lineage.h"
 
+#include "metadata/cluster/backup_holds.h"
 #include "metadata/state_snapshot.h"
 #include "proto/cluster_snapshot.pb.h"
 #include "proto/command.pb.h"
@@ -13,9 +14,14 @@ std::optional<StateLineage> ParseLineage(std::string_view record) {
       !parsed.has_header()) {
     return std::nullopt;
   }
+  BackupHolds holds;
+  holds.SetProgress(parsed.header().backup_progress());
   StateLineage lineage{.history_id = parsed.header().history_id(),
                        .epoch = parsed.header().epoch(),
-                       .is_frozen = !parsed.header().freeze_reason().empty()};
+                       .is_frozen = !parsed.header().freeze_reason().empty(),
+                       .backup_start_unix_ms = holds.GetProgress().start_unix_ms(),
+                       .finished_backup_start_unix_ms = holds.GetLastBackupUnixMs(),
+                       .finished_backup_log_index = holds.GetProgress().stored_log_index()};
   for (const proto::RecordRestore& restore : parsed.header().restores()) {
     lineage.restore_points.push_back({restore.ballot_round(), restore.log_index()});
   }

@@ -84,6 +84,11 @@ Task<absl::StatusOr<BackupOrigin>> ReadBackupOrigin(Disk& disk, std::string path
 bool ContainsCommands(const BackupOrigin& current, const BackupOrigin& previous) {
   if (previous.lineage.history_id == 0) return current.last.index >= previous.last.index;
   if (current.lineage.history_id != previous.lineage.history_id) return false;
+  // The log records the end of a backup after all of its commands.
+  if (current.lineage.finished_backup_start_unix_ms == previous.lineage.backup_start_unix_ms &&
+      current.lineage.finished_backup_log_index >= previous.last.index) {
+    return true;
+  }
   const uint64_t restore_epoch = GetRestoreEpoch(previous.last.ballot);
   if (GetRestoreEpoch(current.last.ballot) == restore_epoch) {
     const bool is_rolled_back =

@@ -12,24 +12,25 @@ from pathlib import Path
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine, wait_until
+from local_cluster import (BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine,
+                           generate_bytes, wait_until)
+from replica_damage import overwrite_bytes
 
 pytestmark = pytest.mark.known_bug
 
 RELEASE_DIRECTORY = os.environ.get("RACKFS_RELEASE_DIRECTORY", REPOSITORY / "build/releases")
-LEVEL_2_BINARY = f"{RELEASE_DIRECTORY}/rackfs-0.2.0"
+RELEASED_BINARIES = {level: f"{RELEASE_DIRECTORY}/rackfs-0.{level}.0" for level in (1, 2)}
 TOPOLOGY = ("--racks=3", "--chunkservers-per-rack=1")
-RECORDS = [b"%02d" % index for index in range(40)]
 
 
-def start_level_2_cluster(cluster):
-    cluster.program = [LEVEL_2_BINARY]
-    cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "100ms",
+def start_upgraded_cluster(cluster, feature_level):
+    cluster.program = [RELEASED_BINARIES[feature_level]]
+    cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "100ms", "scrub.period": "5s",
                                              "compaction.interval": "200ms"})
     cluster.program = [BINARY]
     cluster.stop_nodes()
     cluster.start_nodes()
-    assert cluster.get_report("status")["feature_level"] == 2
+    assert cluster.get_report("status")["feature_level"] == feature_level
 
 
 def start_nodes_except(cluster, excluded_nodes=()):
@@ -71,13 +72,13 @@ def get_backup_command(cluster):
             "--config", cluster.get_nodes(role="master")[0].config_file)
 
 
-def restore_backup(cluster, excluded_nodes=()):
+def restore_backup(cluster):
     masters = cluster.get_nodes(role="master")
     cluster.stop_nodes()
     empty_disks(masters)
     cluster.run_command("master-state", "restore", cluster.directory / "backup",
                         "--config", masters[0].config_file)
-    start_nodes_except(cluster, excluded_nodes)
+    start_nodes_except(cluster)
     cluster.run_command("accept-restore")
 
 
@@ -89,21 +90,8 @@ def recover_from_survivor(cluster, survivor, excluded_nodes=()):
     cluster.run_command("accept-restore")
 
 
-def get_log_chunk_ids(cluster):
-    return {extent["chunk_id"] for extent in cluster.get_report("locate", "/log")}
-
-
-def write_fragmented_log(cluster):
-    """Pauses compaction, and returns the chunk ids of /log."""
-    cluster.run_command("background", "--set", "rebalance=0%")
-    for record in RECORDS:
-        cluster.run_command("append", "--record", "-", "/log", stdin=record)
-    return get_log_chunk_ids(cluster)
-
-
-def compact_log(cluster, chunk_ids):
-    cluster.run_command("background", "--set", "rebalance=100%")
-    wait_until(lambda: get_log_chunk_ids(cluster) != chunk_ids)
+def get_chunk_ids(cluster, path):
+    return {extent["chunk_id"] for extent in cluster.get_report("locate", path)}
 
 
 def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
@@ -114,9 +102,9 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
         time.sleep(0.2)
 
 
-def check_log_content(cluster):
-    result = cluster.try_command("cat", "/log", "--timeout=5s")
-    check_promise(result.stdout == b"".join(RECORDS), f"/log is lost: {result.stderr.decode()}")
+def check_content(cluster, path, expected_content):
+    result = cluster.try_command("cat", path, "--timeout=5s")
+    check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
@@ -157,34 +145,26 @@ def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_backup_outlasts_a_failed_backup_and_a_recovery_at_level_2(cluster):
-    start_level_2_cluster(cluster)
-    chunk_ids = write_fragmented_log(cluster)
-    cluster.run_command(*get_backup_command(cluster))
-    compact_log(cluster, chunk_ids)
-    limited_client = CommandLine(cluster.config_file)
-    limited_client.program = ["prlimit", "--fsize=1", "--core=0", BINARY]
-    assert limited_client.try_command(*get_backup_command(cluster)).returncode != 0
-    recover_from_survivor(cluster, cluster.get_leader())
+def test_survivor_at_level_1_keeps_a_file_that_left_a_damaged_chunk(cluster):
+    start_upgraded_cluster(cluster, feature_level=1)
+    content = generate_bytes(MIB)
+    size = MIB * 3 // 4
+    cluster.write_file("/intact", content)
+    cluster.run_command("truncate", "/intact", f"--size={size}")
+    chunk_ids = get_chunk_ids(cluster, "/intact")
+    replica_files = cluster.wait_for_sealed_replicas("/intact", 0)
+    leader = cluster.get_leader()
+    survivor = next(node for node in cluster.get_nodes(role="master") if node.name != leader.name)
+    kill_nodes(cluster, name=survivor.name)
+    for replica_file in replica_files:
+        offset = replica_file.read_bytes().index(content[-32:])
+        overwrite_bytes(replica_file, offset, bytes(32))
+    wait_until(lambda: get_chunk_ids(cluster, "/intact") != chunk_ids)
     wait_for_deletion(cluster, chunk_ids)
 
-    restore_backup(cluster)
+    recover_from_survivor(cluster, survivor)
 
-    check_log_content(cluster)
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_restores_with_disjoint_chunkservers_issue_different_keys_at_level_2(cluster, tmp_path):
-    start_level_2_cluster(cluster)
-    cluster.run_command(*get_backup_command(cluster))
-    chunkservers = cluster.get_nodes(role="chunkserver")
-
-    for team, excluded_nodes in ("first", chunkservers[1:]), ("second", chunkservers[:1]):
-        restore_backup(cluster, excluded_nodes)
-        cluster.run_command("team", "add", team, "--client-config", tmp_path / team)
-
-    result = CommandLine(tmp_path / "first").try_command("mkdir", "/second/directory")
-    check_promise(result.returncode != 0, "the key of team first changes /second")
+    check_content(cluster, "/intact", content[:size])
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
@@ -192,7 +172,7 @@ def test_restore_fails_a_writer_of_an_earlier_release(cluster):
     cluster.start_nodes(*TOPOLOGY)
     cluster.write_file("/file", b"")
     old_client = CommandLine(cluster.config_file)
-    old_client.program = [LEVEL_2_BINARY]
+    old_client.program = [RELEASED_BINARIES[2]]
     parts = [character * MIB for character in (b"1", b"2", b"3")]
 
     with old_client.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
@@ -212,33 +192,9 @@ def test_restore_fails_a_writer_of_an_earlier_release(cluster):
                   "write exited with status 0, but /file differs from its input")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_backup_replaces_an_older_one_after_an_accepted_rollback(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    masters = cluster.get_nodes(role="master")
-    cluster.run_command(*get_backup_command(cluster))
-    cluster.run_command("mkdir", "/after-backup")
-    cluster.stop_nodes()
-    save_disks(masters)
-    cluster.start_nodes()
-    # The seals tell the chunkservers a log index that the saved disks lack.
-    for index in range(5):
-        cluster.write_file(f"/file{index}", bytes(2 * MIB))
-    cluster.wait_for_sealed_replicas("/file4", 0)
-    cluster.stop_nodes()
-    roll_back_disks(masters)
-    cluster.try_command("cluster", "up", cluster.directory)
-    cluster.run_command("accept-restore")
-    assert "after-backup" in cluster.list_names("/")
-
-    result = cluster.try_command(*get_backup_command(cluster))
-
-    check_promise(result.returncode == 0, f"the backup failed: {result.stderr.decode()}")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_replace_master_refuses_an_unknown_old_name_at_level_2(cluster):
-    start_level_2_cluster(cluster)
+    start_upgraded_cluster(cluster, feature_level=2)
     member = cluster.get_nodes(role="master")[0]
 
     result = cluster.try_command("replace-master", "misspelt", member.name,
@@ -249,24 +205,22 @@ def test_replace_master_refuses_an_unknown_old_name_at_level_2(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_later_backup_outlasts_an_accepted_older_one_and_a_drain(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=2")
+def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(cluster):
+    cluster.start_nodes(*TOPOLOGY)
     backup_path = cluster.directory / "backup"
     cluster.run_command(*get_backup_command(cluster))
     backup_path.rename(cluster.directory / "older")
-    cluster.write_file("/log", b"".join(RECORDS))
-    [extent] = cluster.get_report("locate", "/log")
+    cluster.write_file("/file", b"content")
     cluster.run_command(*get_backup_command(cluster))
     backup_path.rename(cluster.directory / "later")
     (cluster.directory / "older").rename(backup_path)
     restore_backup(cluster)
-    drained_nodes = [cluster.get_nodes(name=replica["server"])[0] for replica in extent["replicas"]]
-    for node in drained_nodes:
-        cluster.run_command("drain", node.name)
-    cluster.stop_nodes()
-    empty_disks(drained_nodes)
+    for node in cluster.get_nodes(role="chunkserver"):
+        kill_nodes(cluster, name=node.name)
+        empty_disks([node])
+        cluster.start_nodes()
     (cluster.directory / "later").rename(backup_path)
 
     restore_backup(cluster)
 
-    check_log_content(cluster)
+    check_content(cluster, "/file", b"content")

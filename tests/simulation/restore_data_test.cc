@@ -45,6 +45,59 @@ class RestoreDataTest : public RestoreTest {
     ASSERT_EQ(client_.RunTask(client_.core->GetFileInfo("/log")).value().extent_count, 1);
   }
 
+  // Accepts a backup that lacks a chunk, and returns a server with that chunk after its drain.
+  std::string DrainServerOfLaterBackup() {
+    StartCluster(1);
+    GetWorld().RunFor(1min);
+    CreateBackup("older");
+    EXPECT_OK(WriteText("/later", "later"));
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/later")).value();
+    std::string server_name = layout.extents.front().replicas.front().server_name;
+    RestoreBackup("older");
+    EXPECT_OK(AcceptRestore());
+    EXPECT_OK(Drain(server_name));
+    GetWorld().RunFor(30s);
+    EXPECT_THAT(Drain(server_name).value().wait_cause(),
+                HasSubstr("a backup from before the restore"));
+    return server_name;
+  }
+
+  // Leaves the holds of the last good backup to an acceptance that follows a failed backup.
+  void RecoverAfterFailedBackup() {
+    StartWithFragmentedLog();
+    CreateBackup();
+    CompactLog();
+    ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
+    GetWorld().RunFor(1s);
+    RecoverFrom(*cluster_->FindLeader());
+    ASSERT_OK(AcceptRestore());
+    GetWorld().RunFor(30s);
+  }
+
+  // Stops the cluster, rolls all masters back to `images`, and accepts the resulting freeze.
+  void RollBackMasters(const std::vector<SimulatedDisk::Image>& images) {
+    // The seal tells the chunkservers a log index that the images lack.
+    ASSERT_OK(WriteText("/lost", "lost"));
+    GetWorld().RunFor(1min);
+    CutPower(SelectNodes(""));
+    const Nodes masters = SelectNodes("master");
+    for (size_t index = 0; index < masters.size(); ++index) {
+      masters[index]->disks.front()->RestoreImage(images[index]);
+    }
+    StartNodes(SelectNodes(""));
+    WaitUntilFrozen();
+    ASSERT_OK(AcceptRestore());
+  }
+
+  std::vector<SimulatedDisk::Image> SaveMasterImages() {
+    GetWorld().RunFor(1s);
+    std::vector<SimulatedDisk::Image> images;
+    for (ServerNode* master : SelectNodes("master")) {
+      images.push_back(master->disks.front()->SaveImage());
+    }
+    return images;
+  }
+
   ServerNode& StopFollower() {
     const Nodes masters = SelectNodes("master");
     ServerNode& follower = *masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
@@ -90,17 +143,44 @@ TEST_F(RestoreDataTest, BackupFromBeforeARestoreAtAnOlderLevelIsKept) {
 }
 
 TEST_F(RestoreDataTest, RecoveryFromASurvivorDoesNotFinishAFailedBackup) {
-  StartWithFragmentedLog();
-  CreateBackup();
-  CompactLog();
-  ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
-  GetWorld().RunFor(1s);
-  RecoverFrom(*cluster_->FindLeader());
-  ASSERT_OK(AcceptRestore());
-  GetWorld().RunFor(30s);
-
+  RecoverAfterFailedBackup();
   RestoreBackup();
   EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, RecoveryAtLevel2KeepsTheReplicasOfTheLastGoodBackup) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecoverAfterFailedBackup();
+  RestoreBackup();
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, NewBackupAtLevel2FreesTheReplicasThatARecoveryKept) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecoverAfterFailedBackup();
+  const size_t replica_count = ListReplicas(SelectNodes()).size();
+  CreateBackup("new");
+  GetWorld().RunFor(30s);
+  EXPECT_LT(ListReplicas(SelectNodes()).size(), replica_count);
+}
+
+TEST_F(RestoreDataTest, BackupIsReplacedAfterARollbackToALaterState) {
+  StartCluster(1);
+  CreateBackup();
+  RollBackMasters(SaveMasterImages());
+  CreateBackup();
+}
+
+TEST_F(RestoreDataTest, BackupIsNotReplacedAfterARollbackToAnEarlierState) {
+  StartCluster(1);
+  CreateBackup();
+  const std::vector<SimulatedDisk::Image> images = SaveMasterImages();
+  CreateDirectories("/before", 1);
+  CreateBackup();
+  RollBackMasters(images);
+  CreateDirectories("/after", 200);
+  CreateBackup("other");
+  EXPECT_THAT(CreateMasterBackup(*cluster_, "backup").message(), HasSubstr("precedes a rollback"));
 }
 
 TEST_F(RestoreDataTest, RestoredBackupForgetsTheChunksThatItsCompletionFreed) {
@@ -168,6 +248,20 @@ TEST_F(RestoreDataTest, TwoRestoresWithOneEpochIssueDifferentKeys) {
     CutPower(SelectNodes(prefix));
   }
   EXPECT_EQ(secrets.size(), 2);
+}
+
+TEST_F(RestoreDataTest, KeyAfterARestoreAtLevel2NeedsAMajorityOfTheChunkservers) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  CreateBackup();
+  CutPower(SelectNodes());
+  RestoreBackup();
+  StartNodes(SelectNodes("chunkserver0-"));
+  ASSERT_OK(AcceptRestore());
+  EXPECT_THAT(client_.RunTask(client_.core->CreateTeam("team")).status().message(),
+              HasSubstr("majority of the chunkservers"));
+  StartNodes(SelectNodes());
+  EXPECT_OK(client_.RunTask(client_.core->CreateTeam("team")));
 }
 
 TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem) {
@@ -307,11 +401,33 @@ TEST_F(RestoreDataTest, MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
   for (const ReplicaInfo& replica : layout.extents.front().replicas) {
     ASSERT_OK(Drain(replica.server_name));
     GetWorld().RunFor(30s);
-    EXPECT_EQ(Drain(replica.server_name).value().remaining_replicas(), 0);
+    const proto::DrainResponse response = Drain(replica.server_name).value();
+    EXPECT_EQ(response.remaining_bytes(), 0);
+    EXPECT_THAT(response.wait_cause(), HasSubstr("a backup from before the restore"));
   }
 
   RestoreBackup("latest");
   EXPECT_EQ(ReadText("/second"), "second");
+}
+
+TEST_F(RestoreDataTest, ServerWithChunksOfALaterBackupIsRemovableOnlyAfterANewBackup) {
+  const std::string server_name = DrainServerOfLaterBackup();
+  const auto remove_server = [&] {
+    return Administer(
+        [&](auto& request) { request.mutable_remove_server()->set_name(server_name); });
+  };
+  EXPECT_THAT(remove_server().message(), HasSubstr("a backup from before the restore"));
+
+  CreateBackup("new");
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
+  EXPECT_OK(remove_server());
+}
+
+TEST_F(RestoreDataTest, DrainWaitsForALaterBackupOnlyForTheLifetimeOfTheTrash) {
+  options_.master.trash_lifetime = 2min;
+  const std::string server_name = DrainServerOfLaterBackup();
+  GetWorld().RunFor(2min);
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
 }
 
 TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {

@@ -35,6 +35,10 @@ class MasterContext {
   // True while a client session exists, or the files that ended with one still reference chunks.
   virtual bool HasClientState() const = 0;
 
+  // True from the acceptance of a restore until a new backup has finished, for at most
+  // `trash.lifetime`. Until then, the latest backup can need replicas that this state does not.
+  virtual bool MayRestoreOtherBackup() const = 0;
+
   // See ReplicatedLog::WaitForReadIndex().
   virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/container/btree_set.h>
+#include <absl/strings/str_cat.h>
 
 #include "master/control/drain_diagnosis.h"
 
@@ -85,6 +86,18 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& r
       return absl::StrFormat("the replicas on %s:%s have not been listed yet",
                              servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
     });
+  } else if (servers.IsDiskAvailable(disk)) {
+    const auto chunk_id = co_await release_checker.FindReplicaOfOtherBackup(disk);
+    if (!chunk_id.ok()) {
+      add_replica([&] { return absl::StrCat("a listing failed: ", chunk_id.status().message()); });
+    } else if (*chunk_id) {
+      add_replica([&] {
+        return absl::StrFormat(
+            "a backup from before the restore may need the replica of chunk %016x; restore that "
+            "backup, or take a new one to give it up",
+            **chunk_id);
+      });
+    }
   }
   std::vector<ChunkId> kept_chunk_ids;
   for (ChunkId next_chunk_id = 0;;) {

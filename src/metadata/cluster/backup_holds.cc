@@ -1,5 +1,7 @@
 #include "metadata/cluster/backup_holds.h"
 
+#include <algorithm>
+
 namespace rackfs {
 
 void BackupHolds::StartBackup(LogIndex log_index, int64_t time_unix_ms,
@@ -13,6 +15,10 @@ void BackupHolds::FinishBackup(LogIndex log_index) {
   // If another backup has started since `log_index`, the holds of both must stay.
   if (log_index < progress_.start_log_index()) return;
   progress_.set_finished_log_index(progress_.start_log_index());
+}
+
+void BackupHolds::RecordStoredIndex(LogIndex log_index) {
+  progress_.set_stored_log_index(std::max(progress_.stored_log_index(), log_index));
 }
 
 int64_t BackupHolds::GetLastBackupUnixMs() const {

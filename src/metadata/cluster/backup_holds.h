@@ -28,6 +28,9 @@ class BackupHolds {
   // Ends the holds of the backups before the one that contains the commands up to `log_index`.
   void FinishBackup(LogIndex log_index);
 
+  // Records that a file holds the commands up to `log_index`. Follows FinishBackup().
+  void RecordStoredIndex(LogIndex log_index);
+
   // Returns the start of the last finished backup, or zero. Level 1 forgets it at the next start.
   int64_t GetLastBackupUnixMs() const;
 

@@ -101,6 +101,9 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return absl::OkStatus();
     case proto::ClusterCommand::kFinishBackup:
       backup_holds_.FinishBackup(command.finish_backup().log_index());
+      if (HasFeatureLevel(kFeatureLevel3)) {
+        backup_holds_.RecordStoredIndex(command.finish_backup().log_index());
+      }
       return absl::OkStatus();
     case proto::ClusterCommand::kRecordRestore:
       restores_.push_back(command.record_restore());

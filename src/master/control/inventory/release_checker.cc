@@ -6,10 +6,21 @@
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
+namespace {
+
+constexpr uint32_t kPageSize = 1024;
+
+}  // namespace
 
 bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                      const PendingDeletion& deletion) {
-  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return true;
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
+    // Below level 3, an acceptance finishes a failed backup and ends the holds of the one before.
+    const ClusterState& state = context_.GetState();
+    return state.HasFeatureLevel(kFeatureLevel3) ||
+           state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
+           !context_.master.MayRestoreOtherBackup();
+  }
   if (IsChunkAtRisk(chunk_id)) return false;
 
   // Only a trim, which has verified three replicas, records a length. That verification can be
@@ -28,7 +39,6 @@ bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
 
 Task<absl::Status> ReleaseChecker::DropAbsentReplicas(DiskIndex disk,
                                                       std::vector<ChunkId> chunk_ids) {
-  constexpr uint32_t kPageSize = 1024;
   if (chunk_ids.empty() || !context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
   proto::ClusterCommand command;
   proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
@@ -53,6 +63,30 @@ Task<absl::Status> ReleaseChecker::DropAbsentReplicas(DiskIndex disk,
   if (completion.chunk_ids().empty()) co_return absl::OkStatus();
   for (const ChunkId chunk_id : completion.chunk_ids()) ForgetReplica(disk, chunk_id);
   co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+Task<absl::StatusOr<std::optional<ChunkId>>> ReleaseChecker::FindReplicaOfOtherBackup(
+    DiskIndex disk) {
+  if (!context_.master.MayRestoreOtherBackup()) co_return std::nullopt;
+  proto::ListReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(disk));
+  request.set_limit(kPageSize);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
+                        co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
+    if (page.chunk_ids_size() != page.lengths_size() ||
+        (page.has_more() && page.chunk_ids().empty())) {
+      co_return absl::AbortedError("the listing is malformed");
+    }
+    for (int index = 0; index < page.chunk_ids_size(); ++index) {
+      const ChunkId chunk_id = page.chunk_ids(index);
+      if (context_.GetChunks().WasIssued(chunk_id, context_.GetState().GetEpoch())) continue;
+      const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+      if (record == nullptr || page.lengths(index) > record->length) co_return chunk_id;
+    }
+    if (!page.has_more()) co_return std::nullopt;
+    request.set_start_after_chunk_id(*page.chunk_ids().rbegin());
+  }
 }
 
 void ReleaseChecker::NoteVerification(ChunkId chunk_id) {

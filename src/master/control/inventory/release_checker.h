@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,10 @@ class ReleaseChecker {
   // Ends the pending deletions among the sorted `chunk_ids` for which `disk` has no file, as after
   // a failed copy. Does nothing if the disk cannot be asked.
   Task<absl::Status> DropAbsentReplicas(DiskIndex disk, std::vector<ChunkId> chunk_ids);
+
+  // Returns a replica on `disk` with bytes that this state lacks, as long as another backup may
+  // need them. No repair copies those bytes.
+  Task<absl::StatusOr<std::optional<ChunkId>>> FindReplicaOfOtherBackup(DiskIndex disk);
 
   void NoteVerification(ChunkId chunk_id);
   void ForgetReplica(DiskIndex disk, ChunkId chunk_id);
