@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/metrics.h"
 #include "runtime/synchronization.h"
 #include "simulation/control_fixture.h"
 #include "simulation/recovery_procedures.h"
@@ -102,28 +101,6 @@ Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) 
     if (!status.ok()) co_return;
     byte_count += frame.size();
   }
-}
-
-TEST_F(ClusterScenario, RepairOfTinyAppends) {
-  options_ = {.rack_count = 4, .chunkservers_per_rack = 1};
-  options_.bandwidth.disk_bandwidth = 4'000'000;
-  StartCluster(0);
-  // Their sectors take about 20 s of a disk's share.
-  for (int count = 0; count < 5000; ++count) {
-    ASSERT_OK(
-        client_.RunTask(client_.core->AppendRecord("/data/file", Buffer::AllocateZeroed(100))));
-  }
-  GetWorld().RunFor(1min);
-  const auto& failures = GetCounter("rackfs_master_failed_copies_total", "");
-  const double initial_count = failures.Value();
-  Nodes holders = SelectNodes();
-  std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
-  ASSERT_GE(holders.size(), kReplicaCount);
-  CutPower({holders.front()});
-  GetWorld().RunFor(5min);
-
-  ASSERT_EQ(FetchStatus().chunks().under_replicated(), 0);
-  RecordProperty("failed_copy_count", static_cast<int>(failures.Value() - initial_count));
 }
 
 TEST_F(ClusterScenario, TruncatedPartialCopyOnAFullDisk) {

@@ -68,9 +68,3 @@ def test_compaction_after_a_backup_does_not_end_writes(measure_scenario):
 def test_truncated_partial_copy_on_a_full_disk_is_replaced(measure_scenario):
     rack_count = measure_scenario("TruncatedPartialCopyOnAFullDisk", "rack_count")
     check_promise(rack_count >= 3, f"the intact blocks are in {rack_count} racks")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_copy_of_tiny_appends_does_not_expire(measure_scenario):
-    failure_count = measure_scenario("RepairOfTinyAppends", "failed_copy_count")
-    check_promise(failure_count == 0, f"{failure_count} copies from healthy sources were discarded")

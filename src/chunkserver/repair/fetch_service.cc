@@ -12,9 +12,13 @@ namespace rackfs {
 namespace {
 
 Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& disk,
-                                            std::shared_ptr<ReplicaFile> replica, uint64_t offset,
-                                            uint64_t length, TimePoint deadline) {
-  BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline);
+                                            std::shared_ptr<ReplicaFile> replica,
+                                            const proto::FetchReplicaRequest& request,
+                                            TimePoint deadline) {
+  const uint64_t offset = request.offset();
+  const uint64_t length = request.length();
+  BlockRange range = co_await cache.ReadPrefix(disk, replica, offset, length, deadline,
+                                               request.has_max_file_bytes());
   if (!range.data.empty()) co_return range;
   // This read classifies the error and records a finding. Without a block it needs no disk time.
   co_return co_await disk.store.ReadRange(replica, offset, GetBlockLength(offset, length),
@@ -99,10 +103,15 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     if (!absl::IsDataLoss(error) || !header.has_required_chunk()) co_return error;
     co_return absl::NotFoundError(error.message());
   }
+  const uint64_t file_bytes = files->front()->index.GetFileEnd();
+  if (header.has_max_file_bytes() && file_bytes > header.max_file_bytes()) {
+    Message<proto::ReadChunkResponse> reply;
+    reply.header.set_file_bytes(file_bytes);
+    co_return reply;
+  }
   absl::StatusOr<BlockRange> range;
   for (const std::shared_ptr<ReplicaFile>& file : *files) {
-    range = co_await ReadPrefix(server_.read_ahead_cache, *disk, file, header.offset(),
-                                header.length(), context.deadline);
+    range = co_await ReadPrefix(server_.read_ahead_cache, *disk, file, header, context.deadline);
     if (!absl::IsDataLoss(range.status())) break;
   }
   if (absl::IsDataLoss(range.status()) && header.reports_unreadable_end()) {

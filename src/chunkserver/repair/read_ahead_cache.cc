@@ -29,12 +29,14 @@ BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
   return slice;
 }
 
-// Returns the end of the prefix of [offset, end) whose sectors are not much more than `end -
-// offset` bytes. The padding of tiny records far exceeds their data.
-uint64_t FindTransferEnd(const ReplicaIndex& index, uint64_t offset, uint64_t end) {
+// Returns the end of the prefix of [offset, end) whose sectors are not much more than `size_ratio`
+// times that range. The padding of tiny records far exceeds their data.
+uint64_t FindTransferEnd(const ReplicaIndex& index, uint64_t offset, uint64_t end,
+                         uint64_t size_ratio) {
   const std::optional<Block> block = index.FindBlock(offset);
   if (!block) return end;
-  const uint64_t max_file_offset = block->file_offset + (end - offset) * 9 / 8 + 4 * kBlockBytes;
+  const uint64_t max_file_offset =
+      block->file_offset + (end - offset) * size_ratio * 9 / 8 + 4 * kBlockBytes;
   const std::vector<Record>& records = index.GetRecords();
   const auto record = std::ranges::upper_bound(records, max_file_offset, {}, &Record::file_offset);
   return record == records.end() ? end : std::min<uint64_t>(end, record->chunk_offset);
@@ -43,8 +45,13 @@ uint64_t FindTransferEnd(const ReplicaIndex& index, uint64_t offset, uint64_t en
 }  // namespace
 
 Task<BlockRange> ReadAheadCache::ReadPrefix(ServedDisk& disk, std::shared_ptr<ReplicaFile> replica,
-                                            uint64_t offset, uint64_t length, TimePoint deadline) {
-  const Read read{disk, std::move(replica), offset, length, deadline};
+                                            uint64_t offset, uint64_t length, TimePoint deadline,
+                                            bool is_paced_by_file_size) {
+  const uint64_t size_ratio =
+      is_paced_by_file_size
+          ? std::max<uint64_t>(replica->index.GetFileEnd() / (replica->length + 1), 1)
+          : 1;
+  const Read read{disk, std::move(replica), offset, length, deadline, size_ratio};
   while (offset < read.replica->length) {
     std::shared_ptr<Window> window = FindWindow(read, offset);
     if (!window) window = StartStream(read);
@@ -85,7 +92,7 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::FindWindow(const Read& r
 
 std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::StartStream(const Read& read) {
   // A copy starts at offset 0. Any other read may be isolated, so its window costs about one seek.
-  uint64_t bytes = read.disk.device.GetTransferBytes();
+  uint64_t bytes = read.disk.device.GetTransferBytes() / read.size_ratio;
   if (read.offset > 0) {
     bytes =
         std::max(std::min(options_.initial_read_count * read.length, bytes / 8), 2 * read.length);
@@ -115,14 +122,16 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& re
   for (const std::shared_ptr<Window>& window : windows_) {
     if (window->disk == &read.disk) replicas.insert(window->replica.lock().get());
   }
-  const uint64_t bytes = std::max(
-      kBlockBytes, std::min({max_bytes, options_.max_read_count * read.length,
-                             read.disk.device.GetTransferBytes(),
-                             ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
+  const uint64_t bytes =
+      std::max(kBlockBytes / read.size_ratio,
+               std::min({max_bytes, options_.max_read_count * read.length,
+                         read.disk.device.GetTransferBytes() / read.size_ratio,
+                         ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
   const uint64_t end =
       FindTransferEnd(read.replica->index, offset,
                       std::min(offset + std::max<uint64_t>(bytes / read.length, 1) * read.length,
-                               read.replica->length));
+                               read.replica->length),
+                      read.size_ratio);
   auto window = std::make_shared<Window>(&read.disk, read.replica, stream_offset, offset, end,
                                          ConditionVariable(runtime_));
   windows_.push_back(window);

@@ -32,8 +32,10 @@ class ReadAheadCache {
 
   // Returns a verified prefix of the range, within the repair share of `disk`. It is empty after an
   // error. Records no finding, because read-ahead can reach the torn tail of an unsealed replica.
+  // If `is_paced_by_file_size`, the rate of the stream pays for the padding of tiny records.
   Task<BlockRange> ReadPrefix(ServedDisk& disk, std::shared_ptr<ReplicaFile> replica,
-                              uint64_t offset, uint64_t length, TimePoint deadline);
+                              uint64_t offset, uint64_t length, TimePoint deadline,
+                              bool is_paced_by_file_size);
 
   // Releases the data that no read has used for `idle_timeout`.
   void EvictIdleWindows();
@@ -60,6 +62,8 @@ class ReadAheadCache {
     uint64_t offset;
     uint64_t length;
     TimePoint deadline;
+    // The bytes of the file that a window may read for each byte of data.
+    uint64_t size_ratio;
   };
 
   // Returns the window that contains `offset` and marks it as used, or returns null.

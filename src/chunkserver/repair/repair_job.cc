@@ -87,7 +87,17 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       fetch_mutex_(server.runtime, 1),
       continuation_slots_(server.runtime, kContinuationSlotCount),
       state_change_(server.runtime) {
-  for (const proto::ChunkSummary& chunk : request_.chunks()) remaining_bytes_ += chunk.length();
+  for (const proto::ChunkSummary& chunk : request_.chunks()) {
+    const auto& sizes = request_.expected_file_sizes();
+    const auto size = std::ranges::find(sizes, chunk.chunk_id(), &proto::ReplicaFileSize::chunk_id);
+    if (size != sizes.end() && chunk.length() > 0) {
+      file_size_ratios_[chunk.chunk_id()] =
+          static_cast<double>(
+              std::clamp(size->file_bytes(), chunk.length(), kMaxReplicaFileBytes)) /
+          static_cast<double>(chunk.length());
+    }
+    remaining_bytes_ += EstimateFileBytes(chunk.chunk_id(), chunk.length());
+  }
   for (const proto::ReplicaLocation& location : request_.sources()) {
     remote_sources_.push_back({location});
   }
@@ -107,6 +117,10 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, request_limiter_,
                         deadline_);
   sources.SetContinuationSlots(continuation_slots_);
+  if (file_size_ratios_.contains(name.chunk_id)) {
+    // The margin is for the record headers of an ordinary replica.
+    sources.SetMaxFileBytes(EstimateFileBytes(name.chunk_id, name.length) * 9 / 8 + kBlockBytes);
+  }
   const std::optional<uint64_t> initial_generation = disk_.store.FindGeneration(name.chunk_id);
   co_await sources.AddLocalReplica(committed);
 
@@ -128,6 +142,11 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     } else {
       status = partial_status;
     }
+  }
+  if (const uint64_t file_bytes = sources.GetExceedingFileBytes(); file_bytes > 0) {
+    proto::ReplicaFileSize& size = *exceeding_file_sizes_.Add();
+    size.set_chunk_id(name.chunk_id);
+    size.set_file_bytes(file_bytes);
   }
   co_await disk_.store.RemoveObsoleteFile(path);
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
@@ -185,12 +204,13 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
                                                   ReplicaStore::Installation installation) {
   const std::string path = installation.temporary_path;
   CO_RETURN_IF_ERROR(co_await sources.RemoveUnverifiedLocalFiles(request_.has_listed_replicas()));
-  PartialCopy copy(server_, disk_, sources, committed,
-                   {.batch_bytes = ChooseBatchBytes(),
-                    .record_bytes = record_bytes_,
-                    .piece_bytes = piece_bytes_,
-                    .deadline = deadline_,
-                    .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this)});
+  PartialCopy copy(
+      server_, disk_, sources, committed,
+      {.batch_bytes = ChooseBatchBytes(),
+       .record_bytes = record_bytes_,
+       .piece_bytes = GetPieceBytes(committed.chunk_id()),
+       .deadline = deadline_,
+       .admit_piece = std::bind_front(&RepairJob::AdmitPiece, this, committed.chunk_id())});
   CO_RETURN_IF_ERROR(co_await copy.WriteFile(path));
   const uint64_t lost_bytes = committed.length() - copy.GetCopiedBytes();
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
@@ -206,11 +226,24 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
   co_return co_await InstallReplica(std::move(installation));
 }
 
-Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(uint64_t length) {
+uint64_t RepairJob::EstimateFileBytes(ChunkId chunk_id, uint64_t length) const {
+  const auto ratio = file_size_ratios_.find(chunk_id);
+  if (ratio == file_size_ratios_.end()) return length;
+  return static_cast<uint64_t>(ratio->second * static_cast<double>(length));
+}
+
+uint64_t RepairJob::GetPieceBytes(ChunkId chunk_id) const {
+  const uint64_t size_ratio = EstimateFileBytes(chunk_id, piece_bytes_) / piece_bytes_;
+  return std::max<uint64_t>(piece_bytes_ / std::bit_floor(size_ratio), 1);
+}
+
+Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(ChunkId chunk_id, uint64_t length) {
+  // The rate is also reserved on the disk of the source, which reads the padding.
+  const uint64_t file_bytes = EstimateFileBytes(chunk_id, length);
   CO_ASSIGN_OR_RETURN(RateLimiter::Permit permit,
-                      co_await request_limiter_.Acquire(EstimateWireBytes(length), deadline_));
+                      co_await request_limiter_.Acquire(EstimateWireBytes(file_bytes), deadline_));
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
-  remaining_bytes_ -= std::min(remaining_bytes_, length);
+  remaining_bytes_ -= std::min(remaining_bytes_, file_bytes);
   state_change_.NotifyAll();
   co_return permit;
 }
@@ -233,6 +266,7 @@ void RepairJob::SetOutcomes(proto::ReplicaOutcomes outcomes) {
     }
     outcomes.add_chunk_ids(chunk.chunk_id());
   }
+  *outcomes.mutable_exceeding_file_sizes() = exceeding_file_sizes_;
   outcomes_ = std::move(outcomes);
   state_change_.NotifyAll();
 }
@@ -351,10 +385,10 @@ Task<> RepairJob::StartBatch(Copy& copy, uint64_t chunk_length) {
 
 Task<> RepairJob::StartRecord(Copy& copy, PendingRecord& pending) {
   const uint64_t end = pending.header->record.GetChunkEnd();
-  for (uint64_t offset = pending.header->record.chunk_offset; offset < end;
-       offset += piece_bytes_) {
-    const uint64_t length = std::min(piece_bytes_, end - offset);
-    auto permit = co_await AdmitPiece(length);
+  const uint64_t piece_bytes = GetPieceBytes(copy.chunk_id);
+  for (uint64_t offset = pending.header->record.chunk_offset; offset < end; offset += piece_bytes) {
+    const uint64_t length = std::min(piece_bytes, end - offset);
+    auto permit = co_await AdmitPiece(copy.chunk_id, length);
     copy.status.Update(permit.status());
     if (!copy.status.ok()) break;
     pending.pieces.push_back(StartTask(

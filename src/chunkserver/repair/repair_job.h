@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
@@ -70,7 +71,11 @@ class RepairJob {
   // Returns OK once the disk durably holds a damaged replica of the committed chunk.
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
                                          ReplicaStore::Installation installation);
-  Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(uint64_t length);
+  // Returns the share of `length` bytes of a chunk in the expected size of its file.
+  uint64_t EstimateFileBytes(ChunkId chunk_id, uint64_t length) const;
+  // Returns a power of two whose share in the file is about `piece_bytes_`.
+  uint64_t GetPieceBytes(ChunkId chunk_id) const;
+  Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(ChunkId chunk_id, uint64_t length);
   // A batch is one write to the disk. Returns a multiple of `record_bytes_`.
   uint64_t ChooseBatchBytes() const;
   // Sets the index of `replica`. Writes may still be running in `copy`, also after an error.
@@ -95,11 +100,14 @@ class RepairJob {
   // Held while the fetches of one chunk are started.
   Semaphore fetch_mutex_;
   Semaphore continuation_slots_;
-  // The bytes whose first fetch has not started.
+  // For each chunk with an expected file size, the ratio of that size to its length.
+  absl::btree_map<ChunkId, double> file_size_ratios_;
+  // The file bytes whose first fetch has not started.
   uint64_t remaining_bytes_ = 0;
   // The chunks whose data is fetched and verified, but perhaps not written.
   int transferred_chunk_count_ = 0;
   absl::btree_set<ChunkId> partial_chunk_ids_;
+  google::protobuf::RepeatedPtrField<proto::ReplicaFileSize> exceeding_file_sizes_;
   // Set while the job is paused.
   std::optional<TimePoint> resume_deadline_;
   bool is_cancelled_ = false;

@@ -116,7 +116,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
               ? ReadLocal(source.local_file, offset, length, unreadable_end)
               : ReadRemote(*source.remote, offset, length, ingress_permit, unreadable_end);
       absl::StatusOr<Buffer> data = co_await read;
-      if (data.ok()) co_return data;
+      if (data.ok() || exceeding_file_bytes_ > 0) co_return data;
       last_error = data.status();
       source.is_absent = absl::IsNotFound(last_error);
       if (!IsTransient(last_error)) continue;
@@ -132,8 +132,12 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
 Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFile> file,
                                                       uint64_t offset, uint64_t length,
                                                       uint64_t& unreadable_end) {
-  BlockRange range =
-      co_await server_.read_ahead_cache.ReadPrefix(disk_, file, offset, length, deadline_);
+  if (const uint64_t file_bytes = file->index.GetFileEnd();
+      file_bytes > max_file_bytes_.value_or(file_bytes)) {
+    co_return RefuseFile(file_bytes);
+  }
+  BlockRange range = co_await server_.read_ahead_cache.ReadPrefix(
+      disk_, file, offset, length, deadline_, max_file_bytes_.has_value());
   if (range.data.empty() && offset < file->length && file->index.ContainsOffset(offset)) {
     // One block suffices to classify the error.
     length = GetBlockLength(offset, length);
@@ -159,6 +163,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   request.set_offset(offset);
   request.set_length(length);
   request.set_reports_unreadable_end(true);
+  if (max_file_bytes_) request.set_max_file_bytes(*max_file_bytes_);
   if (requires_committed_checksums_ && source.location.is_suspect()) {
     *request.mutable_required_chunk() = committed_;
   } else if (committed_.length() > 0) {
@@ -181,6 +186,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     unreadable_end = std::min(unreadable_end, offset + GetBlockLength(offset, length));
   }
   CO_RETURN_IF_ERROR(reply.status());
+  if (reply->header.file_bytes() > 0) co_return RefuseFile(reply->header.file_bytes());
   // The rate of the request is what the leader has reserved on each link of the path.
   const uint64_t extra_bytes = reply->header.retransmitted_bytes();
   request_limiter_.ChargeBytes(extra_bytes);
@@ -195,6 +201,14 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   // The source has verified what it sent, so its replica is not at fault.
   if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");
   co_return std::move(range.data);
+}
+
+absl::Status RepairSources::RefuseFile(uint64_t file_bytes) {
+  has_skipped_source_ = true;
+  exceeding_file_bytes_ = std::max(exceeding_file_bytes_, file_bytes);
+  return absl::UnavailableError(absl::StrFormat(
+      "the copy needs a larger task: chunk_id=%016x file_bytes=%d max_file_bytes=%d", chunk_id_,
+      file_bytes, max_file_bytes_.value_or(0)));
 }
 
 }  // namespace rackfs

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -41,6 +42,12 @@ class RepairSources {
   // outlive this object. A source sends tiny records in many short replies, and ranges that took
   // turns would all be incomplete at the deadline.
   void SetContinuationSlots(Semaphore& slots) { continuation_slots_ = &slots; }
+
+  // A read that needs a file whose records occupy more than `max_file_bytes` fails as transient.
+  void SetMaxFileBytes(uint64_t max_file_bytes) { max_file_bytes_ = max_file_bytes; }
+
+  // Returns the size of such a file, or zero if no read has needed one.
+  uint64_t GetExceedingFileBytes() const { return exceeding_file_bytes_; }
 
   // Makes the files on the destination disk the first sources, and lets the other sources use their
   // duplicates that match `committed`.
@@ -97,6 +104,7 @@ class RepairSources {
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
+  absl::Status RefuseFile(uint64_t file_bytes);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -113,6 +121,8 @@ class RepairSources {
   uint64_t unreadable_offset_ = 0;
   uint64_t unreadable_end_ = 0;
   bool has_skipped_source_ = false;
+  std::optional<uint64_t> max_file_bytes_;
+  uint64_t exceeding_file_bytes_ = 0;
 };
 
 }  // namespace rackfs

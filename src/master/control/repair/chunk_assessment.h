@@ -54,6 +54,8 @@ struct RepairRequest {
   // That replica is damaged, not missing.
   bool has_in_place_file = false;
   DiskList trimmed_disks;
+  // The sources read several times the bytes that the destination writes.
+  bool is_mostly_padding = false;
 
   std::strong_ordering operator<=>(const RepairRequest&) const = default;
   bool operator==(const RepairRequest&) const = default;
@@ -64,7 +66,9 @@ struct RepairHistory {
   // Returns the part that outlasts a change of the chunk's disks, because the attempts themselves
   // make a slow disk suspect for a while.
   RepairHistory GetLastingPart() const {
-    return {.expiry_count = expiry_count, .expects_slow_sources = expects_slow_sources};
+    return {.expiry_count = expiry_count,
+            .expects_slow_sources = expects_slow_sources,
+            .file_bytes = file_bytes};
   }
 
   uint32_t failure_count = 0;
@@ -83,6 +87,8 @@ struct RepairHistory {
   bool has_failed_merge = false;
   // The latest partial copy has found no block to store.
   bool has_failed_partial_copy = false;
+  // The largest replica file that an attempt has refused to read.
+  uint32_t file_bytes = 0;
 };
 
 // A replica that the rebalancer wants on another disk.

@@ -21,6 +21,9 @@ constexpr size_t kMaxQueuedChunkCount = 4'000'000;
 // writing them all to that disk.
 constexpr size_t kMaxInPlaceBacklog = 256;
 
+// Of the size of a replica file to the length of its chunk.
+constexpr uint32_t kMostlyPaddingRatio = 4;
+
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 30s;
 
@@ -156,6 +159,20 @@ void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome ou
   backoff.end_time = context_.GetTime() + delay;
   backoff.disks = ListChunkDisks(chunk_id);
   backoff_timers_.emplace(backoff.end_time, chunk_id);
+}
+
+uint32_t RedundancyTracker::GetCopyBytes(ChunkId chunk_id) const {
+  const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+  if (record == nullptr) return 0;
+  const auto backoff = backoffs_.find(chunk_id);
+  return std::max<uint32_t>(record->length,
+                            backoff == backoffs_.end() ? 0 : backoff->second.history.file_bytes);
+}
+
+void RedundancyTracker::RecordFileBytes(ChunkId chunk_id, uint64_t file_bytes) {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return;
+  backoffs_[chunk_id].history.file_bytes =
+      static_cast<uint32_t>(std::clamp<uint64_t>(file_bytes, GetCopyBytes(chunk_id), UINT32_MAX));
 }
 
 void RedundancyTracker::RequestMove(ChunkId chunk_id, ReplicaMove move) {
@@ -326,6 +343,10 @@ ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
   if (!assessment.request && verification_requests_.contains(chunk_id)) {
     assessment.request = PlanVerification(replicas, assessed_disks_, history);
   }
+  if (assessment.request && history.file_bytes > 0) {
+    assessment.request->is_mostly_padding = history.file_bytes / kMostlyPaddingRatio >=
+                                            context_.GetChunks().FindChunk(chunk_id)->length;
+  }
   return assessment;
 }
 
@@ -353,7 +374,7 @@ void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
     verification_requests_.erase(chunk_id);
   } else if (queue_.GetChunkCount() < kMaxQueuedChunkCount ||
              request->priority == RepairPriority::kLastReplica) {
-    queue_.PutChunk(chunk_id, length, *request);
+    queue_.PutChunk(chunk_id, GetCopyBytes(chunk_id), *request);
     callbacks_.on_chunk_queued();
   } else {
     queue_.RemoveChunk(chunk_id);

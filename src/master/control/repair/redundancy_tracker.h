@@ -47,6 +47,11 @@ class RedundancyTracker {
   void EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
                const RepairTask& task);
 
+  // The bytes that a copy of the chunk is expected to read: its length, unless an attempt has found
+  // a replica file of `file_bytes`, most of which is the padding of tiny appends.
+  uint32_t GetCopyBytes(ChunkId chunk_id) const;
+  void RecordFileBytes(ChunkId chunk_id, uint64_t file_bytes);
+
   // The move is forgotten when it is complete, has failed or no longer applies.
   void RequestMove(ChunkId chunk_id, ReplicaMove move);
   const absl::btree_map<ChunkId, ReplicaMove>& GetMoves() const { return moves_; }

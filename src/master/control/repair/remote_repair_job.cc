@@ -19,9 +19,14 @@ OutcomesByChunk FillOutcomes(const RepairTask& task, proto::ReplicaOutcome outco
   return outcomes;
 }
 
-Task<OutcomesByChunk> RemoteRepairJob::StartJob() {
+Task<OutcomesByChunk> RemoteRepairJob::StartJob(SizesByChunk copy_sizes) {
   proto::RepairReplicasRequest request = BuildRequest(handover_.GetLeadTime());
   AddChunksAndSources(request);
+  for (const auto& [chunk_id, copy_bytes] : copy_sizes) {
+    proto::ReplicaFileSize& size = *request.add_expected_file_sizes();
+    size.set_chunk_id(chunk_id);
+    size.set_file_bytes(copy_bytes);
+  }
   const Reply reply =
       co_await FinishJob(co_await CallDestination(request, task_.GetNominalDuration()));
   OutcomesByChunk outcomes;
@@ -126,6 +131,10 @@ Task<RemoteRepairJob::Reply> RemoteRepairJob::FinishJob(Reply reply) {
   }
   if (reply.ok() && reply->is_running()) {
     reply = co_await CallDestination(BuildRequest(std::nullopt), 0s);
+  }
+  if (!reply.ok()) co_return reply;
+  for (const proto::ReplicaFileSize& size : reply->exceeding_file_sizes()) {
+    exceeding_file_sizes_[size.chunk_id()] = size.file_bytes();
   }
   co_return reply;
 }

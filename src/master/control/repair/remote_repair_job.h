@@ -7,6 +7,8 @@
 
 namespace rackfs {
 
+using SizesByChunk = absl::btree_map<ChunkId, uint64_t>;
+
 // The leader's side of the job that executes one logged task on its destination.
 //
 // Thread ownership: belongs to the runtime of `context`. Lifetime: the arguments of the constructor
@@ -22,8 +24,9 @@ class RemoteRepairJob {
         deadline_(context.GetTime() + timeout) {}
 
   // Call one of these once, while the task holds its planned and its active rate. They release
-  // both, and return when the job has ended.
-  Task<OutcomesByChunk> StartJob();
+  // both, and return when the job has ended. `copy_sizes` has the part of the task's `byte_count`
+  // that belongs to each chunk.
+  Task<OutcomesByChunk> StartJob(SizesByChunk copy_sizes);
 
   // Continues a job of an earlier leader. Returns no outcomes if the destination has no such job.
   Task<OutcomesByChunk> ResumeJob();
@@ -31,6 +34,9 @@ class RemoteRepairJob {
   // Asks the destination to end the job that one of those calls is waiting for. The request has no
   // effect if it overtakes the start of the job, so the caller repeats it.
   Task<> CancelJob();
+
+  // The chunks that the ended job has not copied, because their files need a larger task.
+  const SizesByChunk& GetExceedingFileSizes() const { return exceeding_file_sizes_; }
 
  private:
   using Reply = absl::StatusOr<proto::ReplicaOutcomes>;
@@ -51,6 +57,7 @@ class RemoteRepairJob {
   const RepairTask& task_;
   const LogIndex task_id_;
   const TimePoint deadline_;
+  SizesByChunk exceeding_file_sizes_;
 };
 
 // Returns `outcome` for each chunk of `task`.

@@ -138,6 +138,10 @@ Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(const RepairTask& task, Rem
       absl::erase_if(*outcomes, [&](const auto& entry) {
         return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
       });
+      for (const auto& [chunk_id, file_bytes] : job.GetExceedingFileSizes()) {
+        if (context_.IsActive()) dependencies_.tracker.RecordFileBytes(chunk_id, file_bytes);
+        outcomes->erase(chunk_id);
+      }
       co_return *std::move(outcomes);
     }
     if (!IsRestartFaster(task, end_time)) continue;
@@ -147,6 +151,10 @@ Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(const RepairTask& task, Rem
 }
 
 Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
+  SizesByChunk copy_sizes;
+  for (const ChunkId chunk_id : task.chunk_ids) {
+    copy_sizes[chunk_id] = dependencies_.tracker.GetCopyBytes(chunk_id);
+  }
   const absl::StatusOr<LogIndex> task_id = co_await context_.Propose(BuildStartCommand(task));
   if (!task_id.ok()) {
     co_await context_.Sleep(kRetryInterval);
@@ -159,7 +167,7 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
   if (co_await handover_.ActivateRate(task)) {
     RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
     const TimePoint expiry_time = ComputeExpiryTime(context_.GetTime(), GetTaskTimeout(task));
-    outcomes = co_await SuperviseJob(task, job, job.StartJob());
+    outcomes = co_await SuperviseJob(task, job, job.StartJob(std::move(copy_sizes)));
     task.has_expired = context_.GetTime() >= expiry_time;
   }
   co_await FinishCopies(task, *task_id, std::move(outcomes));

@@ -40,6 +40,19 @@ bool ReplacesFile(const RepairRequest& request, std::optional<DiskIndex> destina
   return request.has_in_place_file && destination == request.in_place_destination;
 }
 
+ResourceList ListTaskResources(const BandwidthBudget& budget, const RepairRequest& request,
+                               const DiskList& sources, std::optional<DiskIndex> destination) {
+  const bool replaces_file = ReplacesFile(request, destination);
+  ResourceList resources = budget.ListResources(sources, destination, replaces_file);
+  // The rate counts the sectors of the source. Reserving it on the destination's disk, which is the
+  // first resource and enforces its own cap, would keep that disk from being a source meanwhile.
+  if (destination && request.is_mostly_padding && !replaces_file &&
+      !absl::c_linear_search(sources, *destination)) {
+    resources.erase(resources.begin());
+  }
+  return resources;
+}
+
 }  // namespace
 
 double RepairScheduler::EstimateRateFraction(const RepairTask& task,
@@ -154,10 +167,9 @@ void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candi
 
 bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   const RepairRequest& request = *candidate.group->request;
-  candidate.bytes_per_second =
-      ChooseRate(candidate, budget_.ListResources(GetTaskSources(request, candidate.source),
-                                                  candidate.destination,
-                                                  ReplacesFile(request, candidate.destination)));
+  candidate.bytes_per_second = ChooseRate(
+      candidate, ListTaskResources(budget_, request, GetTaskSources(request, candidate.source),
+                                   candidate.destination));
   if (candidate.bytes_per_second == 0) return false;
 
   // The task shortens the backlog of all sources of the group, and competes with that of the
@@ -270,9 +282,8 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
     for (const DiskIndex disk :
          has_choice ? group.candidate_destinations : group.used_destinations) {
       if (max_capacity >= source_capacity) break;
-      max_capacity =
-          std::max(max_capacity, GetMinCapacity(budget_.ListResources(
-                                     {source}, disk, ReplacesFile(*group.request, disk))));
+      max_capacity = std::max(
+          max_capacity, GetMinCapacity(ListTaskResources(budget_, *group.request, {source}, disk)));
     }
   }
   return max_capacity;
@@ -368,8 +379,7 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
     task.bytes_per_second = std::max<uint64_t>(
         task.bytes_per_second >> std::min(2 * task.request.expiry_count, kMaxRateHalvingCount), 1);
   }
-  task.resources = budget_.ListResources(task.sources, task.destination,
-                                         ReplacesFile(task.request, task.destination));
+  task.resources = ListTaskResources(budget_, task.request, task.sources, task.destination);
   budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);
 
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
