@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "common/status.h"
@@ -10,6 +11,27 @@
 #include "runtime/linux/udp_socket.h"
 
 namespace rackfs {
+namespace {
+
+// The kernel repeats a lost SYN only after a second. Until then, a connection attempt is hedged at
+// the least timeout after which the kernel repeats any other segment.
+constexpr Duration kHedgeInterval = 200ms;
+constexpr int kMaxHedgeCount = 4;
+
+// Starts the connection attempt of `socket`, or continues it after DeadlineExceeded.
+Task<absl::Status> WaitUntilConnected(std::shared_ptr<Socket> socket, Endpoint endpoint,
+                                      TimePoint deadline) {
+  CO_RETURN_IF_ERROR(socket->CheckOpen());
+  const Address address = FormatEndpoint(endpoint);
+  // Repeating connect() reports the outcome of the attempt, and tolerates spurious readiness.
+  while (connect(socket->GetHandle(), endpoint.data(), endpoint.size()) < 0 && errno != EISCONN) {
+    if (errno != EINPROGRESS && errno != EALREADY) co_return MakeSocketError("connect to", address);
+    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(IoDirection::kWrite, deadline));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
 
 uint64_t LinuxNetwork::GetDescriptorLimit() const {
   rlimit limit = {};
@@ -20,15 +42,16 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> LinuxNetwork::Connect(Address addr
                                                                     PresharedKey key,
                                                                     bool require_encryption,
                                                                     TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket,
-                      co_await ConnectToAnyEndpoint(std::move(address), deadline));
+  CO_ASSIGN_OR_RETURN(
+      std::shared_ptr<Socket> socket,
+      co_await ConnectToAnyEndpoint(std::move(address), deadline, /*is_hedged=*/true));
   co_return co_await EstablishStream(workers_, std::move(socket), {.key = std::move(key)},
                                      require_encryption, deadline);
 }
 
 Task<absl::Status> LinuxNetwork::ProbeListener(Address address, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Socket> socket,
-                      co_await ConnectToAnyEndpoint(address, deadline));
+                      co_await ConnectToAnyEndpoint(address, deadline, /*is_hedged=*/false));
   // A listener closes a connection that ends before its handshake, without a key exchange.
   shutdown(socket->GetHandle(), SHUT_WR);
   for (char byte = 0; recv(socket->GetHandle(), &byte, 1, 0) < 0;) {
@@ -68,28 +91,50 @@ absl::StatusOr<std::unique_ptr<DatagramSocket>> LinuxNetwork::OpenDatagramSocket
   return error;
 }
 
-Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectToAnyEndpoint(
-    Address address, TimePoint deadline) {
+Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectToAnyEndpoint(Address address,
+                                                                                 TimePoint deadline,
+                                                                                 bool is_hedged) {
   CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
                       co_await resolver_.ResolveAddress(std::move(address), deadline));
   absl::StatusOr<std::shared_ptr<Socket>> socket;
   for (const Endpoint& endpoint : endpoints) {
-    socket = co_await ConnectSocket(endpoint, deadline);
+    socket = co_await ConnectSocket(endpoint, deadline, is_hedged);
     if (!absl::IsUnavailable(socket.status())) break;
   }
   co_return socket;
 }
 
 Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectSocket(Endpoint endpoint,
-                                                                          TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, OpenSocket(endpoint, SOCK_STREAM));
-  const Address address = FormatEndpoint(endpoint);
-  // Repeating connect() reports the outcome of the attempt, and tolerates spurious readiness.
-  while (connect(socket->GetHandle(), endpoint.data(), endpoint.size()) < 0 && errno != EISCONN) {
-    if (errno != EINPROGRESS && errno != EALREADY) co_return MakeSocketError("connect to", address);
-    CO_RETURN_IF_ERROR(co_await socket->WaitUntilReady(IoDirection::kWrite, deadline));
+                                                                          TimePoint deadline,
+                                                                          bool is_hedged) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Socket> socket, OpenSocket(endpoint, SOCK_STREAM));
+  const TimePoint hedge_time = is_hedged ? loop_.runtime.GetTime() + kHedgeInterval : kNoDeadline;
+  absl::Status status =
+      co_await WaitUntilConnected(socket, endpoint, std::min(hedge_time, deadline));
+  if (absl::IsDeadlineExceeded(status) && hedge_time < deadline) {
+    // The first attempt continues, because a round trip may take longer than a hedge waits.
+    const Promise<std::shared_ptr<Socket>> winner(loop_.runtime);
+    loop_.runtime.Spawn(HedgeConnection(socket, endpoint, winner));
+    status = co_await WaitUntilConnected(socket, endpoint, deadline);
+    if (winner.IsSet()) co_return (co_await winner.TakeValue()).value_or(socket);
+    winner.SetValue(nullptr);
   }
+  CO_RETURN_IF_ERROR(status);
   co_return socket;
+}
+
+Task<> LinuxNetwork::HedgeConnection(std::weak_ptr<Socket> first_socket, Endpoint endpoint,
+                                     Promise<std::shared_ptr<Socket>> winner) {
+  for (int count = 0; count < kMaxHedgeCount && !winner.IsSet(); ++count) {
+    const absl::StatusOr<std::shared_ptr<Socket>> socket = OpenSocket(endpoint, SOCK_STREAM);
+    if (!socket.ok()) break;
+    const absl::Status status =
+        co_await WaitUntilConnected(*socket, endpoint, loop_.runtime.GetTime() + kHedgeInterval);
+    if (absl::IsDeadlineExceeded(status)) continue;
+    if (!status.ok() || winner.IsSet()) break;
+    winner.SetValue(*socket);
+    if (const std::shared_ptr<Socket> loser = first_socket.lock()) loser->Close();
+  }
 }
 
 absl::StatusOr<std::shared_ptr<Socket>> LinuxNetwork::OpenSocket(const Endpoint& endpoint,

@@ -28,9 +28,14 @@ class LinuxNetwork : public Network {
 
  private:
   Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectToAnyEndpoint(Address address,
-                                                                     TimePoint deadline);
-  Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectSocket(Endpoint endpoint,
-                                                              TimePoint deadline);
+                                                                     TimePoint deadline,
+                                                                     bool is_hedged);
+  Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectSocket(Endpoint endpoint, TimePoint deadline,
+                                                              bool is_hedged);
+  // Tries further sockets, one at a time, until `winner` is set. If one of them connects first, it
+  // becomes the `winner`, and `first_socket` is closed.
+  Task<> HedgeConnection(std::weak_ptr<Socket> first_socket, Endpoint endpoint,
+                         Promise<std::shared_ptr<Socket>> winner);
   absl::StatusOr<std::shared_ptr<Socket>> OpenSocket(const Endpoint& endpoint, int type);
   absl::StatusOr<std::shared_ptr<Socket>> BindSocket(const Endpoint& endpoint, int type);
 

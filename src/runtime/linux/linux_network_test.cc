@@ -1,6 +1,10 @@
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include <gmock/gmock.h>
@@ -34,6 +38,19 @@ Task<absl::StatusOr<Buffer>> ReadInSteps(std::shared_ptr<Stream> stream, size_t 
     offset += read_bytes;
   }
   co_return buffer;
+}
+
+Task<> SleepFor(Runtime& runtime, Duration duration) { co_await runtime.Sleep(duration); }
+
+// Makes `listener` drop the segments from `source_port`, or all segments if that is zero.
+void DropSegments(const FileDescriptor& listener, uint16_t source_port) {
+  std::array<sock_filter, 4> instructions = {{{BPF_LD | BPF_H | BPF_ABS, 0, 0, 0},
+                                              {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, source_port},
+                                              {BPF_RET | BPF_K, 0, 0, 0},
+                                              {BPF_RET | BPF_K, 0, 0, source_port == 0 ? 0 : ~0U}}};
+  const sock_fprog program = {instructions.size(), instructions.data()};
+  ASSERT_EQ(
+      setsockopt(listener.GetValue(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
 }
 
 class LinuxNetworkTest : public ::testing::Test {
@@ -99,6 +116,34 @@ TEST_F(LinuxNetworkTest, TimesOutIfTheServerNeverAnswersTheHandshake) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(
       Await(network_.Connect(port_.address, GetValidKey(), true, runtime_.GetTime() + 50ms))
           .status()));
+}
+
+TEST_F(LinuxNetworkTest, ConnectsWithAnotherSocketIfTheSynOfTheFirstIsLost) {
+  const int listener = port_.descriptor.GetValue();
+  ASSERT_EQ(listen(listener, 8), 0);
+  DropSegments(port_.descriptor, 0);
+  Await(SleepFor(runtime_, 1ms));
+  // A new socket gets the lowest free descriptor.
+  const int first_socket = FileDescriptor(dup(listener)).GetValue();
+  const auto result = StartTask(
+      runtime_, network_.Connect(port_.address, GetValidKey(), true, runtime_.GetTime() + 30s));
+  sockaddr_in address = {};
+  socklen_t length = sizeof(address);
+  for (int count = 0; count < 100 && address.sin_port == 0; ++count) {
+    Await(SleepFor(runtime_, 1ms));
+    getsockname(first_socket, reinterpret_cast<sockaddr*>(&address), &length);
+  }
+  ASSERT_NE(address.sin_port, 0);
+  DropSegments(port_.descriptor, ntohs(address.sin_port));
+
+  // The connection is established, and then closed before its handshake.
+  ASSERT_EQ(fcntl(listener, F_SETFL, O_NONBLOCK), 0);
+  bool is_accepted = false;
+  while (!result.IsSet()) {
+    is_accepted |= FileDescriptor(accept(listener, nullptr, nullptr)).IsValid();
+    Await(SleepFor(runtime_, 10ms));
+  }
+  EXPECT_TRUE(is_accepted);
 }
 
 TEST_F(LinuxNetworkTest, OnlyARunningListenerAnswersAProbe) {
