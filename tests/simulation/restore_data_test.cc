@@ -336,6 +336,9 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   StartNodes({masters[1], masters[2]});
   EXPECT_FALSE(client_.RunTask(client_.core->GetFileInfo("/data")).ok());
   StartNodes(SelectNodes());
+  GetWorld().RunFor(5s);
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("master-state recover"));
+  RecoverFrom(*masters[1]);
   ASSERT_OK(AcceptRestore());
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
 }

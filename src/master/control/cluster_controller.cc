@@ -69,6 +69,12 @@ Task<absl::Status> ClusterController::SetMaintenance(
 
 Task<absl::Status> ClusterController::AcceptRestore() {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  if (const std::string name = FindServerOfNewerGroup(); !name.empty()) {
+    co_return absl::FailedPreconditionError(
+        "these masters were superseded by a restore; stop them, or, if the newer group is lost, "
+        "run `master-state recover` on one of them: chunkserver=" +
+        name);
+  }
   co_return co_await term->GetRollbackDetector().AcceptRestore();
 }
 
