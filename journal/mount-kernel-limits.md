@@ -47,7 +47,3 @@ transfer, so that seemed the moment to read it. With the mount stopped in that p
 **The name in `/proc/PID/fd`.** Nothing was built. A lookup moves only the dentry of a directory, so the mount would have to call `rename` on itself. The masters would also have to recall
 an open file for each rename and wait for that. Two mounts that rename each other's open files in one directory would then each hold the lock that the other's correction needs, as they
 do for directories today, where a race test took about a second for each round.
-
-**The false end of file at feature level 1.** Nothing was built. Without delegations, the size would have to stay extended for as long as a file is open. `lseek(SEEK_END)` and appends need the exact
-size, so they would fail or reopen the gap, and `AT_STATX_DONT_SYNC` would always be wrong. An asynchronous read at the end sends no request that could be refused, and refusing to mount would
-break a rolling upgrade.

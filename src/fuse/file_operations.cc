@@ -497,11 +497,28 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::PollFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file,
+absl::Status FileSystem::PollFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
                                   fuse_pollhandle* notification) {
   if (notification != nullptr) fuse_pollhandle_destroy(notification);
   descriptors_.GetHandle(*file).position_guard.RecordPoll(file->poll_events);
-  fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+  const auto send_reply = [request](const absl::Status& /*status*/) {
+    fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+  };
+  if (has_feature_level_2_ || file->poll_events != POLLIN) {
+    send_reply(absl::OkStatus());
+    return absl::OkStatus();
+  }
+  // No recall updates the size, and this is the only request of io_uring for a read at the end.
+  replies_.AddCallback(client_.GetFileInfo(GetReference(inode)),
+                       [=, this](const absl::StatusOr<FileInfo>& info) {
+                         if (!info.ok()) {
+                           send_reply(info.status());
+                           return;
+                         }
+                         sizes_.ObserveState(info->file_id, GetContentState(*info));
+                         SynchronizeSize(info->file_id, send_reply, /*skipped_inode=*/0,
+                                         TimePoint::clock::now() + kKernelUpdateTimeout);
+                       });
   return absl::OkStatus();
 }
 

@@ -242,7 +242,11 @@ class FileSystem {
     return tracker_->CheckNode(inode, fuse_req_ctx(request)->pid);
   }
 
-  absl::Status WaitForNameChange(Future<absl::Status> change);
+  // Leaders of earlier releases ignore which directory a change expects to remove. If that still
+  // exists, this fails with EIO, the only error after which a rename may have had its effect.
+  absl::Status VerifyRemoval(uint64_t directory_id);
+  absl::Status WaitForNameChange(Future<absl::Status> change,
+                                 std::optional<uint64_t> removed_directory_id);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.

@@ -53,10 +53,12 @@ absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
   }
   const uint64_t directory_id = nodes_.GetFileId(link.first);
   if (has_feature_level_2_) return MakeRelativePath(directory_id, link.second);
-  ASSIGN_OR_RETURN(const std::string path, nodes_.GetPath(link.first));
-  ASSIGN_OR_RETURN(const FileInfo directory, WaitForResult(client_.GetFileInfo(path)));
-  if (directory.file_id == directory_id) return nodes_.GetPath(link);
-  return WithReason(absl::AbortedError("the directory has been replaced: " + path),
+  // The directory can exist under another path.
+  const absl::StatusOr<std::string> path = nodes_.GetPath(link.first);
+  RETURN_IF_ERROR(MarkStaleNode(path.status()));
+  ASSIGN_OR_RETURN(const FileInfo directory, WaitForNode(client_.GetFileInfo(*path)));
+  if (directory.file_id == directory_id) return *path + "/" + link.second;
+  return WithReason(absl::AbortedError("the directory has been replaced: " + *path),
                     ErrorReason::kFileChanged);
 }
 
@@ -192,9 +194,28 @@ absl::StatusOr<std::optional<uint64_t>> FileSystem::CheckRemovedDirectory(
                     ErrorReason::kDirectoryNotEmpty);
 }
 
-absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
+absl::Status FileSystem::VerifyRemoval(uint64_t directory_id) {
+  const FileReference reference = FileReference::FromId(directory_id);
+  // Release 0.1.0 does not report `is_deleted`, but refuses even an empty update in the trash.
+  const absl::StatusOr<FileInfo> directory = WaitForResult(
+      has_feature_level_2_ ? client_.GetFileInfo(reference) : client_.UpdateFile(reference, {}));
+  if (directory.ok()
+          ? directory->is_deleted
+          : absl::IsNotFound(directory.status()) || absl::IsPermissionDenied(directory.status())) {
+    return absl::OkStatus();
+  }
+  return WithReason(
+      absl::UnknownError(absl::StrFormat(
+          "the change was applied, but another client may have moved its target away: file_id=%d",
+          directory_id)),
+      ErrorReason::kOutcomeUnknown);
+}
+
+absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change,
+                                           std::optional<uint64_t> removed_directory_id) {
   const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
-  const absl::Status status = WaitForResult(std::move(change));
+  absl::Status status = WaitForResult(std::move(change));
+  if (status.ok() && removed_directory_id) status = VerifyRemoval(*removed_directory_id);
   if (GetReason(status) == ErrorReason::kOutcomeUnknown) tracker_->RequestFullCheck();
   return status;
 }
@@ -206,9 +227,9 @@ absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& 
   if (kind == EntryKind::kDirectory) {
     ASSIGN_OR_RETURN(directory_id, CheckRemovedDirectory(request, link, path));
   }
-  // A leader of release 0.2.0 ignores the id, and CheckRemovedDirectory() is the only check.
   RETURN_IF_ERROR(WaitForNameChange(
-      client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id})));
+      client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id}),
+      directory_id));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -231,7 +252,8 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
                    CheckRemovedDirectory(request, destination, destination_path));
   RETURN_IF_ERROR(WaitForNameChange(
       client_.Rename(source_path, destination_path,
-                     {.overwrite = flags == 0, .expected_destination_id = replaced_id})));
+                     {.overwrite = flags == 0, .expected_destination_id = replaced_id}),
+      replaced_id));
   const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);
   dentries_.RecordMove(node_id, source);
   dentries_.RevokeOtherNodes(node_id);
@@ -281,8 +303,9 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     if (offset == 1) {
       attributes.st_ino = nodes_.ListAncestry(inode).front().parent_file_id;
     } else if (offset >= kDotEntryCount) {
-      ASSIGN_OR_RETURN(const DirectoryCursor::Entry* entry,
-                       cursor.GetEntry(path, offset - kDotEntryCount));
+      const auto result = cursor.GetEntry(path, offset - kDotEntryCount);
+      RETURN_IF_ERROR(has_feature_level_2_ ? result.status() : MarkStaleNode(result.status()));
+      const DirectoryCursor::Entry* const entry = *result;
       if (entry == nullptr) break;
       name = entry->name.c_str();
       attributes = {.st_ino = entry->file_id, .st_mode = entry->mode};
@@ -292,6 +315,8 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     if (entry_size > size - reply_size) break;
     reply_size += entry_size;
   }
+  // The path can have named another directory during the listing.
+  if (!has_feature_level_2_) RETURN_IF_ERROR(GetPath({inode, ""}).status());
   fuse_reply_buf(request, reply.data(), reply_size);
   return absl::OkStatus();
 }

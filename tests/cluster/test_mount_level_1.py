@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+import io_uring
 from mounts import get_errno, open_descriptor, run_mount
 from test_stored_cluster import stored_cluster  # noqa: F401
 
@@ -37,3 +38,24 @@ def test_directories_can_be_replaced_and_removed(stored_cluster, tmp_path):  # n
         os.rename(mount / "next", mount / "current")
         (mount / "current").rmdir()
     assert not {"next", "current"} & set(stored_cluster.list_names("/early"))
+
+
+def test_io_uring_reads_the_append_of_another_client(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    stored_cluster.write_file("/early/growing", b"first,")
+    with (run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount,
+          open_descriptor(mount / "growing", os.O_RDONLY | os.O_DIRECT) as descriptor):
+        stored_cluster.run_command("append", "-", "/early/growing", stdin=b"second")
+        assert io_uring.read_range(descriptor, 100, 6) == b"second"
+
+
+def test_renamed_directory_does_not_appear_empty(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:
+        (mount / "old").mkdir()
+        (mount / "old/file").touch()
+        with open_descriptor(mount / "old", os.O_RDONLY) as descriptor:
+            stored_cluster.run_command("mv", "/early/old", "/early/new")
+            assert get_errno(os.listdir, descriptor) == errno.ESTALE
+            assert get_errno(lambda: os.stat("file", dir_fd=descriptor)) == errno.ESTALE
+        assert get_errno(os.stat, mount / "old/file") == errno.ENOENT

@@ -62,10 +62,11 @@ def test_lazily_unmounted_mount_seeks_to_the_new_end(shared_cluster, directory, 
 
 @pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
 def test_mount_at_level_1_gives_no_false_end(stored_cluster, tmp_path):  # noqa: F811
+    """With O_NONBLOCK, io_uring does not poll the file."""
     stored_cluster.start_nodes()
     stored_cluster.write_file("/early/growing", b"first,")
     with (run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount,
-          open_descriptor(mount / "growing", os.O_RDONLY | os.O_DIRECT) as descriptor):
+          open_descriptor(mount / "growing", os.O_DIRECT | os.O_NONBLOCK) as descriptor):
         stored_cluster.run_command("append", "-", "/early/growing", stdin=b"second")
         content = io_uring.read_range(descriptor, 100, 6)
     check_promise(content == b"second", f"a read of an acknowledged append returned {content!r}")

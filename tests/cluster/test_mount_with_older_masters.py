@@ -1,8 +1,7 @@
-"""Limits of a current mount whose masters run release 0.2.0."""
+"""A current mount whose masters run an earlier release."""
 
 import contextlib
 import errno
-import itertools
 import os
 import random
 import time
@@ -10,13 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import BINARY
 from mounts import open_descriptor, run_mount
-from test_recovery_limits import LEVEL_2_BINARY, TOPOLOGY
-from test_s3_limits import RACE_SECONDS
+from test_mount_lapses import CLUSTER_OPTIONS
+from test_upgrade import get_release_binary
 
-pytestmark = pytest.mark.known_bug
+pytestmark = pytest.mark.upgrade
 
 
 def try_delayed_rename(source, destination, delay_seconds):
@@ -33,19 +31,16 @@ def is_marked_as_removed(directory_descriptor):
     return False
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_directory_that_escapes_a_replacing_rename_under_0_2_0_stays_usable(cluster, tmp_path):
-    cluster.program = [LEVEL_2_BINARY]
-    cluster.start_nodes(*TOPOLOGY)
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_directory_that_escapes_a_replacing_rename_is_not_removed(cluster, tmp_path, release):
+    cluster.program = [get_release_binary(release)]
+    cluster.start_nodes(*CLUSTER_OPTIONS)
     cluster.program = [BINARY]
     cluster.run_command("mkdir", "/bucket")
     with (run_mount(cluster, tmp_path / "mount", "--path=/bucket") as mount,
           run_mount(cluster, tmp_path / "other", "--path=/bucket") as other_mount,
           ThreadPoolExecutor(1) as executor):
-        deadline = time.monotonic() + RACE_SECONDS
-        for parent in map(str, itertools.count()):
-            if time.monotonic() > deadline:
-                break
+        for parent in map(str, range(30)):
             (mount / parent / "next/marker").mkdir(parents=True)
             (mount / parent / "current").mkdir()
             with open_descriptor(mount / parent / "current", os.O_RDONLY) as descriptor:
@@ -56,5 +51,8 @@ def test_directory_that_escapes_a_replacing_rename_under_0_2_0_stays_usable(clus
                 move.result()
                 has_escaped = (sorted(cluster.list_names(f"/bucket/{parent}")) == ["current", "old"]
                                and not cluster.list_names(f"/bucket/{parent}/old"))
-                check_promise(not (has_escaped and is_marked_as_removed(descriptor)),
-                              f"mkdir in the existing directory {parent}/old gives ENOENT")
+                assert not (has_escaped and is_marked_as_removed(descriptor))
+        for name in ("next", "current"):
+            (mount / name).mkdir()
+        os.rename(mount / "next", mount / "current")
+        (mount / "current").rmdir()
