@@ -65,6 +65,23 @@ def test_modes_and_times_are_preserved(shared_cluster, directory, tree, tmp_path
     assert describe_entry(tmp_path / "single") == describe_entry(tree / "private")
 
 
+@pytest.mark.parametrize("is_team_directory", [False, True])
+def test_existing_root_gets_the_time_and_keeps_its_mode(shared_cluster, directory, add_team, tree,
+                                                        tmp_path, is_team_directory):
+    name, team_client = add_team()
+    client, root = (team_client, f"/{name}") if is_team_directory else (shared_cluster, directory)
+    (tree / "file").write_bytes(b"content")
+    os.utime(tree, ns=(0, OLD_TIME_NS))
+    (tmp_path / "copy").mkdir(mode=0o700)
+
+    client.run_command("put", "-r", f"{tree}/.", root)
+    client.run_command("get", "-r", f"{root}/.", tmp_path / "copy")
+
+    assert not shared_cluster.get_report("stat", root)["attributes"]
+    attributes = (tmp_path / "copy").stat()
+    assert (attributes.st_mtime_ns, stat.S_IMODE(attributes.st_mode)) == (OLD_TIME_NS, 0o700)
+
+
 @pytest.mark.root
 def test_tree_is_copied_into_a_directory_of_another_user(shared_cluster, directory, tree):
     (tree / "shared").mkdir()

@@ -82,9 +82,9 @@ class TreeCopier {
   TreeCopier(Client& client, const TreeTransfer& transfer, uint64_t total_bytes)
       : client_(client), transfer_(transfer), progress_bar_(total_bytes) {}
 
-  // `new_root` is the remote directory, if this transfer has created it.
-  absl::Status UploadEntries(const std::optional<FileInfo>& new_root) {
-    if (new_root) RETURN_IF_ERROR(AddRemoteDirectory("", *new_root));
+  // An existing root keeps its mode. It gets the time, because this may be a continuation.
+  absl::Status UploadEntries(const FileInfo& remote_root, bool is_new) {
+    RETURN_IF_ERROR(AddRemoteDirectory("", remote_root, /*copies_mode=*/is_new));
     for (const auto& entry : fs::recursive_directory_iterator(transfer_.local_directory)) {
       const std::string path = entry.path().lexically_relative(transfer_.local_directory);
       const bool is_directory = !entry.is_symlink() && entry.is_directory();
@@ -99,9 +99,9 @@ class TreeCopier {
   }
 
   absl::Status DownloadEntries(const FileInfo& remote_root) {
+    const FileInfo time_only = {.modification_time_unix_ns = remote_root.modification_time_unix_ns};
     const bool is_new = !fs::exists(transfer_.local_directory);
-    RETURN_IF_ERROR(AddLocalDirectory(transfer_.local_directory,
-                                      is_new ? std::optional(remote_root) : std::nullopt));
+    RETURN_IF_ERROR(AddLocalDirectory(transfer_.local_directory, is_new ? remote_root : time_only));
     return VisitEntries(
         client_, transfer_.remote_directory, /*is_recursive=*/true,
         [this](const std::string& path, const FileInfo& entry) {
@@ -130,7 +130,8 @@ class TreeCopier {
     }
     // Each new entry changes the modification time of its directory, so the times are set last.
     for (const auto& [path, source] : std::views::reverse(local_directories_)) {
-      traversal_status.Update(SyncLocalEntry(path, traversal_status.ok() ? source : std::nullopt));
+      traversal_status.Update(
+          SyncLocalEntry(path, traversal_status.ok() ? std::optional(source) : std::nullopt));
     }
     if (traversal_status.ok()) traversal_status = SetRemoteDirectoryTimes();
     return MarkPartiallyApplied(
@@ -141,15 +142,14 @@ class TreeCopier {
  private:
   struct LocalDirectory {
     std::string path;
-    // Null if the directory keeps its mode and time.
-    std::optional<FileInfo> source;
+    FileInfo source;
   };
 
   // The directory stays writable until the whole tree has been copied.
-  absl::Status AddLocalDirectory(const std::string& path, const std::optional<FileInfo>& source) {
+  absl::Status AddLocalDirectory(const std::string& path, const FileInfo& source) {
     RETURN_IF_ERROR(CreateLocalDirectories(path));
     local_directories_.push_back({path, source});
-    const std::optional<mode_t> mode = source ? FindModeAttribute(*source) : std::nullopt;
+    const std::optional<mode_t> mode = FindModeAttribute(source);
     return mode ? SetLocalMode(path, *mode | S_IRWXU) : absl::OkStatus();
   }
 
@@ -178,18 +178,20 @@ class TreeCopier {
   absl::Status CreateRemoteDirectory(const std::string& path) {
     ASSIGN_OR_RETURN(const FileInfo directory,
                      client_.CreateDirectory(GetRemotePath(path), {.create_parents = true}).Get());
-    return AddRemoteDirectory(path, directory);
+    return AddRemoteDirectory(path, directory, /*copies_mode=*/true);
   }
 
   // Copies the mode now, and the modification time in Finish().
-  absl::Status AddRemoteDirectory(const std::string& path, const FileInfo& directory) {
+  absl::Status AddRemoteDirectory(const std::string& path, const FileInfo& directory,
+                                  bool copies_mode) {
     ASSIGN_OR_RETURN(const struct stat attributes,
                      GetLocalAttributes(GetLocalPath(path), /*dereference=*/true));
     {
       const MutexLock lock(mutex_);
       remote_directory_times_.emplace_back(directory.file_id, ToUnixTimeNs(attributes.st_mtim));
     }
-    if (FindModeAttribute(directory) == (attributes.st_mode & ALLPERMS)) return absl::OkStatus();
+    if (!copies_mode || FindModeAttribute(directory) == (attributes.st_mode & ALLPERMS))
+      return absl::OkStatus();
     FileUpdate update;
     SetModeAttribute(attributes.st_mode, update.set_attributes);
     return client_.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
@@ -319,14 +321,15 @@ absl::Status UploadTree(Client& client, const TreeTransfer& transfer) {
     return absl::FailedPreconditionError(
         absl::StrFormat("cannot copy a directory onto the file %s", transfer.remote_directory));
   }
-  const auto root =
-      client.CreateDirectory(transfer.remote_directory, {transfer.create_parents}).Get();
-  if (!absl::IsAlreadyExists(root.status())) RETURN_IF_ERROR(root.status());
+  auto root = client.CreateDirectory(transfer.remote_directory, {transfer.create_parents}).Get();
+  const bool is_created = is_new && root.ok();
+  if (absl::IsAlreadyExists(root.status()))
+    root = client.GetFileInfo(transfer.remote_directory).Get();
+  RETURN_IF_ERROR(root.status());
   TreeCopier copier(client, transfer, total_bytes);
-  return copier.Finish(
-      copier.UploadEntries(is_new && root.ok() ? std::optional(*root) : std::nullopt),
-      FormatContinuation("put" + transfer.given_options, transfer.local_directory,
-                         transfer.remote_directory));
+  return copier.Finish(copier.UploadEntries(*root, is_created),
+                       FormatContinuation("put" + transfer.given_options, transfer.local_directory,
+                                          transfer.remote_directory));
 }
 
 absl::Status DownloadTree(Client& client, const TreeTransfer& transfer,
