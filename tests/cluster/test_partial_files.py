@@ -195,3 +195,13 @@ def test_download_overwrites_a_lower_file_of_an_overlay(shared_cluster, download
     assert result.returncode == 0
     assert {path.name: path.read_bytes() for path in (tmp_path / "upper").iterdir()} == {
         "file": CONTENT}
+
+
+def test_partial_name_ends_at_a_character_boundary(shared_cluster, directory, downloads):
+    name = "\u65e5" * 80
+    shared_cluster.write_file(f"{directory}/{name}", CONTENT)
+
+    downloads.start_command([], "get", SLOW_RATE, f"{directory}/{name}", downloads.output_directory)
+
+    [partial_file] = wait_until(downloads.list_files)
+    assert partial_file.name.split(".")[1] == name[:66]

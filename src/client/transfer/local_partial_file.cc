@@ -28,9 +28,12 @@ constexpr std::string_view kMarkerTrailerPrefix = "rackfs-partial 0 ";
 // `tag` distinguishes the partial files of names with the same beginning.
 fs::path GetPartialPath(const fs::path& path, uint64_t tag) {
   constexpr size_t kMaxStemBytes = 200;
-  return path.parent_path() / absl::StrFormat(".%s.%08x%s",
-                                              path.filename().string().substr(0, kMaxStemBytes),
-                                              tag, kPartialSuffix);
+  const std::string name = path.filename();
+  size_t stem_bytes = std::min(name.size(), kMaxStemBytes);
+  // Some file systems refuse a name that ends within a UTF-8 character.
+  while (stem_bytes > 0 && (static_cast<uint8_t>(name[stem_bytes]) & 0xC0) == 0x80) --stem_bytes;
+  return path.parent_path() /
+         absl::StrFormat(".%s.%08x%s", name.substr(0, stem_bytes), tag, kPartialSuffix);
 }
 
 std::optional<struct stat> FindAttributes(const fs::path& path) {
