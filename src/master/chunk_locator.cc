@@ -91,10 +91,12 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
   state_.VisitExtents(file_id, 0, [&](uint64_t /*file_offset*/, const proto::Extent& extent) {
     if (++extent_count > kMaxVerifiedExtentCount) return false;
     if (extent.chunk_id() == 0) return true;
+    bool has_good_replica = false;
     for (const Replica replica :
          state_.GetClusterState().GetChunks().GetReplicas(extent.chunk_id())) {
       // A replica on an unavailable disk is replaced, not scrubbed.
       if (!GetServers().IsDiskAvailable(replica.disk_index)) continue;
+      has_good_replica |= replica.state == ReplicaState::kGood;
       const ScrubProgress& scrub = GetServers().GetDisk(replica.disk_index).scrub;
       time_ms = std::min(time_ms, extent.chunk_id() <= scrub.cursor_chunk_id
                                       ? scrub.pass_start_unix_ms
@@ -104,6 +106,7 @@ int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
         time_ms = std::min(time_ms, unverified.verification_unix_ms());
       }
     }
+    if (!has_good_replica) time_ms = 0;
     return true;
   });
   if (extent_count <= kMaxVerifiedExtentCount) return time_ms;
