@@ -1,9 +1,12 @@
 #include "client/file_gaps.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/client_context.h"
 #include "client/proto_conversion.h"
+#include "client/read/replica_errors.h"
+#include "client/read/replica_read.h"
 
 namespace rackfs {
 namespace {
@@ -16,6 +19,29 @@ bool HasDeadServer(const proto::LocatedExtent& extent) {
   });
 }
 
+enum class ReplicaPresence : uint8_t { kPresent, kAbsent, kUnknown };
+
+// Asks the servers of the suspect replicas. `unanswered_disk_ids`, which must outlive the task,
+// collects the disks that are not asked again.
+Task<ReplicaPresence> CheckSuspectReplicas(ClientContext& context, ExtentPointer extent,
+                                           std::set<DiskId>& unanswered_disk_ids) {
+  const FileRange chunk_range = {extent->extent().chunk_offset(), extent->extent().length()};
+  ReplicaPresence presence = ReplicaPresence::kAbsent;
+  for (int index = 0; index < extent->replicas_size(); ++index) {
+    const proto::ReplicaLocation& replica = extent->replicas(index);
+    if (replica.state() != "suspect") continue;
+    if (!unanswered_disk_ids.contains(replica.disk_id())) {
+      const auto response =
+          co_await CheckReplicaRange(context, extent, index, chunk_range, /*verify_data=*/false);
+      if (response.ok() && response->damaged_ranges().empty()) co_return ReplicaPresence::kPresent;
+      if (response.ok() || IsReplicaDamage(response.status())) continue;
+      unanswered_disk_ids.insert(replica.disk_id());
+    }
+    presence = ReplicaPresence::kUnknown;
+  }
+  co_return presence;
+}
+
 Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileReference file,
                                                FileRange searched_range, bool needs_holes) {
   proto::QueryRequest request;
@@ -26,6 +52,7 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
   lookup.set_include_replica_details(true);
   lookup.set_skips_available_extents(!needs_holes);
   FileGaps gaps;
+  std::set<DiskId> unanswered_disk_ids;
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::QueryResponse response,
                         co_await context.masters.SendQuery(request, {.is_continuation = true}));
@@ -34,9 +61,15 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
     for (const proto::LocatedExtent& extent : response.extents()) {
       const FileRange range = {extent.file_offset(), extent.extent().length()};
       if (extent.extent().chunk_id() == 0) AppendRange(range, gaps.holes);
+      ReplicaPresence presence = ReplicaPresence::kPresent;
       if (IsExtentLost(extent)) {
-        AppendRange(range, gaps.lost_ranges);
-        if (!gaps.destroyed_range && !HasDeadServer(extent)) gaps.destroyed_range = range;
+        presence = co_await CheckSuspectReplicas(
+            context, std::make_shared<proto::LocatedExtent>(extent), unanswered_disk_ids);
+      }
+      if (presence != ReplicaPresence::kPresent) AppendRange(range, gaps.lost_ranges);
+      gaps.has_unanswered_check |= presence == ReplicaPresence::kUnknown;
+      if (presence == ReplicaPresence::kAbsent && !gaps.destroyed_range && !HasDeadServer(extent)) {
+        gaps.destroyed_range = range;
       }
       const uint64_t end = range.offset + range.length;
       lookup.set_length(lookup.length() - (end - lookup.offset()));
@@ -51,7 +84,7 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
 bool IsExtentLost(const proto::LocatedExtent& extent) {
   return extent.extent().chunk_id() != 0 &&
          std::ranges::none_of(extent.replicas(), [](const proto::ReplicaLocation& replica) {
-           return replica.state() == "good" || replica.state() == "suspect";
+           return replica.state() == "good";
          });
 }
 
@@ -89,19 +122,25 @@ Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<
   std::vector<ConcatenationSource> sources;
   sources.reserve(file_ids.size());
   for (const FileId file_id : file_ids) sources.push_back({FileReference::FromId(file_id)});
-  CO_ASSIGN_OR_RETURN(const std::vector<FileGaps> files,
-                      co_await FindDamagedSources(context, std::move(sources)));
-  if (files.empty()) co_return absl::OkStatus();
-  for (const FileGaps& gaps : files) {
-    if (const std::optional<FileRange>& range = gaps.destroyed_range) {
-      co_return absl::DataLossError(absl::StrFormat(
-          "uploaded data has no intact replica any more: staging_file_id=%d byte_range=[%d, %d)",
-          gaps.file.file_id, range->offset, range->offset + range->length));
+  const TimePoint deadline = context.GetDeadline();
+  Backoff backoff;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::vector<FileGaps> files,
+                        co_await FindDamagedSources(context, sources));
+    if (files.empty()) co_return absl::OkStatus();
+    for (const FileGaps& gaps : files) {
+      if (const std::optional<FileRange>& range = gaps.destroyed_range) {
+        co_return absl::DataLossError(absl::StrFormat(
+            "uploaded data has no intact replica any more: staging_file_id=%d byte_range=[%d, %d)",
+            gaps.file.file_id, range->offset, range->offset + range->length));
+      }
     }
+    const absl::Status error = absl::UnavailableError(absl::StrFormat(
+        "the servers that hold uploaded data are down: staging_file_id=%d offset=%d",
+        files.front().file.file_id, files.front().lost_ranges.front().offset));
+    if (!std::ranges::all_of(files, &FileGaps::has_unanswered_check)) co_return error;
+    if (!co_await backoff.WaitForRetry(context.runtime, error, deadline)) co_return error;
   }
-  co_return absl::UnavailableError(
-      absl::StrFormat("the servers that hold uploaded data are down: staging_file_id=%d offset=%d",
-                      files.front().file.file_id, files.front().lost_ranges.front().offset));
 }
 
 }  // namespace rackfs

@@ -10,7 +10,7 @@
 #include "rackfs/types.h"
 #include "runtime/task.h"
 
-// Finds the ranges of a file that, as far as the masters know, have no stored data.
+// Finds the ranges of a file for which neither the masters nor a chunkserver confirm a replica.
 
 namespace rackfs {
 
@@ -21,12 +21,15 @@ struct FileGaps {
   FileInfo file;
   std::vector<FileRange> holes;
   std::vector<FileRange> lost_ranges;
-  // The first of the lost extents that has no replica on a dead server, which could return.
+  // The first of the lost extents that has no replica on a dead or silent server, which could
+  // return.
   std::optional<FileRange> destroyed_range;
+  // A lost extent has a suspect replica whose server did not answer.
+  bool has_unanswered_check = false;
 };
 
-// True if every replica is damaged, missing, or on a failed disk or dead server. `extent` must have
-// been looked up with replica details.
+// True if the masters vouch for no replica. A suspect one does not count, because after a restore
+// its disk may have deleted it. `extent` must have been looked up with replica details.
 bool IsExtentLost(const proto::LocatedExtent& extent);
 
 // Merges `range` into the last of `ranges` if they are adjacent.
@@ -40,7 +43,7 @@ Task<absl::StatusOr<std::vector<FileGaps>>> FindDamagedSources(
     ClientContext& context, std::vector<ConcatenationSource> sources);
 
 // Precedes a publication. Returns DataLoss if one of the files has a lost range, or Unavailable if
-// dead servers may still hold those ranges. Ignores the ids that do not exist, which the
+// dead or silent servers may still hold those ranges. Ignores the ids that do not exist, which the
 // publication reports.
 Task<absl::Status> CheckNoStagedRangeIsLost(ClientContext& context, std::vector<FileId> file_ids);
 

@@ -199,11 +199,12 @@ class Query {
   bool IsAvailable(const Extent& extent) const {
     if (extent.IsHole()) return true;
     const ClusterState& cluster = tables_.cluster;
-    return std::ranges::any_of(cluster.GetChunks().GetReplicas(extent.GetChunkId()),
-                               [&](const Replica& replica) {
-                                 return replica.state == ReplicaState::kGood &&
-                                        cluster.GetServers().IsDiskAvailable(replica.disk_index);
-                               });
+    return std::ranges::any_of(
+        cluster.GetChunks().GetReplicas(extent.GetChunkId()), [&](const Replica& replica) {
+          return replica.state == ReplicaState::kGood &&
+                 cluster.GetServers().GetDisk(replica.disk_index).is_reconciled &&
+                 cluster.GetServers().IsDiskAvailable(replica.disk_index);
+        });
   }
 
   void SetFile(const ResolvedFile& file) {
