@@ -64,9 +64,9 @@ The three misses were gaps of the simulator. Only they were run again after thes
 | 1409, 2374 | A disk that was slow at start-up stayed unused until the next start | The chunkserver adds it once it loads | `DiskThatWasStalledOrFailingAtStartUpIsAddedAfterRecovery` |
 | 4443 | After a passing EIO, a repair's temporary file stayed until the next start | Removals are retried | `TemporaryFileOfAFailedRepairIsRemovedAfterTheDiskRecovers` |
 | 7342 | An EIO that lasted 0.6 s at start-up made an intact master discard its state as damaged. With a lost rack and one empty disk, no leader was ever elected | A read error counts as damage only after a minute | `PassingReadErrorsDuringStartDoNotDiscardState` |
-| 794 | Wrong check: a server whose start-up outlasted a slow-disk fault counted as live | Start-up counts as silence; a disk fault no longer does | |
-| 3027, 3749 | Wrong check: the probe after the faults spent its 100 attempts on immediate refusals, before a heartbeat reported the freed space | It retries for its whole minute, 100 ms apart | |
-| 36093 | A command larger than `max_pending_bytes` was refused forever. That needs the simulator's limits of a few KiB: the setting is at least 8 MiB, and a command at most 4 MiB | A leader with no pending command admits any | |
+| 794 | Wrong check: a server whose start-up outlasted a slow-disk fault counted as live | Start-up counts as silence; a disk fault no longer does | `ServerWhoseStartUpOutlastsItsDiskFaultMayBeDeclaredDead` |
+| 3027, 3749 | Wrong check: the probe after the faults spent its 100 attempts on immediate refusals, before a heartbeat reported the freed space | It retries for its whole minute, 100 ms apart | `WritesAreRefusedOnlyUntilTheMastersLearnOfFreedSpace` |
+| 36093 | A command larger than `max_pending_bytes` was refused forever. That needs the simulator's limits of a few KiB: the setting is at least 8 MiB, and a command at most 4 MiB | A leader with no pending command admits any | `CommandAboveTheLimitIsAdmittedWhileNoneIsPending` |
 
 Two more kinds of failure were wrong expectations of the workloads. They now accept a refusal for
 lack of space while disks are full, and a streaming append that reports having stopped part-way.

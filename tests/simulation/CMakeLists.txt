@@ -32,9 +32,4 @@ if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   endforeach()
   set_tests_properties(simulation_model_test simulation_fixed_seeds simulation_three-masters
                        simulation_rollback simulation_restore simulation_streams PROPERTIES LABELS long)
-
-  # Seeds that have failed. journal/simulation.md names the cause and the unit test of each.
-  foreach(seed 794 1409 2374 3027 3749 4443 4987 7342 9890 10654 36093)
-    add_test(NAME simulation_seed_${seed} COMMAND rackfs_simulate --seed ${seed})
-  endforeach()
 endif()
