@@ -112,6 +112,22 @@ TEST_F(DiskHealthTest, RecoveredDiskOfTheThirdRackIsWritableAtOnce) {
   EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.writable_racks() == 3; }, 5s));
 }
 
+TEST_F(DiskHealthTest, HungDiskStaysAFaultAndCanBeDrainedAfterItsServerRegistersAgain) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  options_.disks_per_chunkserver = 2;
+  StartCluster(12);
+  ServerNode& node = *SelectNodes().front();
+  node.disks[0]->GetConditions().is_stalled = true;
+  node.disks[1]->GetConditions().is_read_only = true;
+  GetWorld().RunFor(5min);
+  EXPECT_EQ(FetchStatus().faulty_disks(), 2);
+  ASSERT_OK(Drain(node.GetName()));
+  GetWorld().RunFor(30s);
+  ASSERT_OK_AND_ASSIGN(const proto::DrainResponse response, Drain(node.GetName()));
+  EXPECT_EQ(response.remaining_replicas(), 0) << response.wait_cause();
+}
+
 TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

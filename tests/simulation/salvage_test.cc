@@ -127,6 +127,21 @@ TEST_F(SalvageTest, CopiesTheLastReplicaFromACloneOfALiveDiskInAnotherRack) {
   ExpectRecovery();
 }
 
+TEST_F(SalvageTest, CopiesTheLastReplicaFromACloneOfAHungDisk) {
+  StartSevenRacks();
+  ServerNode& survivor = *SelectHolders().front();
+  ServerNode& clone = *SelectHolders(false).front();
+  CutPowerOfOtherHolders(survivor);
+  CutPower({&clone});
+  clone.disks.front()->RestoreImage(survivor.disks.front()->SaveImage());
+  survivor.disks.front()->GetConditions().is_stalled = true;
+  GetWorld().RunFor(30s);
+  StartNodes({&clone});
+  GetWorld().RunFor(2 * options_.master.control.GetFailureTimeout());
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  EXPECT_TRUE(IsReadable(0, content_.size()));
+}
+
 TEST_F(SalvageTest, CopiesTheLastReplicaFromADiskThatHasMovedToAnotherRack) {
   StartSevenRacks();
   const Nodes holders = SelectHolders();

@@ -79,14 +79,20 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& r
     if (response.wait_cause().empty()) response.set_wait_cause(describe_cause());
   };
   const ServerTable& servers = context.GetServers();
+  // Like a failed disk, one that hangs is never listed.
+  const DiskCatalog& catalog = context.GetCatalog();
+  const bool is_abandoned = disk < catalog.GetDiskCount() && catalog.GetDisk(disk).is_evacuated &&
+                            catalog.GetDisk(disk).is_unhealthy &&
+                            !servers.GetDisk(disk).is_reconciled;
+  const bool is_listable = servers.IsDiskAvailable(disk) && !is_abandoned;
   if (context.IsFrozen()) {
     add_replica([] { return "the cluster is frozen, so the content of its disks is unknown"; });
-  } else if (servers.IsDiskAvailable(disk) && !servers.GetDisk(disk).is_reconciled) {
+  } else if (is_listable && !servers.GetDisk(disk).is_reconciled) {
     add_replica([&] {
       return absl::StrFormat("the replicas on %s:%s have not been listed yet",
                              servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
     });
-  } else if (servers.IsDiskAvailable(disk)) {
+  } else if (is_listable) {
     const auto chunk_id = co_await release_checker.FindReplicaOfOtherBackup(disk);
     if (!chunk_id.ok()) {
       add_replica([&] { return absl::StrCat("a listing failed: ", chunk_id.status().message()); });

@@ -54,12 +54,12 @@ bool IsDiskFaulty(const ServerTable& servers, DiskIndex index, const DiskView& v
   const DiskRecord& disk = servers.GetDisk(index);
   // Draining a failed disk acknowledges its removal.
   if (disk.is_failed) return !disk.is_draining && !IsDiskReplaced(servers, disk);
-  return disk.is_reconciled && !IsHealthy(view);
+  return (disk.is_reconciled || view.is_unhealthy) && !IsHealthy(view);
 }
 
 const char* GetDiskStateName(const DiskRecord& disk, const DiskView& view) {
   if (disk.is_failed) return "failed";
-  if (!disk.is_reconciled) return "reconciling";
+  if (!disk.is_reconciled && !view.is_unhealthy) return "reconciling";
   return IsHealthy(view) ? "online" : "unhealthy";
 }
 

@@ -238,6 +238,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   view.stored_bytes = context_.GetChunks().GetInventory(disk_index).sealed_bytes;
   if (health != nullptr) {
     view.is_full = !health->accepts_writes() && !health->is_unhealthy();
+    view.is_unhealthy = health->is_unhealthy();
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
     view.open_chunk_count = open_chunk_count;

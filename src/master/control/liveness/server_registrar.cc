@@ -169,10 +169,11 @@ Task<> ServerRegistrar::RenewClonedDisks(proto::GetRegistrationResponse registra
   for (const proto::DiskRegistration& disk : registration.disks()) {
     if (!context_.IsActive()) co_return;
     const std::optional<DiskIndex> index = context_.GetServers().FindDisk(disk.disk_id());
-    if (!index || !context_.CheckCallable(*index).ok() ||
-        context_.GetCatalog().GetDisk(*index).condition != DiskCondition::kHealthy) {
-      continue;
-    }
+    if (!index || !context_.CheckCallable(*index).ok()) continue;
+    // A moved disk keeps its id if its old server releases it, which that never does for a hung
+    // one.
+    const DiskView& view = context_.GetCatalog().GetDisk(*index);
+    if (view.condition != DiskCondition::kHealthy && !view.is_evacuated) continue;
     const auto owner = co_await FetchRegistration(
         context_.GetServers().GetServerOfDisk(*index).address, std::nullopt);
     if (!owner.ok() || owner->name() == registration.name() ||

@@ -44,6 +44,7 @@ struct DiskView {
   bool is_flapping = false;
   // As of the latest heartbeat.
   bool is_full = false;
+  bool is_unhealthy = false;
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
