@@ -12,7 +12,14 @@ appenders got `ESTALE` each time. It was a regression of that fix.
 
 **Limits.** Each file that is open for reading and appending takes two threads during a lapse. Beyond about 700 such files the others are extended without their lock, and their appends fail.
 With the fix below, five failovers on a loaded machine gave no error with 100 files in two runs, but 7 in 10,275 appends with 300 files and 1 in 12,600 with 600. That cause was not established,
-and only the tester's script shows it. `test_append_flag_succeeds_during_an_outage` is an expected failure for `RWF_APPEND`, which always fails.
+and only the tester's script shows it.
 
 **Failed attempts.** The first version gave up the lock whenever probes were queued, and its waiting tasks delayed the recalls that would end their wait. The same tester saw errors with 100 files
 (r2-clients-7). Those tasks now get threads of their own, and a probe must have been queued for 300 ms.
+
+**`RWF_APPEND`.** It always failed during a lapse. A write at an extended size now succeeds as an append if the caller's system call has an explicit offset, also `pwrite` with `O_APPEND` on a stopped mount.
+`test_append_flag_with_an_offset_succeeds_during_an_outage` and `test_append_with_an_offset_outlasts_its_extension` show it. `test_writes_do_not_use_an_extended_size` asserted that error, and now uses the offset -1.
+
+With that offset the kernel would keep the extended size as the position, and the next `write` would go there. So the error stays for it, for asynchronous calls and without ptrace permission, and
+`test_append_flag_succeeds_during_an_outage` is an expected failure. Holding the inode's lock for every writable file would make those calls wait. It was not built: it would stop all buffered writes to such files in
+each failover, and use up the threads that protect `O_APPEND`.

@@ -32,6 +32,7 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
 
 absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (file != nullptr && file->fh == kProbeHandleId) {
+    sizes_.RecordProbeLock(inode);
     const auto send_reply = [this, request, inode] {
       const struct stat attributes = sizes_.RepeatAttributes(inode);
       fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);

@@ -298,12 +298,14 @@ PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t 
   return RunInspection(inspect).value_or(PositionInspection{TransferCall::kAsynchronous});
 }
 
-std::optional<uint64_t> GetWriteFlags(pid_t thread_id, FileIdentity file) {
-  const auto inspect = [=]() -> std::optional<uint64_t> {
+std::optional<WriteCall> GetWriteCall(pid_t thread_id, FileIdentity file) {
+  const auto inspect = [=]() -> std::optional<WriteCall> {
     const std::optional<SystemCall> call =
         FindCall(thread_id, file, {SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2});
     if (!call) return std::nullopt;
-    return call->IsAnyOf({SYS_pwritev2}) ? call->arguments[5] : 0;
+    return WriteCall{.flags = call->IsAnyOf({SYS_pwritev2}) ? call->arguments[5] : 0,
+                     .uses_position = call->IsAnyOf({SYS_write, SYS_writev}) ||
+                                      static_cast<int64_t>(call->arguments[3]) == -1};
   };
   return RunInspection(inspect).value_or(std::nullopt);
 }

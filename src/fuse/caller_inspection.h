@@ -66,8 +66,14 @@ struct PositionInspection {
 PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t offset,
                                    std::vector<int> descriptors);
 
-// Returns the RWF_ flags, or zero for a call without flags, if the thread is known to be blocked in
-// a synchronous write to `file`.
-std::optional<uint64_t> GetWriteFlags(pid_t thread_id, FileIdentity file);
+struct WriteCall {
+  // The RWF_ flags, or zero for a call without flags.
+  uint64_t flags = 0;
+  // True for a call like write(), which stores the end of its range as the file position.
+  bool uses_position = false;
+};
+
+// Returns nullopt unless the thread is known to be blocked in a synchronous write to `file`.
+std::optional<WriteCall> GetWriteCall(pid_t thread_id, FileIdentity file);
 
 }  // namespace rackfs

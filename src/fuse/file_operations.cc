@@ -332,6 +332,13 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
     const Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset,
     SizeMatch match) const {
   if (match == SizeMatch::kExtended) {
+    // Any other append would leave the extended size as its position.
+    if (const auto call = GetWriteCall(thread_id, descriptor.identity);
+        call && !call->uses_position) {
+      const bool is_append = ((open_flags & O_APPEND) != 0 || (call->flags & RWF_APPEND) != 0) &&
+                             (call->flags & kNoAppendFlag) == 0;
+      return is_append ? WritePlacement() : WritePlacement{.offset = offset};
+    }
     return WithReason(absl::AbortedError(absl::StrFormat(
                           "an append began while the size was unknown: offset=%d", offset)),
                       ErrorReason::kFileChanged);
@@ -339,9 +346,9 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
   const bool may_be_size = match != SizeMatch::kNone && match != SizeMatch::kUnlikely;
   if ((open_flags & O_APPEND) != 0) {
     if (match == SizeMatch::kExact) return WritePlacement();
-    const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
-    if (flags && (*flags & kNoAppendFlag) != 0) return WritePlacement{.offset = offset};
-    if (flags || may_be_size) return WritePlacement();
+    const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
+    if (call && (call->flags & kNoAppendFlag) != 0) return WritePlacement{.offset = offset};
+    if (call || may_be_size) return WritePlacement();
     if (match == SizeMatch::kNone) return WritePlacement{.offset = offset};
     return absl::InvalidArgumentError(
         absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
@@ -349,8 +356,8 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
   bool may_be_append = may_be_size;
   // In these cases `expects_no_data` would refuse ordinary writes too.
   if (match == SizeMatch::kOutdated || (may_be_append && !has_feature_level_2_)) {
-    const std::optional<uint64_t> flags = GetWriteFlags(thread_id, descriptor.identity);
-    may_be_append = !flags || (*flags & RWF_APPEND) != 0;
+    const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
+    may_be_append = !call || (call->flags & RWF_APPEND) != 0;
   }
   return WritePlacement{offset, {.expects_no_data = may_be_append}};
 }
@@ -366,7 +373,8 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   const bool is_append = (file->flags & O_APPEND) != 0;
   const bool may_extend = is_append || sizes_.MayBeAtEnd(inode, offset + size - 1);
   bool is_synchronous = (file->flags & O_DSYNC) != 0;
-  bool is_exact_append = false;
+  // Unset for a write at its offset.
+  std::optional<SizeMatch> append_match;
   const auto watch = descriptor.file->has_cached_pages
                          ? descriptor.file->page_reads.WatchRange(offset, size)
                          : nullptr;
@@ -378,7 +386,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
                      GetWritePlacement(descriptor, thread_id, file->flags, offset, match));
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
-    is_exact_append = match == SizeMatch::kExact && !placement.offset;
+    if (!placement.offset) append_match = match;
     // The kernel can send an asynchronous write after the flush of the close() that followed it.
     if (descriptor.may_be_closed && guard.MayBeAsynchronous(file->flags)) {
       descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
@@ -393,8 +401,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
 
   const uint64_t file_id = descriptor.file->file_id;
   const auto send_reply = [=, this] {
-    if (!sizes_.RecordWriteReply(inode, request_id, offset + size, is_exact_append) &&
-        !may_extend) {
+    if (!sizes_.RecordWriteReply(inode, request_id, offset + size, append_match) && !may_extend) {
       fuse_reply_write(request, size);
       return;
     }

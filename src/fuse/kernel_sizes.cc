@@ -32,6 +32,7 @@ bool IsSymlink(const FileInfo& file) {
 void KernelSizes::Node::AddPossibleSize(uint64_t size, bool is_extended) {
   min_size = std::min(min_size, size);
   guaranteed_size = std::min(guaranteed_size, size);
+  verified_min_size = std::min(verified_min_size, size);
   max_size = std::max(max_size, size);
   if (!is_extended) {
     max_exact_size = std::max(max_exact_size, size);
@@ -282,15 +283,21 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
 }
 
 bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t request_id, uint64_t end_offset,
-                                   bool is_exact_append) {
+                                   std::optional<SizeMatch> append_match) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   const File* const file = FindFile(node.attributes.st_ino);
+  if (append_match == SizeMatch::kExtended) {
+    // The kernel takes this size even if the extension has ended meanwhile.
+    node.AddPossibleSize(end_offset, /*is_extended=*/true);
+    return true;
+  }
   // The kernel does not raise the size after an asynchronous write that began below an extended
   // one.
   const bool may_keep_size = request_id < node.extended_request_id && node.min_size < end_offset;
   if (may_keep_size) node.uncertain_sequence = ++sequence_;
-  if (is_exact_append) node.guaranteed_size = std::max(node.guaranteed_size, end_offset);
+  if (append_match == SizeMatch::kExact)
+    node.guaranteed_size = std::max(node.guaranteed_size, end_offset);
   node.min_size = std::max(node.min_size, end_offset);
   node.max_size = std::max(node.max_size, end_offset);
   node.max_exact_size = std::max(node.max_exact_size, end_offset);
@@ -313,12 +320,20 @@ void KernelSizes::RecordProbeRelease(uint64_t node_id, uint64_t request_id) {
   }
 }
 
+void KernelSizes::RecordProbeLock(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  node.min_size = std::max(node.min_size, node.verified_min_size);
+}
+
 void KernelSizes::RecordKernelSize(uint64_t node_id, uint64_t size) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   File* const file = FindFile(node.attributes.st_ino);
   node.guaranteed_size = std::min(node.guaranteed_size, size);
-  if (file == nullptr || size >= node.min_size) return;
+  const bool is_lower = size < std::max(node.min_size, node.verified_min_size);
+  node.verified_min_size = std::min(node.verified_min_size, size);
+  if (file == nullptr || !is_lower) return;
   node.AddPossibleSize(size, /*is_extended=*/false);
   RecordSizeChange(*file);
 }
@@ -660,6 +675,7 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   if (*size == file->GetSize() && start_sequence > file->extension_sequence) {
     node.verified_sequence = std::max(node.verified_sequence, start_sequence);
     node.verified_size = file->GetExactSize();
+    if (file->change_sequence < start_sequence) node.verified_min_size = file->GetExactSize();
     // Without the lock, a write with an offset from the old size can still be on its way.
     if (locks_inode && file->change_sequence < start_sequence) {
       node.SetOnlySize(*size, file->is_extended);

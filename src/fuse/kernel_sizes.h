@@ -113,14 +113,16 @@ class KernelSizes {
   // Tells whether the kernel may have taken `offset` from the size, as it does for an append. Call
   // this once for each write.
   SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
-  // Precedes the successful reply to the write `request_id`, which ends at `end_offset`. For an
-  // append at the only possible size, the kernel waits even if it is asynchronous. Returns true if
-  // an extension requires Synchronize() first.
+  // Precedes the successful reply to the write `request_id`, which ends at `end_offset`. Only an
+  // append has `append_match`; at the only possible size, the kernel waits for it even if it is
+  // asynchronous. Returns true if an extension requires Synchronize() first.
   bool RecordWriteReply(uint64_t node_id, uint64_t request_id, uint64_t end_offset,
-                        bool is_exact_append);
+                        std::optional<SizeMatch> append_match);
   // The kernel sends a release behind all asynchronous writes that were submitted before it.
   void RecordProbeOpen(uint64_t node_id);
   void RecordProbeRelease(uint64_t node_id, uint64_t request_id);
+  // Call this while a probe holds the lock of the inode. No earlier write is in progress then.
+  void RecordProbeLock(uint64_t node_id);
   // Records a size that the kernel has, or is about to take, without a reply with attributes.
   void RecordKernelSize(uint64_t node_id, uint64_t size);
 
@@ -197,6 +199,9 @@ class KernelSizes {
     uint64_t verified_sequence = 0;
     uint64_t failure_sequence = 0;
     uint64_t verified_size = 0;
+    // The kernel's size has not been lower since a probe has read it. Earlier writes can still have
+    // taken a lower one.
+    uint64_t verified_min_size = 0;
     // The kernel can have a size below the range until a probe that starts after this value.
     uint64_t uncertain_sequence = 0;
     // The lowest end of the file in a cached page, and in one that was read after the start of the

@@ -163,7 +163,7 @@ def test_writes_do_not_use_an_extended_size(shared_cluster, directory, tmp_path)
         with pause_process(process):
             wait_until(lambda: has_extended_size(descriptor))
             wait_for_results = native_aio.submit_writes(descriptor, buffer, [6])
-            append = start_blocking_call(executor, os.pwritev, descriptor, [b"third"], 0,
+            append = start_blocking_call(executor, os.pwritev, descriptor, [b"third"], -1,
                                          os.RWF_APPEND)
         assert wait_for_results() == [6]
         assert append.exception().errno == errno.ESTALE

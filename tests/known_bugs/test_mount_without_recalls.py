@@ -38,7 +38,7 @@ def test_append_flag_succeeds_during_an_outage(cluster, tmp_path):
             pauses.enter_context(pause_process(node))
         wait_until(lambda: has_extended_size(descriptor))
         try:
-            os.pwritev(descriptor, [b"content"], 0, os.RWF_APPEND)
+            os.pwritev(descriptor, [b"content"], -1, os.RWF_APPEND)
         except OSError as error:
             assert error.errno == errno.ESTALE
             has_failed = True
