@@ -82,6 +82,33 @@ def test_existing_root_gets_the_time_and_keeps_its_mode(shared_cluster, director
     assert (attributes.st_mtime_ns, stat.S_IMODE(attributes.st_mode)) == (OLD_TIME_NS, 0o700)
 
 
+def test_overwriting_tree_copy_skips_complete_copies(shared_cluster, directory, tree, tmp_path):
+    names = ["complete", "content", "mode", "time"]
+    for name in names:
+        (tree / name).write_bytes(b"old")
+        (tree / name).chmod(0o644)
+        os.utime(tree / name, ns=(0, OLD_TIME_NS))
+    (tmp_path / "copy").mkdir()
+
+    def copy_tree():
+        shared_cluster.run_command("put", "-r", "--overwrite", f"{tree}/.", directory)
+        shared_cluster.run_command("get", "-r", "--overwrite", f"{directory}/.", tmp_path / "copy")
+        return {name: (shared_cluster.get_report("stat", f"{directory}/{name}")["file_id"],
+                       (tmp_path / "copy" / name).stat().st_ctime_ns) for name in names}
+
+    first_identities = copy_tree()
+    (tree / "content").write_bytes(b"new")
+    os.utime(tree / "content", ns=(0, OLD_TIME_NS))
+    (tree / "mode").chmod(0o600)
+    os.utime(tree / "time", ns=(0, 2 * OLD_TIME_NS))
+
+    assert copy_tree()["complete"] == first_identities["complete"]
+    for name in names:
+        source, copy = ((path.read_bytes(), path.stat().st_mode, path.stat().st_mtime_ns)
+                        for path in (tree / name, tmp_path / "copy" / name))
+        assert copy == source, name
+
+
 @pytest.mark.root
 def test_tree_is_copied_into_a_directory_of_another_user(shared_cluster, directory, tree):
     (tree / "shared").mkdir()

@@ -219,6 +219,7 @@ class TreeCopier {
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is not a regular file or a link to one, and was not copied", GetLocalPath(path)));
     }
+    if (transfer_.overwrite && IsCompleteCopy(path)) return absl::OkStatus();
     SetModeAttribute(static_cast<mode_t>(status.permissions()), target.attributes);
     const absl::Status result = AcceptIdenticalFile(
         UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status(), path);
@@ -250,6 +251,8 @@ class TreeCopier {
     const DownloadOptions options = {.overwrite = transfer_.overwrite,
                                      .transfer = MakeTransferOptions(),
                                      .sync_directory = false};
+    if (transfer_.overwrite && IsCompleteCopy(path))
+      return SyncLocalEntry(GetLocalPath(path), std::nullopt);
     const absl::Status status =
         DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status();
     RETURN_IF_ERROR(AcceptIdenticalFile(status, path));
@@ -262,6 +265,21 @@ class TreeCopier {
     if (!absl::IsAlreadyExists(transfer_status)) return transfer_status;
     const absl::Status status = CompareFiles(path);
     return absl::IsFailedPrecondition(status) ? SuggestOverwrite(transfer_status) : status;
+  }
+
+  // True if the local and the stored file are regular, with the same time, mode and content.
+  bool IsCompleteCopy(const std::string& path) {
+    const auto attributes = GetLocalAttributes(GetLocalPath(path), transfer_.dereference);
+    if (!attributes.ok() || !S_ISREG(attributes->st_mode)) return false;
+    const absl::StatusOr<FileInfo> file = client_.GetFileInfo(GetRemotePath(path)).Get();
+    if (!file.ok() || file->modification_time_unix_ns != ToUnixTimeNs(attributes->st_mtim) ||
+        FindModeAttribute(*file).value_or(kDefaultFileMode) != (attributes->st_mode & ALLPERMS)) {
+      return false;
+    }
+    // The comparison would wait for unreachable replicas, which an upload can replace.
+    const absl::StatusOr<FileCheck> check =
+        client_.CheckFile(FileReference::FromId(file->file_id)).Get();
+    return check.ok() && check->lost_ranges.empty() && CompareFiles(path).ok();
   }
 
   // Returns FailedPrecondition if the local and the stored file differ.
