@@ -218,7 +218,8 @@ Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileRefer
   absl::Status status = co_await download.FillPartialFile(partial_size, is_resumable);
   const bool keeps_partial_file =
       is_resumable &&
-      (IsRetryable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status));
+      (IsRetryable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
+       absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status));
   if (status.ok()) status = output.PublishFile(file);
   if (!status.ok() && !keeps_partial_file) output.RemoveFile();
   CO_RETURN_IF_ERROR(status);
