@@ -14,3 +14,7 @@ The masters omit only extents with a replica on a reconciled disk.
 **Test.** The three cases of `RestoredUploadTest` fail without the fix. Both testers' scripts and their controls pass.
 
 **Cost.** One request for each extent without a good replica, which is usual only just after a restart of all three holders. `checksum` transfers those extents.
+
+**A variant remained** after that fix, which the first tester found (`completion_across_acceptance_publishes_lost_data.py`). A frozen cluster calls every
+replica good, so a completion passed its check, waited, and was applied at the acceptance. During a freeze the masters now omit no extent, and the client
+asks a chunkserver for each. `PublicationThatBeginsDuringTheFreezeFindsTheDeletion` shows it. `checksum` reads the whole file during a freeze.

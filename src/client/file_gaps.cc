@@ -29,7 +29,7 @@ Task<ReplicaPresence> CheckSuspectReplicas(ClientContext& context, ExtentPointer
   ReplicaPresence presence = ReplicaPresence::kAbsent;
   for (int index = 0; index < extent->replicas_size(); ++index) {
     const proto::ReplicaLocation& replica = extent->replicas(index);
-    if (replica.state() != "suspect") continue;
+    if (replica.state() != "suspect" && replica.state() != "good") continue;
     if (!unanswered_disk_ids.contains(replica.disk_id())) {
       const auto response =
           co_await CheckReplicaRange(context, extent, index, chunk_range, /*verify_data=*/false);
@@ -84,7 +84,7 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
 bool IsExtentLost(const proto::LocatedExtent& extent) {
   return extent.extent().chunk_id() != 0 &&
          std::ranges::none_of(extent.replicas(), [](const proto::ReplicaLocation& replica) {
-           return replica.state() == "good";
+           return replica.state() == "good" && !replica.is_suspect();
          });
 }
 

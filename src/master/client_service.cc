@@ -394,7 +394,14 @@ proto::BatchResponse ClientService::AnswerQueries(const Principal& principal,
 absl::Status ClientService::AnswerQuery(const Principal& principal,
                                         const proto::QueryRequest& request,
                                         proto::QueryResponse& response, uint64_t& read_bytes) {
-  RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, request, response));
+  // The lost history may have deleted the replicas of any extent.
+  if (request.lookup_extents().skips_available_extents() && log_.IsRollbackPending()) {
+    proto::QueryRequest full_request = request;
+    full_request.mutable_lookup_extents()->clear_skips_available_extents();
+    RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, full_request, response));
+  } else {
+    RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, request, response));
+  }
   if (request.include_master_addresses()) {
     for (const MemberStatus& master : log_.GetLog().GetMemberStatuses()) {
       response.add_master_addresses(master.member.address);

@@ -41,8 +41,8 @@ class RestoredUploadTest : public RestoreTest {
 
   static Task<> Sleep(Runtime& runtime, Duration duration) { co_await runtime.Sleep(duration); }
 
-  // Restores a backup with half of an upload, while one holder of that half is off.
-  void RestoreUpload(bool is_deleted) {
+  // Creates a backup with half of an upload.
+  void BackUpUpload(bool is_deleted) {
     ASSERT_TRUE(absl::IsCancelled(UploadSource(/*stop_offset=*/kMiB / 2)));
     staged_ = client_.RunTask(client_.core->ListUploads()).value().entries.at(0).file;
     const FileLayout layout = client_.RunTask(client_.core->LocateFile(GetStaged())).value();
@@ -58,6 +58,11 @@ class RestoredUploadTest : public RestoreTest {
       for (const std::string& replica : ListReplicas(holders_))
         ASSERT_EQ(replica.find(absl::StrFormat("%016x", extent.chunk_id)), std::string::npos);
     }
+  }
+
+  // Restores that backup while one holder of a deleted half is off, or all holders of another one.
+  void RestoreUpload(bool is_deleted) {
+    ASSERT_NO_FATAL_FAILURE(BackUpUpload(is_deleted));
     CutPower(is_deleted ? Nodes{holders_.front()} : holders_);
     RestoreBackup();
     ASSERT_OK(AcceptRestore());
@@ -91,6 +96,17 @@ TEST_F(RestoredUploadTest, RangeThatOnlyASilentServerMayHoldIsNotPublished) {
 
   StartNodes({holders_.front()});
   EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(PublishStaged()).status()));
+}
+
+TEST_F(RestoredUploadTest, PublicationThatBeginsDuringTheFreezeFindsTheDeletion) {
+  ASSERT_NO_FATAL_FAILURE(BackUpUpload(/*is_deleted=*/true));
+  RestoreBackup();
+  const auto result = StartTask(client_.process->GetRuntime(), PublishStaged());
+  GetWorld().RunFor(5s);
+
+  ASSERT_OK(AcceptRestore());
+
+  EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(result.TakeValue()).value_or(FileInfo()).status()));
 }
 
 TEST_F(RestoredUploadTest, PublicationWaitsForASilentServerThatHoldsTheRange) {
