@@ -16,7 +16,7 @@ The first version charged the predecessor as trash instead, which needed no hand
 filled the freed quota, and the completion was refused (`failed_part_loses_quota_of_upload.py`).
 
 One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
-charges the excess as trash first. That was checked by a script with part copies under an exact quota, which takes 30 s and is not in CI.
+charges the excess as trash first. `test_upload_of_10000_parts_needs_only_the_quota_of_its_object` checks that with part copies, and fails with 0.2.0.
 
 **Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object` and the tests of parts in
 `QuotaChargeTest`.

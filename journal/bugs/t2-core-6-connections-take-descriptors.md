@@ -13,4 +13,4 @@ which exceeds a master's reserve at a low limit.
 **Result.** No disk fault or damage report in two runs. The first, beside many other scripts on an overloaded machine, had 102 timeouts of 1,341
 puts, which were not explained. The second had none of 2,469.
 
-**Test.** `DescriptorLimitTest.IdleClientsHoldAtMostHalfOfTheDescriptorsOfAChunkserver` fails without the fix. The masters' part has only the script.
+**Test.** `DescriptorLimitTest.IdleClientsHoldAtMostHalfOfTheDescriptorsOfAChunkserver` fails without the fix. `DescriptorLimitTest.ClientsLeaveDescriptorsForTheFilesOfAMaster` covers the masters' reserve.

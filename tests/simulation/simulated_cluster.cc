@@ -156,6 +156,7 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
                         .cluster_id = kClusterId,
                         .data_directory = node.disk_directories.front(),
                         .use_encryption = options_.use_encryption,
+                        .descriptor_limit = options_.master_descriptor_limit,
                         .bandwidth = options_.bandwidth,
                         .settings = options_.master};
   options.initial_members = GetPaxosOptions(node).initial_members;

@@ -37,6 +37,7 @@ struct SimulatedClusterOptions {
                                        .deletion_delay = 2s,
                                        .scrub_period = 30s}};
   ChunkserverSettings chunkserver;
+  uint64_t master_descriptor_limit = MasterOptions().descriptor_limit;
   uint64_t chunkserver_descriptor_limit = UINT64_MAX;
   WriteTuning write_tuning;
 
