@@ -10,5 +10,6 @@ charge a team for a dead disk. The leader adds those bytes to the team's overhea
 
 **Test.** `QuotaChargeTest.PurgedChunksCountUntilOneReplicaIsDeleted`.
 
-**Cost and limits.** A team can purge and rewrite at most twice its quota plus the allowance in each `gc.deletion_delay`. The notes are not in
-snapshots, so a leader that has just loaded one allows that amount once more.
+**Cost and limits.** A team can purge and rewrite at most twice its quota plus the allowance in each `gc.deletion_delay`. The first fix kept the notes out of
+snapshots, so a leader that had just loaded one allowed that amount once more. From level 3 each pending deletion stores the owner, and loading a snapshot
+rebuilds the notes; the test now reloads its state. A chunk with one completed deletion is then charged until the next. Below level 3 the format is frozen, and the gap remains.

@@ -112,6 +112,8 @@ TEST_F(QuotaChargeTest, PurgedChunksCountUntilOneReplicaIsDeleted) {
   EXPECT_EQ(CountAdmittedChunks().value(), 10);
   put_and_purge();
   EXPECT_THAT(CountAdmittedChunks(), HasReason(ErrorReason::kQuotaExceeded));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_THAT(CountAdmittedChunks(), HasReason(ErrorReason::kQuotaExceeded));
 
   ApplyText(
       StrFormat("cluster {complete_deletions {disk_id: 1 chunk_ids: %d through_log_index: 1000}}",

@@ -33,10 +33,7 @@ void ClusterState::EndCommand() {
     chunks_.RemoveChunk(chunk_id);
     for (const Replica& replica : replicas) {
       const bool is_stored = replica.state != ReplicaState::kMissing;
-      ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? length : 0);
-      if (is_stored && servers_.IsDiskAvailable(replica.disk_index)) {
-        deletion_ledger_.AddChunk(chunk_id, owner, length);
-      }
+      ScheduleDeletion(chunk_id, replica.disk_index, is_stored ? length : 0, owner);
     }
     NotifyChunkChanged(chunk_id);
   }

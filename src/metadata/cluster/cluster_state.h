@@ -28,6 +28,8 @@ struct PendingDeletion {
   LogIndex log_index = 0;
   // The length under which the disk's digest includes the replica, or zero if it should not.
   uint32_t length = 0;
+  // From feature level 3 on, the team that allocated the chunk, if that has been removed.
+  TeamId owner = kAdministratorTeamId;
 };
 
 using PendingDeletions = absl::btree_map<ChunkId, PendingDeletion>;
@@ -188,7 +190,9 @@ class ClusterState {
   void SealChunk(ChunkId chunk_id);
   void SealChunksOnDisk(DiskIndex disk_index);
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
-  void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length);
+  void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length,
+                        TeamId owner = kAdministratorTeamId);
+  void ChargeDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length, TeamId owner);
   void PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index, PendingDeletion deletion);
   void ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index);
   void MarkRackChanges(const proto::RegisterServer& command);

@@ -8,8 +8,9 @@
 
 namespace rackfs {
 
-// The bytes of removed chunks whose replicas await deletion, by the team that allocated them. It is
-// not in snapshots and differs between masters, so no result of a command may depend on it.
+// The bytes of removed chunks whose replicas await deletion, by the team that allocated them. A
+// snapshot yields it only roughly, and only from feature level 3 on. It therefore differs between
+// masters, and no result of a command may depend on it.
 class DeletionLedger {
  public:
   void AddChunk(ChunkId chunk_id, TeamId owner, uint32_t length) {

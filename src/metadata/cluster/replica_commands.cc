@@ -141,9 +141,21 @@ void ClusterState::SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, Repli
   NotifyChunkChanged(chunk_id);
 }
 
-void ClusterState::ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length) {
-  PutPendingDeletion(chunk_id, disk_index, {log_index_, length});
+void ClusterState::ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length,
+                                    TeamId owner) {
+  PutPendingDeletion(
+      chunk_id, disk_index,
+      {log_index_, length, HasFeatureLevel(kFeatureLevel3) ? owner : kAdministratorTeamId});
+  ChargeDeletion(chunk_id, disk_index, length, owner);
   if (observer_ != nullptr) observer_->OnDeletionScheduled(disk_index);
+}
+
+void ClusterState::ChargeDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length,
+                                  TeamId owner) {
+  // The administrator has no quota.
+  if (owner != kAdministratorTeamId && length > 0 && servers_.IsDiskAvailable(disk_index)) {
+    deletion_ledger_.AddChunk(chunk_id, owner, length);
+  }
 }
 
 void ClusterState::PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index,

@@ -142,7 +142,8 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   for (const Record::PendingDeletion& deletion : record.pending_deletions()) {
     if (deletion.disk_index() >= servers_.GetDiskCount()) return MakeMalformedError("deletion");
     PutPendingDeletion(deletion.chunk_id(), deletion.disk_index(),
-                       {deletion.log_index(), deletion.length()});
+                       {deletion.log_index(), deletion.length(), deletion.owner()});
+    ChargeDeletion(deletion.chunk_id(), deletion.disk_index(), deletion.length(), deletion.owner());
   }
   for (const Record::BackupHold& hold : record.backup_holds()) {
     backup_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});

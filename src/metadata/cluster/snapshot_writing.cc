@@ -176,6 +176,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
                      output.set_chunk_id(entry.first);
                      output.set_log_index(entry.second.log_index);
                      output.set_length(entry.second.length);
+                     output.set_owner(entry.second.owner);
                    });
   reader->AddCopy(kSmallElementBatchSize, backup_holds_.GetHolds(),
                   [](const auto& entry, Record& record) {
