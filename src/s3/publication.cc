@@ -70,7 +70,13 @@ absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishO
 
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target) {
   absl::StatusOr<FileInfo> entry;
-  if (!target.expected_file_id) entry = context.client.GetFileInfo(target.path).Get();
+  if (!target.expected_file_id) {
+    entry = context.client.GetFileInfo(target.path).Get();
+    // A deletion of the bucket after the lookup fails `absent_since_version`.
+    if (IsMissingEntry(entry.status())) {
+      RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+    }
+  }
   return FencePublication(context, std::move(target), entry);
 }
 

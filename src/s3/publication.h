@@ -27,7 +27,7 @@ absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client);
 absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client);
 
 // Returns the options that publish the request's object, under its If-Match or If-None-Match.
-// They would also create a missing bucket, so the caller must rule that out.
+// They would also create a missing bucket, which the blocking FencePublication() rules out.
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes);
 
 // Returns true if PlanPublication() has to look up the object, which blocks.
@@ -37,7 +37,7 @@ bool DependsOnExistingObject(const Request& request);
 // and is used only if `target` expects no file id.
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target,
                                                 const absl::StatusOr<FileInfo>& entry);
-// Does that lookup too, which blocks.
+// Does that lookup too, which blocks. Returns NoSuchBucket if the bucket is absent.
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target);
 
 // Calls `run_attempt` until it returns anything but ErrorReason::kFileChanged. Returns SlowDown

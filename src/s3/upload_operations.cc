@@ -128,7 +128,6 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
                      absl::StrCat("x-amz-mp-object-size differs from the actual size ", size));
   }
 
-  RETURN_IF_ERROR(CheckBucket(context.client, upload.object.bucket));
   ASSIGN_OR_RETURN(PublishOptions target,
                    PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
   ASSIGN_OR_RETURN(target, FencePublication(context, std::move(target)));

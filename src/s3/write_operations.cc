@@ -44,6 +44,8 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
         "`rackfs raise-feature-level 2`");
   }
   RETURN_IF_ERROR(version.status());
+  // A later deletion of the bucket fails the condition on `version`.
+  RETURN_IF_ERROR(CheckBucket(client, context.request.object.bucket));
   absl::StatusOr<FileInfo> directory;
   for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
     RETURN_IF_ERROR(CheckClientConnected(context));

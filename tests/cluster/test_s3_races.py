@@ -159,6 +159,22 @@ def test_abandoned_request_does_not_change_a_bucket(shared_cluster, gateway, buc
             assert gateway.send_request("HEAD", target)[0] == (404 if method == "PUT" else 200)
 
 
+@pytest.mark.parametrize("key", ["key", "parent/key"])
+def test_put_does_not_recreate_a_bucket_that_is_deleted_during_its_body(shared_cluster, gateway,
+                                                                        bucket, key):
+    def generate_body():
+        yield bytes(MIB)
+        time.sleep(SETTLE_SECONDS)
+        assert gateway.send_request("DELETE", f"/{bucket}")[0] == 204
+        yield b"x"
+
+    response = gateway.send_request("PUT", f"/{bucket}/{key}", generate_body(),
+                                    {"Content-Length": str(MIB + 1)})
+
+    assert response == (404, b"NoSuchBucket")
+    assert gateway.send_request("HEAD", f"/{bucket}")[0] == 404
+
+
 def test_concurrent_writes_of_one_directory_key_all_succeed(gateway, bucket):
     target = f"/{bucket}/parent/key/"
 
