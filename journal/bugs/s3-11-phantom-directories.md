@@ -9,4 +9,4 @@
 
 **Test.** `test_listing_shows_no_directory_of_a_deleted_key` and `RemovalTest.RemovesOnlyEmptyParentsWithoutAttributes`.
 
-**Cost and limits.** Below level 3 the behavior is as before.
+**Cost and limits.** Older levels were [fixed later](s3-directory-keys-below-level-3.md).

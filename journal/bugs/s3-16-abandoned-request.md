@@ -18,5 +18,5 @@ upload.
 machine with a load above 100 on 32 cores, where all figures varied threefold, the median of nine runs of 4 KiB puts fell from 1,574 a
 second with 0.2.0 to 961. In three runs, 640 puts of one key from 64 threads took 6.4 to 8.6 s instead of 1.1 to 2.3 s, and all succeeded.
 Both were measured before losing requests were [queued](review5-1-puts-of-one-key.md). A client that half-closes its socket is refused.
-Below level 3 a delete only checks the socket. The case of an absent key was [fixed later](s3-16-absent-key.md).
+Deletes below level 3 were [fixed later](s3-abandoned-delete-below-level-3.md). The case of an absent key was [fixed later](s3-16-absent-key.md).
 A close that has not reached the gateway's host is not seen.

@@ -94,6 +94,8 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       commit_verifier_(runtime, chunkserver_client, keys, log, locator),
       refusal_auditor_(runtime),
       delegations_(runtime, rpc_server, log),
+      removal_checker_(runtime, log),
+      directory_pruner_(runtime, log, std::bind_front(&ClientService::ApplyOwnMutation, this)),
       mutation_credits_(runtime, {}),
       query_credits_(runtime, {}),
       mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),
@@ -101,6 +103,7 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       mutation_gate_(runtime, log.GetState(), memory_limits),
       query_scheduler_(runtime, kQueryTimePerTurn) {
   runtime.Spawn(mutation_gate_.PublishMetrics());
+  runtime.Spawn(directory_pruner_.RunPruning());
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
                              EstimateQueryReplyBytes);
@@ -135,22 +138,18 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
   log_.GetState().FenceStagingWriters(caller, mutation);
   CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
-  const auto conditional = delegations_.CopyIfConditional(mutation);
+  const std::optional<metadata::ExpectedEntry> condition = removal_checker_.FindCondition(mutation);
+  const bool removes_empty_parents = mutation.remove().removes_empty_parents();
   DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
   CO_RETURN_IF_ERROR(CheckKeyIsUnique(mutation, log_.GetClusterState()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
-  if (conditional) {
-    CO_RETURN_IF_ERROR(co_await delegations_.WaitForEarlierRenames(*conditional));
-    if (const auto error = log_.GetState().CheckExpectedDirectory(caller, *conditional);
-        !error.ok()) {
-      // As the status of the call, the error would leave the outcome in doubt.
-      proto::MutationResponse refusal;
-      *refusal.mutable_error() = EncodeError(error);
-      refusal.set_credit_count(credit_request.GrantCredits());
-      co_return Message<proto::MutationResponse>{std::move(refusal)};
-    }
+  // Below level 3 it changes no replicated state, and informs metadata::EmptiedDirectories.
+  if (removes_empty_parents) mutation.mutable_remove()->set_removes_empty_parents(true);
+  if (condition) {
+    CO_RETURN_IF_ERROR(
+        co_await removal_checker_.WaitForConflicts(command, *condition, context.deadline));
   }
   const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
   CO_ASSIGN_OR_RETURN(auto change,
@@ -166,11 +165,18 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   }
   const SessionId session_id = mutation.session_id();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
-  // `reservation` and `change` must last for as long as the command can be chosen.
+  const absl::Status refusal =
+      condition ? removal_checker_.CheckCondition(command, *condition) : absl::OkStatus();
+  RemovalChecker::Record removal = removal_checker_.AddProposal(principal, mutation);
+  // `reservation`, `change` and `removal` must last for as long as the command can be chosen.
   absl::StatusOr<proto::MutationResponse> response =
       co_await log_.ProposeClientCommand(std::move(command), kNoDeadline);
   reservation.reset();
   change.reset();
+  removal.reset();
+  if (response.ok() && !refusal.ok() && DecodeError(response->error()).code() == refusal.code()) {
+    *response->mutable_error() = EncodeError(refusal);
+  }
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
   team_load_.RecordRequests(principal.team_id, 1, result.ok() ? commit_bytes : 0, 0);
@@ -188,6 +194,14 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   response->set_credit_count(credit_request.GrantCredits());
   response->set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::MutationResponse>{*std::move(response)};
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> ClientService::ApplyOwnMutation(
+    proto::MutationRequest request, TimePoint deadline) {
+  const RequestContext context = {.principal = {.is_server = true}, .deadline = deadline};
+  CO_ASSIGN_OR_RETURN(Message<proto::MutationResponse> response,
+                      co_await HandleMutation(context, {std::move(request)}));
+  co_return std::move(response.header);
 }
 
 Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
@@ -215,21 +229,34 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
 Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutationBatch(
     RequestContext context, Message<proto::BatchRequest> request) {
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
-  proto::ClientCommand command = CreateClientCommand(context.principal);
   CO_ASSIGN_OR_RETURN(const auto messages, SplitBatch(request.header.requests()));
   CO_RETURN_IF_ERROR(CheckFieldCount(*proto::MutationRequest::descriptor(), messages));
+  bool has_effect = false;
+  absl::StatusOr<Message<proto::BatchResponse>> response =
+      co_await ApplyBatch(context, request.header, messages, has_effect);
+  if (response.ok() || !has_effect) co_return response;
+  // A refusal would tell the client that nothing has changed. After this error it repeats the
+  // batch.
+  co_return absl::UnavailableError(
+      absl::StrFormat("a part of the batch was applied: %s", response.status().message()));
+}
+
+Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::ApplyBatch(
+    RequestContext context, const proto::BatchRequest& request,
+    std::span<const std::string_view> messages, bool& has_effect) {
   if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3)) {
-    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, messages));
+    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, messages, has_effect));
   }
+  proto::ClientCommand command = CreateClientCommand(context.principal);
   MutationBatch batch(messages);
   const size_t mutation_count = messages.size();
-  size_t cost = std::max(mutation_count, request.header.requests().size() / kMutationBytesPerCost);
+  size_t cost = std::max(mutation_count, request.requests().size() / kMutationBytesPerCost);
   for (const auto& mutation : batch.GetMutations()) cost += GetParentCreationCost(mutation);
   CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
                                           cost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
-  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.session_id()));
   CO_RETURN_IF_ERROR(co_await commit_verifier_.VerifyCommits(
       metadata::GetCaller(command), batch.GetMutations(), permit, context.deadline));
   CO_ASSIGN_OR_RETURN(auto reservation, co_await AdmitBatch(batch, command, context.deadline));
@@ -243,7 +270,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   batch.InsertRefusals(response);
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
-  co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
+  co_await delegations_.RecallDelegations(request.session_id(), response, permit);
   response.set_credit_count(credit_request.GrantCredits());
   response.set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::BatchResponse>{std::move(response)};
@@ -299,14 +326,16 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
 }
 
 Task<absl::Status> ClientService::ApplyFencedPublications(
-    RequestContext context, std::span<const std::string_view> mutations) {
+    RequestContext context, std::span<const std::string_view> mutations, bool& has_effect) {
   CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
   const TeamId caller = metadata::GetCaller(CreateClientCommand(context.principal));
   for (const std::string_view bytes : mutations) {
     Message<proto::MutationRequest> request;
     if (request.header.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         log_.GetState().FenceStagingWriters(caller, request.header)) {
-      CO_RETURN_IF_ERROR((co_await HandleMutation(context, std::move(request))).status());
+      CO_ASSIGN_OR_RETURN(const Message<proto::MutationResponse> response,
+                          co_await HandleMutation(context, std::move(request)));
+      has_effect |= !response.header.has_error();
     }
   }
   co_return absl::OkStatus();

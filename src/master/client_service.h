@@ -10,9 +10,11 @@
 #include "master/control/cluster_controller.h"
 #include "master/credit_allocator.h"
 #include "master/delegation/delegation_service.h"
+#include "master/directory_pruner.h"
 #include "master/expiry_manager.h"
 #include "master/mutation_batch.h"
 #include "master/mutation_gate.h"
+#include "master/removal_checker.h"
 #include "master/team_load_tracker.h"
 #include "proto/master.pb.h"
 #include "rpc/fair_queue.h"
@@ -34,10 +36,18 @@ class ClientService {
 
  private:
   // Logs each publication of a batch that MetadataState::FenceStagingWriters() replaces, because a
-  // batch cannot hold the replacement. The batch then gets the result from the session. `mutations`
-  // must outlive the call.
+  // batch cannot hold the replacement. The batch then gets the result from the session. Sets
+  // `has_effect` if one succeeds. The arguments must outlive the call.
   Task<absl::Status> ApplyFencedPublications(RequestContext context,
-                                             std::span<const std::string_view> mutations);
+                                             std::span<const std::string_view> mutations,
+                                             bool& has_effect);
+  // `messages` are those of `request`. Sets `has_effect` if a later error cannot be a refusal. The
+  // arguments must outlive the call.
+  Task<absl::StatusOr<Message<proto::BatchResponse>>> ApplyBatch(
+      RequestContext context, const proto::BatchRequest& request,
+      std::span<const std::string_view> messages, bool& has_effect);
+  Task<absl::StatusOr<proto::MutationResponse>> ApplyOwnMutation(proto::MutationRequest request,
+                                                                 TimePoint deadline);
 
   Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
       RequestContext context, Message<proto::MutationRequest> request);
@@ -79,6 +89,8 @@ class ClientService {
   CommitVerifier commit_verifier_;
   RefusalAuditor refusal_auditor_;
   DelegationService delegations_;
+  RemovalChecker removal_checker_;
+  DirectoryPruner directory_pruner_;
   // Separate, so that a slow log does not delay queries.
   CreditAllocator mutation_credits_;
   CreditAllocator query_credits_;

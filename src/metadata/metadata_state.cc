@@ -63,6 +63,24 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
   std::_Exit(EXIT_FAILURE);
 }
 
+// Returns the parent of the entry that `parsed` would remove, if its original `bytes` have a
+// `removes_empty_parents` that the feature level ignores.
+std::optional<metadata::InodeSlot> FindUnprunedParent(const Tables& tables,
+                                                      const proto::Command& parsed,
+                                                      std::string_view bytes) {
+  const proto::MutationRequest& request = parsed.client().request();
+  if (!request.has_remove() || tables.cluster.HasFeatureLevel(kFeatureLevel3)) return std::nullopt;
+  proto::Command original;
+  if (!original.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      !original.client().request().remove().removes_empty_parents()) {
+    return std::nullopt;
+  }
+  const auto path = metadata::ResolvePresentPath(tables, kAdministratorTeamId,
+                                                 request.remove().path(), proto::ACCESS_LEVEL_READ);
+  if (!path.ok()) return std::nullopt;
+  return tables.inodes[path->slot].parent;
+}
+
 std::string EncodeResult(const absl::Status& status, LogIndex log_index) {
   proto::CommandResult result;
   if (!status.ok()) *result.mutable_error() = EncodeError(status);
@@ -95,10 +113,12 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   const int64_t extent_count = tables.extents.GetStoredExtentCount();
   tables.cluster.BeginCommand(log_index, time_unix_ms,
                               std::min<uint64_t>(parsed.time_uncertainty_ms(), kMaxTimeMs));
+  const std::optional<metadata::InodeSlot> parent = FindUnprunedParent(tables, parsed, command);
   std::string result =
       parsed.has_client()
           ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)
           : EncodeResult(ApplyMasterCommand(tables, parsed, time_unix_ms), log_index);
+  if (parent) tables.emptied_directories.AddDirectory(*parent);
   // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
   if (metadata::GetGarbageCount(tables) > garbage_count) {
     metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
@@ -191,9 +211,9 @@ bool MetadataState::IsMoveBetweenTeams(TeamId caller, const proto::Rename& renam
   return source.ok() && destination.ok() && source->team_id != destination->team_id;
 }
 
-absl::Status MetadataState::CheckExpectedDirectory(TeamId caller,
-                                                   const proto::MutationRequest& request) const {
-  return metadata::CheckExpectedDirectory(*tables_, caller, request);
+absl::Status MetadataState::CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,
+                                               const metadata::ExpectedEntry& expected) const {
+  return metadata::CheckExpectedEntry(*tables_, caller, request, expected);
 }
 
 absl::Status MetadataState::CheckLoggable(TeamId caller,
@@ -247,6 +267,17 @@ const absl::btree_set<uint32_t>& MetadataState::GetDelegationGroups() const {
 
 std::string MetadataState::GetAbsolutePath(const std::string& path) const {
   return metadata::ExpandRelativePath(*tables_, kAdministratorTeamId, path).value_or(path);
+}
+
+std::vector<FileId> MetadataState::ListEmptiedDirectories() const {
+  return tables_->emptied_directories.ListMembers();
+}
+
+FileId MetadataState::FindEmptiedDirectory(const std::string& path) const {
+  const auto directory =
+      metadata::ResolvePresentPath(*tables_, kAdministratorTeamId, path, proto::ACCESS_LEVEL_READ);
+  const FileId file_id = directory.ok() ? tables_->inodes.GetFileId(directory->slot) : 0;
+  return tables_->emptied_directories.IsMember(file_id) ? file_id : 0;
 }
 
 bool MetadataState::HasWriteAccess(const Principal& principal, FileId file_id) const {

@@ -23,6 +23,7 @@
 namespace rackfs {
 
 namespace metadata {
+struct ExpectedEntry;
 struct Tables;
 }  // namespace metadata
 
@@ -70,8 +71,9 @@ class MetadataState : public StateMachine {
   // Returns false if a path of `rename` does not resolve.
   bool IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const;
 
-  // See metadata::CheckExpectedDirectory().
-  absl::Status CheckExpectedDirectory(TeamId caller, const proto::MutationRequest& request) const;
+  // See metadata::CheckExpectedEntry().
+  absl::Status CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,
+                                  const metadata::ExpectedEntry& expected) const;
   // See metadata::CheckLoggable().
   absl::Status CheckLoggable(TeamId caller, const proto::MutationRequest& request) const;
   // See metadata::LimitAllocation().
@@ -107,6 +109,11 @@ class MetadataState : public StateMachine {
 
   // Returns `path` itself unless it begins with the id of an existing directory.
   std::string GetAbsolutePath(const std::string& path) const;
+
+  // The members of metadata::EmptiedDirectories, in ascending order.
+  std::vector<FileId> ListEmptiedDirectories() const;
+  // Returns the id of the member at `path`, or zero.
+  FileId FindEmptiedDirectory(const std::string& path) const;
 
   // `principal` must be authenticated.
   bool HasWriteAccess(const Principal& principal, FileId file_id) const;

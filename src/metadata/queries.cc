@@ -55,6 +55,10 @@ class Query {
     SetPageLimit(request.limit());
     are_entries_deleted_ = file.state == InodeState::kTrashed;
     if (request.has_tree() && file.slot != kRootSlot) {
+      if (tables_.emptied_directories.AwaitsRemoval(file.slot)) {
+        return absl::NotFoundError(
+            absl::StrFormat("%s was removed with its last entry", DescribeFile(reference)));
+      }
       SetFile(file);
       return VisitTree(tables_, file.slot, request, [&](const std::string& key, InodeSlot slot) {
         return AddTreeEntry(key, slot);
@@ -209,6 +213,7 @@ class Query {
 
   void SetFile(const ResolvedFile& file) {
     FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
+    AddReplacementTime(tables_, file.slot, *response_.mutable_file());
     // Includes the entries of a deleted directory.
     response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
   }
@@ -236,6 +241,7 @@ class Query {
     if (!ReserveEntry(EstimateEntryBytes(tables_.inodes[slot]))) return false;
     proto::FileInfo& entry = *response_.add_entries();
     FillFileInfo(tables_, caller_, slot, entry);
+    AddReplacementTime(tables_, slot, entry);
     entry.set_is_deleted(are_entries_deleted_);
     return true;
   }

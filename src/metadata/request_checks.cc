@@ -58,30 +58,19 @@ absl::Status CheckSymlinkUse(const Tables& tables, TeamId caller,
 
 }  // namespace
 
-absl::Status CheckExpectedDirectory(const Tables& tables, TeamId caller,
-                                    const proto::MutationRequest& request) {
-  const std::optional<ExpectedDirectory> expected = FindExpectedDirectory(request);
-  if (!expected || HasRecordedResult(tables, request)) return absl::OkStatus();
+absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
+                                const proto::MutationRequest& request,
+                                const ExpectedEntry& expected) {
+  if (HasRecordedResult(tables, request)) return absl::OkStatus();
   const auto resolve = request.has_remove() ? ResolvePresentPath : ResolvePath;
   ASSIGN_OR_RETURN(const ResolvedPath path,
-                   resolve(tables, caller, expected->path, proto::ACCESS_LEVEL_WRITE));
+                   resolve(tables, caller, expected.path, proto::ACCESS_LEVEL_WRITE));
   const FileId file_id = path.IsPresent() ? tables.inodes.GetFileId(path.slot) : 0;
-  if (file_id == expected->file_id) return absl::OkStatus();
+  if (file_id == expected.file_id) return absl::OkStatus();
   return WithReason(
       absl::AbortedError(absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d",
-                                         expected->path, expected->file_id, file_id)),
+                                         expected.path, expected.file_id, file_id)),
       ErrorReason::kFileChanged);
-}
-
-std::optional<ExpectedDirectory> FindExpectedDirectory(const proto::MutationRequest& request) {
-  if (const proto::Rename& rename = request.rename(); rename.has_expected_destination_id()) {
-    return ExpectedDirectory{rename.destination(), rename.expected_destination_id()};
-  }
-  const proto::Remove& remove = request.remove();
-  if (!remove.has_expected_file_id() || remove.expected_kind() != proto::Remove::KIND_DIRECTORY) {
-    return std::nullopt;
-  }
-  return ExpectedDirectory{remove.path(), remove.expected_file_id()};
 }
 
 absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <optional>
-#include <string_view>
+#include <string>
 
 #include <absl/status/status.h>
 
@@ -20,17 +19,17 @@ absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
 absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
                                    const proto::FileReference& reference);
 
-// The directory that a removal or rename expects to remove. `path` points into the request.
-struct ExpectedDirectory {
-  std::string_view path;
+// The entry that a removal or rename expects to remove.
+struct ExpectedEntry {
+  std::string path;
   FileId file_id = 0;
 };
-std::optional<ExpectedDirectory> FindExpectedDirectory(const proto::MutationRequest& request);
 
-// For the leader below feature level 3. Returns the error that level 3 has for another directory
-// than the expected one, unless `request` has a stored result.
-absl::Status CheckExpectedDirectory(const Tables& tables, TeamId caller,
-                                    const proto::MutationRequest& request);
+// For the leader below feature level 3. Returns the error that level 3 has for another entry than
+// the `expected` one, unless `request` has a stored result.
+absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
+                                const proto::MutationRequest& request,
+                                const ExpectedEntry& expected);
 
 // For the leader, before it logs `request`. Refuses what the rules of the current feature level
 // would apply harmfully: an oversized string, which a stored result would quote, and the content of

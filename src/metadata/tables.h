@@ -5,6 +5,7 @@
 
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/directory_history.h"
+#include "metadata/emptied_directories.h"
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
 #include "metadata/lock_table.h"
@@ -39,6 +40,8 @@ struct Tables {
   RemovalHistory removal_history;
   ExtentStore extents{cluster};
   InodeTable inodes;
+  // Not replicated.
+  EmptiedDirectories emptied_directories{inodes};
   // Includes released inodes, and those that tree snapshots have yet to copy.
   MemoryLedger inode_memory;
   TreeCopier copier{inodes, extents, cluster};

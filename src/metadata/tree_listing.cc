@@ -24,6 +24,7 @@ class TreeTraversal {
     const auto visit_entry = [&](InodeSlot child) {
       const std::string name = GetSortKey(tables_.inodes[child]);
       if (!name.starts_with(name_prefix)) return false;
+      if (tables_.emptied_directories.AwaitsRemoval(child)) return true;
       const std::string child_key = key + name;
       if (const std::optional<std::string> group = FindGroup(child_key)) {
         if (*group > request_.start_after()) is_stopped_ = !visitor_(child_key, child);
@@ -31,7 +32,7 @@ class TreeTraversal {
         first_name = group->substr(key.size()) + '\xff';
         return false;
       }
-      if (child_key > request_.start_after() && IsListed(tables_.inodes[child])) {
+      if (child_key > request_.start_after() && IsListed(child)) {
         is_stopped_ = !visitor_(child_key, child);
       }
       if (!is_stopped_ && tables_.inodes[child].IsDirectory()) {
@@ -64,8 +65,9 @@ class TreeTraversal {
     return key.substr(0, index + delimiter.size());
   }
 
-  bool IsListed(const Inode& inode) const {
-    return inode.GetUsage().GetEntryCount() == 1 ||
+  bool IsListed(InodeSlot slot) const {
+    const Inode& inode = tables_.inodes[slot];
+    return !inode.IsDirectory() || tables_.emptied_directories.AppearsEmpty(slot) ||
            FindAttribute(inode, request_.tree().marker_attribute());
   }
 

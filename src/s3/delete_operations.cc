@@ -23,7 +23,8 @@ std::string GetParentKey(const std::string& key) {
 // A file goes to the trash. A directory has no data that the trash could preserve.
 RemoveOptions GetRemoveOptions(const ObjectName& name) {
   return {.purge = name.IsDirectory(),
-          .expected_kind = name.IsDirectory() ? EntryKind::kDirectory : EntryKind::kFile};
+          .expected_kind = name.IsDirectory() ? EntryKind::kDirectory : EntryKind::kFile,
+          .removes_empty_parents = true};
 }
 
 // Returns true for the refusal of an option that needs a higher feature level.
@@ -72,8 +73,8 @@ absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
 
 // Removes the directories `keys` and their ancestors if they are empty and implicit, because
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
-// After a failure the directory remains as an object, which can be deleted. From feature level 3
-// on, the removal of an object has already done this.
+// After a failure a leader of release 0.3.0 or later continues, and otherwise the directory remains
+// as an object. From feature level 3 on, the removal of an object has already done this.
 void PruneDirectories(Context& context, std::set<std::string> keys) {
   const std::string& bucket = context.request.object.bucket;
   TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
@@ -116,7 +117,6 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
   for (const auto& [index, file_id] : file_ids) {
     RemoveOptions options = GetRemoveOptions(names[index]);
     options.expected_file_id = file_id;
-    options.removes_empty_parents = true;
     if (names[index].IsDirectory()) options.unchanged_since_version = version;
     removals.emplace(index, client.Remove(names[index].GetPath(), options));
   }

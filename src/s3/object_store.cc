@@ -53,9 +53,11 @@ absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
   if (!file.ok()) return TranslateLookupError(client, object, file.status());
   bool is_object = file->is_directory == object.IsDirectory();
   if (is_object && file->is_directory) {
-    ASSIGN_OR_RETURN(const ListPage page,
-                     client.ListDirectory(object.GetPath(), {.limit = 1}).Get());
-    is_object = page.entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
+    // Like a listing of keys, a tree listing omits the directories that a delete has emptied.
+    const absl::StatusOr<ListPage> page =
+        client.ListDirectory(object.GetPath(), {.limit = 1, .tree = TreeListOptions{"/"}}).Get();
+    if (!page.ok()) return TranslateLookupError(client, object, page.status());
+    is_object = page->entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
     file->size = 0;
   }
   if (!is_object) return TranslateLookupError(client, object, absl::NotFoundError(""));

@@ -9,7 +9,6 @@
 #include "common/check.h"
 #include "common/error_proto.h"
 #include "metadata/directory_history.h"
-#include "metadata/request_checks.h"
 #include "protocol/delegation_limits.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
@@ -336,35 +335,6 @@ Task<> DelegationService::RecallUnreadableFiles(FairQueue::Permit& permit) {
   const std::shared_ptr<const Sweep> sweep = RequestSweep();
   while (!sweep->is_complete) co_await sweep_end_.Wait();
   co_await WaitForConflicts(sweep->conflicts, permit);
-}
-
-std::optional<proto::MutationRequest> DelegationService::CopyIfConditional(
-    const proto::MutationRequest& mutation) const {
-  if (log_.GetClusterState().HasFeatureLevel(kFeatureLevel3) ||
-      !metadata::FindExpectedDirectory(mutation)) {
-    return std::nullopt;
-  }
-  return mutation;
-}
-
-Task<absl::Status> DelegationService::WaitForEarlierRenames(proto::MutationRequest mutation) {
-  const std::optional<metadata::ExpectedDirectory> directory =
-      metadata::FindExpectedDirectory(mutation);
-  if (!directory) co_return absl::OkStatus();
-  const auto is_location_final = [&] {
-    return !pending_changes_.HasDeparture(directory->path, [&](const Principal& author) {
-      return log_.GetState().HasWriteAccess(author, directory->file_id);
-    });
-  };
-  const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
-  if (!co_await rebinding_end_.WaitUntil(is_location_final,
-                                         runtime_.GetTime() + kRebindingTimeout)) {
-    co_return WithReason(
-        absl::UnavailableError(absl::StrFormat(
-            "an earlier rename can move the directory: file_id=%d", directory->file_id)),
-        ErrorReason::kOverloaded);
-  }
-  co_return CheckLeadership(leadership);
 }
 
 bool DelegationService::HasGroups() const {

@@ -50,14 +50,6 @@ class DelegationService {
   bool ChangesReadability(TeamId caller, const proto::MutationRequest& mutation) const;
   Task<> RecallUnreadableFiles(FairQueue::Permit& permit);
 
-  // Below feature level 3, the log ignores the id that a mutation expects of the directory that it
-  // removes. Returns a copy of such a `mutation`, which the leader must check itself.
-  std::optional<proto::MutationRequest> CopyIfConditional(
-      const proto::MutationRequest& mutation) const;
-  // Returns once no proposal can move that directory. The check and RevokeReadRights() must follow
-  // without a suspension.
-  Task<absl::Status> WaitForEarlierRenames(proto::MutationRequest mutation);
-
  private:
   using HolderKey = DelegationTable::HolderKey;
 

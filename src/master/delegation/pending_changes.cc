@@ -43,8 +43,7 @@ PendingChanges::Record PendingChanges::AddRebinding(const Principal& principal,
     return nullptr;
   }
   const auto entry = rebindings_.insert(
-      rebindings_.end(), {principal, GetLastComponent(mutation.rename().destination()),
-                          GetLastComponent(mutation.rename().source())});
+      rebindings_.end(), {principal, GetLastComponent(mutation.rename().destination())});
   return {this, [this, entry](void* /*unused*/) { rebindings_.erase(entry); }};
 }
 
@@ -55,14 +54,6 @@ bool PendingChanges::HasRebinding(std::string_view path,
   return std::ranges::any_of(rebindings_, [&](const Rebinding& rebinding) {
     return (rebinding.name.empty() || std::ranges::count(components, rebinding.name) > 0) &&
            is_selected(rebinding.principal);
-  });
-}
-
-bool PendingChanges::HasDeparture(std::string_view path,
-                                  absl::FunctionRef<bool(const Principal&)> is_selected) const {
-  const std::string name = GetLastComponent(path);
-  return std::ranges::any_of(rebindings_, [&](const Rebinding& rebinding) {
-    return rebinding.source_name == name && is_selected(rebinding.principal);
   });
 }
 

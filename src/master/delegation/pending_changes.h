@@ -36,17 +36,11 @@ class PendingChanges {
   bool HasRebinding(std::string_view path,
                     absl::FunctionRef<bool(const Principal&)> is_selected) const;
 
-  // Returns true if a rename by such a principal may move the last component of `path` away.
-  bool HasDeparture(std::string_view path,
-                    absl::FunctionRef<bool(const Principal&)> is_selected) const;
-
  private:
   struct Rebinding {
     Principal principal;
     // Only paths with this component are affected. Empty for all paths.
     std::string name;
-    // The last component of the source of a rename.
-    std::string source_name;
   };
 
   std::map<FileId, size_t> counts_by_file_;

@@ -1,0 +1,167 @@
+// What the leader does for clients below feature level 3, whose log cannot.
+#include <string>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+#include "common/feature_level.h"
+#include "runtime/synchronization.h"
+#include "simulation/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+using absl::StrFormat;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class OlderLevelTest : public ControlTest, public ::testing::WithParamInterface<FeatureLevel> {
+ protected:
+  void SetUp() override {
+    options_.master.control.initial_feature_level = GetParam();
+    StartCluster(1);
+  }
+
+  FileId PutEmptyFile(const std::string& path) {
+    const PublishOptions target{.path = path, .overwrite = true, .create_parents = true};
+    return client_.RunTask(client_.core->WriteFile(target, {})).value().file_id;
+  }
+
+  absl::Status Remove(const std::string& path, const RemoveOptions& options) {
+    return client_.RunTask(client_.core->Remove(path, options));
+  }
+
+  std::vector<std::string> ListNames(const std::string& path, const ListOptions& options = {}) {
+    const ListPage page = client_.RunTask(client_.core->ListDirectory(path, options)).value();
+    std::vector<std::string> names;
+    names.reserve(page.entries.size());
+    for (const FileInfo& entry : page.entries) names.push_back(entry.name);
+    return names;
+  }
+
+  std::vector<std::string> ListKeys(const std::string& path, const std::string& delimiter = "") {
+    return ListNames(path, {.tree = TreeListOptions{delimiter, "marker"}});
+  }
+};
+
+TEST_P(OlderLevelTest, RemovalRequiresTheExpectedFile) {
+  const FileId old_id = PutEmptyFile("/file");
+  const FileId new_id = PutEmptyFile("/file");
+  for (const FileId file_id : {FileId{0}, old_id}) {
+    EXPECT_EQ(GetReason(Remove("/file", {.expected_file_id = file_id})), ErrorReason::kFileChanged);
+  }
+  EXPECT_OK(Remove("/file", {.expected_file_id = new_id}));
+  for (const FileId file_id : {FileId{0}, new_id}) {
+    const absl::Status status = Remove("/file", {.expected_file_id = file_id});
+    EXPECT_TRUE(absl::IsNotFound(status));
+    EXPECT_THAT(status.message(), ::testing::HasSubstr("/file"));
+  }
+  EXPECT_THAT(ListNames("/"), ElementsAre("data"));
+}
+
+TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
+  const ClientNode writer = cluster_->StartClient("writer");
+  ASSERT_OK(writer.RunTask(writer.core->CreateDirectory("/session", {})));
+  Runtime& runtime = writer.process->GetRuntime();
+  for (int round = 0; round < 40; ++round) {
+    const std::string directory = StrFormat("/%d", round);
+    const FileId file_id = PutEmptyFile(directory + "/file");
+    PutEmptyFile(directory + "-next/file");
+    // Another file gets the path, alternately by an overwrite and by two renames of directories.
+    if (round % 2 == 0) {
+      StartTask(runtime,
+                writer.core->WriteFile({.path = directory + "//file", .overwrite = true}, {}));
+    } else {
+      StartTask(runtime, writer.core->Rename(directory, directory + "-old", {}));
+      StartTask(runtime, writer.core->Rename(directory + "-next", directory, {}));
+    }
+    GetWorld().RunFor(round * 50us);
+
+    Remove(directory + "/file", {.expected_file_id = file_id}).IgnoreError();
+
+    GetWorld().RunFor(100ms);
+    const TrashPage trash = client_.RunTask(client_.core->ListTrash(directory)).value();
+    for (const TrashEntry& entry : trash.entries) EXPECT_EQ(entry.file.file_id, file_id) << round;
+  }
+}
+
+TEST_P(OlderLevelTest, DeposedLeaderDoesNotReportAFileAsAbsent) {
+  // The session and the connection make the client ask the present leader first.
+  PutEmptyFile("/first");
+  ServerNode& old_leader = *cluster_->FindLeader();
+  old_leader.process->Pause();
+  const ClientNode writer = cluster_->StartClient("writer");
+  const FileId file_id = writer.RunTask(writer.core->OpenOrCreateFile("/file")).value().file_id;
+  const auto removal = StartTask(client_.process->GetRuntime(),
+                                 client_.core->Remove("/file", {.expected_file_id = file_id}));
+  GetWorld().RunFor(10ms);
+
+  old_leader.process->Resume();
+
+  EXPECT_OK(*client_.RunTask(removal.TakeValue()));
+  EXPECT_THAT(ListNames("/"), ElementsAre("data", "first"));
+}
+
+TEST_P(OlderLevelTest, EmptiedParentsAreUnlistedAtOnceAndRemovedByTheLeader) {
+  const std::vector<std::string> paths = {"/bucket/a/b/c/key", "/bucket/a/d/key",
+                                          "/bucket/kept/e/key", "/bucket/refilled/key"};
+  for (const std::string& path : paths) PutEmptyFile(path);
+  PutEmptyFile("/bucket/plain/key");
+  ASSERT_OK(client_.RunTask(
+      client_.core->UpdateFile("/bucket/kept", {.set_attributes = {{"owner", "1"}}})));
+
+  for (const std::string& path : paths) ASSERT_OK(Remove(path, {.removes_empty_parents = true}));
+  ASSERT_OK(Remove("/bucket/plain/key", {}));
+  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/bucket/refilled/new", {})));
+
+  const auto expected_keys = ElementsAre("kept", "plain", "refilled/new");
+  EXPECT_THAT(ListKeys("/bucket"), expected_keys);
+  EXPECT_THAT(ListKeys("/bucket", "/"), ElementsAre("kept", "plain", "refilled"));
+  EXPECT_TRUE(absl::IsNotFound(
+      client_.RunTask(client_.core->ListDirectory("/bucket/a/b", {.tree = TreeListOptions{}}))
+          .status()));
+  cluster_->FindLeader()->process->Kill();
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(ListKeys("/bucket"), expected_keys);
+  EXPECT_THAT(ListNames("/bucket"), ElementsAre("kept", "plain", "refilled"));
+  EXPECT_THAT(ListNames("/bucket/kept"), IsEmpty());
+}
+
+using ExhaustedBudgetTest = ControlTest;
+
+TEST_F(ExhaustedBudgetTest, RefusalOfABatchDoesNotDenyItsFencedPublicationAtLevel1) {
+  options_.master.control.initial_feature_level = kFeatureLevel1;
+  options_.master.metadata_budget_bytes = kMiB;
+  StartCluster(1);
+  ClientCore& core = *client_.core;
+  Runtime& runtime = client_.process->GetRuntime();
+  std::string suffix;
+  for (int depth = 0; depth < 100; ++depth) suffix += "/d";
+  // The last publication exhausts the budget, which refuses the rest of its batch.
+  for (int index = 0;; ++index) {
+    const PublishOptions target{.path = StrFormat("/%d%s", index, suffix), .create_parents = true};
+    ASSERT_OK_AND_ASSIGN(const FileInfo file,
+                         client_.RunTask(core.CreateStagingFile({target, "key"})));
+    const PublishOptions other_target{.path = StrFormat("/other%d", index)};
+    ASSERT_OK_AND_ASSIGN(const FileInfo other_file,
+                         client_.RunTask(core.CreateStagingFile({other_target, "other"})));
+    const auto publication = StartTask(runtime, core.PublishStagingFile(file.file_id, 0, target));
+    StartTask(runtime, core.PublishStagingFile(other_file.file_id, 0, other_target));
+    const absl::Status status = client_.RunTask(publication.TakeValue())->status();
+    if (status.ok()) continue;
+    ASSERT_OK(client_.RunTask(core.GetFileInfo(target.path)));
+    EXPECT_EQ(GetReason(status), ErrorReason::kOutcomeUnknown) << status;
+    break;
+  }
+
+  // A purge shares no batch, so the refusal of a concurrent mutation does not concern it.
+  const auto creation = StartTask(runtime, core.CreateDirectory("/refused", {}));
+  EXPECT_OK(client_.RunTask(core.Remove("/other0", {.purge = true})));
+  EXPECT_EQ(GetReason(client_.RunTask(creation.TakeValue())->status()),
+            ErrorReason::kQuotaExceeded);
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, OlderLevelTest, ::testing::Values(kFeatureLevel1, kFeatureLevel2));
+
+}  // namespace
+}  // namespace rackfs
