@@ -49,6 +49,19 @@ TEST_P(SlowedTaskTest, DrainDoesNotDelayTheRepairOfItsChunks) {
   ExpectRepairAfterLossOf("chunkserver0-");
 }
 
+TEST_P(SlowedTaskTest, RestartOfItsDestinationEndsACopy) {
+  StartCluster(24);
+  SetRates(1, kReducedRate);
+  for (const char* rack : {"rack4", "rack5"}) ASSERT_OK(Drain(rack));
+  StartSlowTasks();
+  // Unlike a power cut, this resets the leader's connections.
+  for (ServerNode* node : SelectNodes()) node->process->Kill();
+  GetWorld().RunFor(100ms);
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(10s);
+  ExpectRepairAfterLossOf("chunkserver0-");
+}
+
 TEST_P(SlowedTaskTest, TrimDoesNotDelayTheRepairOfItsChunks) {
   StartCluster(24);
   SetRates(1, kReducedRate);

@@ -161,7 +161,13 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
 
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
-  if (IsDeathImminent(server_index)) context_.liveness.AnnounceRepair();
+  dying_servers_.erase(server_index);
+  if (IsDeathImminent(server_index)) {
+    context_.liveness.AnnounceRepair();
+    if (GetOutageTime(server_index) + kDeathSpread >= context_.settings.dead_timeout) {
+      dying_servers_.insert(server_index);
+    }
+  }
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
   for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
   server.is_settled =

@@ -24,6 +24,10 @@ class ServerMonitor {
     std::function<void(ServerIndex)> on_findings;
   };
 
+  // Servers that fail together are declared dead within this time: the default interval of their
+  // heartbeats, and the delays of the refreshes.
+  static constexpr Duration kDeathSpread = 500ms;
+
   ServerMonitor(LeaderContext& context, RollbackDetector& rollback_detector, Callbacks callbacks);
 
   // Refreshes the server soon. Does not access the cluster state.
@@ -34,6 +38,9 @@ class ServerMonitor {
 
   // True while mass silence restricts repair to last replicas.
   bool IsRepairHeld() const { return is_repair_held_; }
+
+  // True if a server will be dead within kDeathSpread unless it is heard.
+  bool IsDeathPending() const { return !dying_servers_.empty(); }
 
   bool IsLive(ServerIndex server_index) const {
     return server_index < servers_.size() && servers_[server_index].is_live;
@@ -98,6 +105,7 @@ class ServerMonitor {
   WorkQueue<DiskIndex> seal_queue_;
   ConditionVariable change_;
   absl::btree_set<ServerIndex> changed_servers_;
+  absl::btree_set<ServerIndex> dying_servers_;
   std::vector<Server> servers_;
   std::vector<DiskTimes> disk_times_;
   std::vector<uint32_t> host_server_counts_;

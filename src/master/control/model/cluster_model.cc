@@ -146,11 +146,14 @@ void ClusterModel::RunTasks(RepairResult& result) {
   std::multimap<TimePoint, RepairTask> running_tasks;
   for (TimePoint now;;) {
     const std::vector<RackIndex> racks = scheduler_.StartPass(now, {1, 1, 1, 1, 1});
+    const auto start_task = [&](const RepairTask& task) {
+      result.peak_utilization = std::max(result.peak_utilization, ChangeRates(task, 1));
+      running_tasks.emplace(now + options_.task_latency + task.GetNominalDuration(), task);
+    };
+    if (running_tasks.empty())
+      std::ranges::for_each(scheduler_.CreateConcurrentTasks(), start_task);
     for (const RackIndex rack : racks) {
-      while (std::optional<RepairTask> task = scheduler_.CreateTask(rack)) {
-        result.peak_utilization = std::max(result.peak_utilization, ChangeRates(*task, 1));
-        running_tasks.emplace(now + options_.task_latency + task->GetNominalDuration(), *task);
-      }
+      while (const std::optional<RepairTask> task = scheduler_.CreateTask(rack)) start_task(*task);
     }
     if (running_tasks.empty()) return;
     result.peak_task_count = std::max(result.peak_task_count, running_tasks.size());

@@ -57,6 +57,10 @@ struct RepairRequest {
   // The sources read several times the bytes that the destination writes.
   bool is_mostly_padding = false;
 
+  bool ReplacesFile(std::optional<DiskIndex> destination) const {
+    return has_in_place_file && destination == in_place_destination;
+  }
+
   std::strong_ordering operator<=>(const RepairRequest&) const = default;
   bool operator==(const RepairRequest&) const = default;
 };

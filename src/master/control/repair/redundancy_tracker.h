@@ -66,6 +66,9 @@ class RedundancyTracker {
   // True if `chunk_id` has three good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
 
+  // True while changes that may queue chunks are not assessed yet.
+  bool HasUrgentWork() const;
+
   // Sets the redundancy counts. `under_replicated` and `max_missing_racks` include upper bounds for
   // the chunks that are still to be assessed, so they are never zero by ignorance.
   void FillCounts(proto::ClusterStatus::Chunks& counts) const;
@@ -104,7 +107,6 @@ class RedundancyTracker {
 
   Task<> AssessContinuously();
   Task<> LoadSurplusChunks();
-  bool HasUrgentWork() const;
   void AssessChunks();
   void ScheduleWalk(DiskIndex disk);
   void StartNextWalk();

@@ -9,7 +9,8 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kResumeRetryInterval = 100ms;
-constexpr Duration kCancellationTimeout = 1s;
+constexpr Duration kUpdateTimeout = 1s;
+constexpr Duration kDestinationCheckInterval = 250ms;
 
 }  // namespace
 
@@ -51,13 +52,18 @@ Task<OutcomesByChunk> RemoteRepairJob::ResumeJob() {
 }
 
 Task<> RemoteRepairJob::CancelJob() {
+  if ((co_await UpdateJob(/*cancels_job=*/true)).ok()) is_cancelled_ = true;
+}
+
+Task<> RemoteRepairJob::SendRate() { (co_await UpdateJob(/*cancels_job=*/false)).IgnoreError(); }
+
+Task<RemoteRepairJob::Reply> RemoteRepairJob::UpdateJob(bool cancels_job) {
   proto::RepairReplicasRequest request = BuildRequest(std::nullopt);
-  request.set_cancels_job(true);
+  request.set_cancels_job(cancels_job);
   // Makes the reply due at once.
   request.set_max_remaining_bytes(UINT64_MAX);
-  (co_await context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination, std::move(request),
-                                      kCancellationTimeout))
-      .IgnoreError();
+  return context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination, std::move(request),
+                                   kUpdateTimeout);
 }
 
 proto::RepairReplicasRequest RemoteRepairJob::BuildRequest(
@@ -114,15 +120,23 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
 Task<RemoteRepairJob::Reply> RemoteRepairJob::CallDestination(proto::RepairReplicasRequest request,
                                                               Duration transfer_time) {
   const TimePoint start_time = context_.GetTime();
+  const auto get_boot_id = [&] {
+    return context_.GetServers().GetServerOfDisk(*task_.destination).boot_id;
+  };
+  const auto boot_id = get_boot_id();
   Reply reply = co_await context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination,
                                                    std::move(request), deadline_ - start_time);
-  const bool may_be_running = !reply.ok() && context_.CheckCallable(*task_.destination).ok() &&
-                              GetReason(reply.status()) != ErrorReason::kNotSent;
-  if (may_be_running) co_await context_.Sleep(start_time + transfer_time - context_.GetTime());
+  if (reply.ok() || GetReason(reply.status()) == ErrorReason::kNotSent) co_return reply;
+  const TimePoint end_time = start_time + transfer_time;
+  while (context_.GetTime() < end_time && !is_cancelled_ &&
+         context_.CheckCallable(*task_.destination).ok() && get_boot_id() == boot_id) {
+    co_await context_.Sleep(std::min(end_time - context_.GetTime(), kDestinationCheckInterval));
+  }
   co_return reply;
 }
 
 Task<RemoteRepairJob::Reply> RemoteRepairJob::FinishJob(Reply reply) {
+  is_ending_ = true;
   if (reply.ok() && reply->is_running()) {
     reply = co_await handover_.ReleaseRatesAfter(
         task_, CallDestination(BuildRequest(0s), handover_.GetLeadTime()));

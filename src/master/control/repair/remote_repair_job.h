@@ -35,6 +35,12 @@ class RemoteRepairJob {
   // effect if it overtakes the start of the job, so the caller repeats it.
   Task<> CancelJob();
 
+  // True once the rates of the task are being released, so that they must not change.
+  bool IsEnding() const { return is_ending_; }
+
+  // Tells the destination the current rate of the task. If that fails, the job keeps its old rate.
+  Task<> SendRate();
+
   // The chunks that the ended job has not copied, because their files need a larger task.
   const SizesByChunk& GetExceedingFileSizes() const { return exceeding_file_sizes_; }
 
@@ -46,7 +52,10 @@ class RemoteRepairJob {
   proto::RepairReplicasRequest BuildRequest(std::optional<Duration> remaining_time) const;
   void AddChunksAndSources(proto::RepairReplicasRequest& request) const;
 
-  // After a failure that may have left the job running, returns no earlier than `transfer_time`.
+  Task<Reply> UpdateJob(bool cancels_job);
+
+  // After a failure that may have left the job running, returns at `transfer_time`, or when the job
+  // is cancelled or its destination has restarted or become unreachable.
   Task<Reply> CallDestination(proto::RepairReplicasRequest request, Duration transfer_time);
 
   // Takes the reply to the first request, releases the rates, and returns the final reply.
@@ -57,6 +66,9 @@ class RemoteRepairJob {
   const RepairTask& task_;
   const LogIndex task_id_;
   const TimePoint deadline_;
+  // The destination has acknowledged CancelJob().
+  bool is_cancelled_ = false;
+  bool is_ending_ = false;
   SizesByChunk exceeding_file_sizes_;
 };
 

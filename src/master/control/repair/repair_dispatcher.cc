@@ -11,7 +11,9 @@ constexpr size_t kSearchesPerSlice = 32;
 constexpr Duration kIdlePassInterval = 250ms;
 constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kLossPollInterval = 10ms;
 constexpr Duration kSupervisionInterval = 500ms;
+constexpr Duration kRaiseInterval = 50ms;
 
 // A restart discards the progress of a task, and its successor may have to wait for bandwidth.
 constexpr double kMinRestartSpeedup = 2;
@@ -50,7 +52,7 @@ Task<> RepairDispatcher::Run() {
       adoption_time = context_.GetTime() + kAdoptionInterval;
     }
     is_pass_requested_ = false;
-    if (!context_.IsFrozen()) co_await RunPass();
+    if (!context_.IsFrozen() && co_await WaitForRelatedLosses()) co_await RunPass();
     if (!is_pass_requested_) co_await change_.Wait(context_.GetTime() + kIdlePassInterval);
   }
 }
@@ -66,10 +68,26 @@ Duration RepairDispatcher::GetRemainingTime() const {
   return dependencies_.scheduler.GetRemainingTime() + (running_task_count_ > 0 ? running_time : 0s);
 }
 
+Task<bool> RepairDispatcher::WaitForRelatedLosses() {
+  const TimePoint deadline = context_.GetTime() + ServerMonitor::kDeathSpread;
+  while (running_repair_count_ == 0 && dependencies_.scheduler.MayPlanCopies() &&
+         (dependencies_.monitor.IsDeathPending() || dependencies_.tracker.HasUrgentWork()) &&
+         context_.GetTime() < deadline) {
+    if (!co_await context_.Sleep(kLossPollInterval)) co_return false;
+  }
+  co_return !context_.IsFrozen();
+}
+
 Task<> RepairDispatcher::RunPass() {
   RepairScheduler& scheduler = dependencies_.scheduler;
   const std::vector<RackIndex> racks = scheduler.StartPass(context_.GetTime(), GetRateFractions());
   const TimePoint end_time = context_.GetTime() + RepairScheduler::GetPassInterval(racks.size());
+  if (running_repair_count_ == 0) {
+    for (RepairTask& task : scheduler.CreateConcurrentTasks()) {
+      BeginTask(task);
+      context_.Spawn(CopyReplicas(std::move(task)));
+    }
+  }
   size_t search_count = 0;
   for (auto rack = racks.begin(); rack != racks.end();) {
     if (std::optional<RepairTask> task = scheduler.CreateTask(*rack)) {
@@ -94,6 +112,7 @@ RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
 
 void RepairDispatcher::BeginTask(const RepairTask& task) {
   ++running_task_count_;
+  if (task.request.priority <= RepairPriority::kRepair) ++running_repair_count_;
   running_byte_count_ += task.byte_count;
   latest_nominal_end_time_ =
       std::max(latest_nominal_end_time_, context_.GetTime() + task.GetNominalDuration());
@@ -102,6 +121,7 @@ void RepairDispatcher::BeginTask(const RepairTask& task) {
 
 void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& outcomes) {
   --running_task_count_;
+  if (task.request.priority <= RepairPriority::kRepair) --running_repair_count_;
   running_byte_count_ -= task.byte_count;
   if (!context_.IsActive()) return;
   for (const ChunkId chunk_id : task.chunk_ids) {
@@ -129,12 +149,28 @@ bool RepairDispatcher::IsRestartFaster(const RepairTask& task, TimePoint end_tim
   });
 }
 
-Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(const RepairTask& task, RemoteRepairJob& job,
+bool RepairDispatcher::RaiseRate(RepairTask& task) {
+  BandwidthBudget& budget = dependencies_.budget;
+  const double fraction = GetRateFractions()[static_cast<size_t>(task.request.priority)];
+  // At most doubling it leaves some of the free rate to the other late tasks.
+  const uint64_t added_rate =
+      std::min(budget.GetAvailableRate(task.resources, fraction), task.bytes_per_second);
+  if (added_rate < task.bytes_per_second / 4) return false;
+  budget.ReleaseRate(task.resources, task.bytes_per_second);
+  task.bytes_per_second += added_rate;
+  budget.ReserveRate(task.resources, task.bytes_per_second);
+  return true;
+}
+
+Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(RepairTask& task, RemoteRepairJob& job,
                                                      Task<OutcomesByChunk> execution) {
   const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
   const Promise<OutcomesByChunk> promise = StartTask(context_.runtime, std::move(execution));
   for (bool is_cancelled = false;;) {
-    if (auto outcomes = co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval)) {
+    const TimePoint now = context_.GetTime();
+    TimePoint check_time = now + kSupervisionInterval;
+    if (task.is_concurrent) check_time = std::clamp(end_time, now + kRaiseInterval, check_time);
+    if (auto outcomes = co_await promise.TakeValue(check_time)) {
       absl::erase_if(*outcomes, [&](const auto& entry) {
         return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
       });
@@ -143,6 +179,10 @@ Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(const RepairTask& task, Rem
         outcomes->erase(chunk_id);
       }
       co_return *std::move(outcomes);
+    }
+    if (task.is_concurrent && context_.GetTime() >= end_time && !job.IsEnding() &&
+        context_.IsActive() && RaiseRate(task)) {
+      co_await job.SendRate();
     }
     if (!IsRestartFaster(task, end_time)) continue;
     is_cancelled = true;

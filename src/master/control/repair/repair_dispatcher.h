@@ -37,6 +37,10 @@ class RepairDispatcher {
   Duration GetRemainingTime() const;
 
  private:
+  // The servers of a rack are declared dead one after another. Delays the start of a short repair
+  // until the chunks of all are queued, so that one plan covers them. Returns false if no pass may
+  // run.
+  Task<bool> WaitForRelatedLosses();
   Task<> RunPass();
   RepairScheduler::RateFractions GetRateFractions() const;
   void BeginTask(const RepairTask& task);
@@ -46,9 +50,14 @@ class RepairDispatcher {
   // earlier. `end_time` is the nominal end of `task`.
   bool IsRestartFaster(const RepairTask& task, TimePoint end_time) const;
 
+  // Adds free rate to both rates of `task`, and returns false if too little is free. The new rate
+  // is not logged: a later leader resumes the job at the old one.
+  bool RaiseRate(RepairTask& task);
+
   // Returns the result of `execution`, which must wait for `job`. Cancels the job once a restart is
-  // faster, and then omits the outcomes that the cancellation causes.
-  Task<OutcomesByChunk> SuperviseJob(const RepairTask& task, RemoteRepairJob& job,
+  // faster, and then omits the outcomes that the cancellation causes. All concurrent copies are due
+  // together, so a late one delays the repair; it gets the rate that the others release.
+  Task<OutcomesByChunk> SuperviseJob(RepairTask& task, RemoteRepairJob& job,
                                      Task<OutcomesByChunk> execution);
 
   Task<> CopyReplicas(RepairTask task);
@@ -68,6 +77,8 @@ class RepairDispatcher {
   ConditionVariable change_;
   bool is_pass_requested_ = true;
   size_t running_task_count_ = 0;
+  // Those tasks whose chunks lack a rack.
+  size_t running_repair_count_ = 0;
   uint64_t running_byte_count_ = 0;
   TimePoint latest_nominal_end_time_;
   absl::btree_set<LogIndex> owned_task_ids_;

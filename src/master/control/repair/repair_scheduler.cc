@@ -7,12 +7,17 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/container/btree_map.h>
+
+#include "master/control/repair/copy_plan.h"
 
 namespace rackfs {
 namespace {
 
 constexpr size_t kMaxExaminedGroupCount = 16;
 constexpr size_t kMaxTaskChunkCount = 256;
+// Bounds the CPU time of a plan to a few milliseconds.
+constexpr size_t kMaxPlannedChunkCount = 512;
 constexpr Duration kPostponement = 1s;
 constexpr uint32_t kMaxRateHalvingCount = 6;
 
@@ -36,13 +41,9 @@ DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return sources;
 }
 
-bool ReplacesFile(const RepairRequest& request, std::optional<DiskIndex> destination) {
-  return request.has_in_place_file && destination == request.in_place_destination;
-}
-
 ResourceList ListTaskResources(const BandwidthBudget& budget, const RepairRequest& request,
                                const DiskList& sources, std::optional<DiskIndex> destination) {
-  const bool replaces_file = ReplacesFile(request, destination);
+  const bool replaces_file = request.ReplacesFile(destination);
   ResourceList resources = budget.ListResources(sources, destination, replaces_file);
   // The rate counts the sectors of the source. Reserving it on the destination's disk, which is the
   // first resource and enforces its own cap, would keep that disk from being a source meanwhile.
@@ -95,6 +96,49 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   racks.reserve(ranking.size());
   for (const auto& [priority, negated_seconds, rack] : ranking) racks.push_back(rack);
   return racks;
+}
+
+bool RepairScheduler::MayPlanCopies() const {
+  return queue_.GetByteCount(RepairPriority::kRepair) > 0 &&
+         queue_.GetByteCount(RepairPriority::kLastReplica) == 0 &&
+         queue_.GetChunkCount() <= kMaxPlannedChunkCount;
+}
+
+std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
+  plan_end_time_ = now_;
+  // A slowed repair has no time bound.
+  if (!MayPlanCopies() || GetRateFraction(RepairPriority::kRepair) < 1) return {};
+  absl::btree_map<uint64_t, RepairGroup*> groups;
+  for (const auto& [rack, disks] : queue_.GetSourcesByRack()) {
+    for (const DiskIndex disk : disks) {
+      for (const auto& [key, group] : queue_.GetSource(disk).groups) {
+        if (key.first == RepairPriority::kRepair) groups[group->id] = group;
+      }
+    }
+  }
+  std::vector<CopyChoices> choices;
+  for (const auto& [id, group] : groups) {
+    const RepairRequest& request = *group->request;
+    if (request.needs_all_sources || request.is_mostly_padding || !RefreshDestinations(*group)) {
+      continue;
+    }
+    DiskList sources;
+    std::ranges::copy_if(request.sources, std::back_inserter(sources),
+                         [&](DiskIndex disk) { return catalog_.GetDisk(disk).IsReadable(); });
+    choices.push_back({group, sources, CountUnusedDestinations(*group, sources.front())});
+  }
+
+  std::vector<RepairTask> tasks;
+  for (const PlannedCopy& copy : PlanConcurrentCopies(choices, catalog_, budget_)) {
+    RepairTask& task = tasks.emplace_back(
+        ReserveTask({copy.group, copy.source, copy.destination, copy.bytes_per_second}));
+    task.chunk_ids = {copy.chunk_id};
+    task.byte_count = copy.byte_count;
+    task.is_concurrent = true;
+    queue_.RemoveChunk(copy.chunk_id);
+    plan_end_time_ = std::max(plan_end_time_, now_ + task.GetNominalDuration());
+  }
+  return tasks;
 }
 
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
@@ -302,7 +346,8 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
   // its fastest source and destination.
   const double max_capacity = std::max(capacity, candidate.max_capacity * fraction);
   const double chunk_bytes = group.chunks.begin()->second;
-  const double required_rate = chunk_bytes / (remaining_seconds_ + chunk_bytes / 2 / max_capacity);
+  const double repair_seconds = std::max(remaining_seconds_, ToSeconds(plan_end_time_ - now_));
+  const double required_rate = chunk_bytes / (repair_seconds + chunk_bytes / 2 / max_capacity);
   const double min_rate = std::clamp(required_rate, capacity * GetMinRateFraction(),
                                      max_capacity * kHighMinRateFraction);
   if (available_rate < min_rate) return 0;
@@ -315,7 +360,7 @@ uint64_t RepairScheduler::ChooseRate(const Candidate& candidate,
 
   // The last waiting chunks need the full rate, so a task in a gap must end before the backlog.
   const double seconds = chunk_bytes / available_rate;
-  if (seconds > remaining_seconds_ - chunk_bytes / 2 / capacity) return 0;
+  if (seconds > repair_seconds - chunk_bytes / 2 / capacity) return 0;
 
   // A gap in another resource must not fragment the free rate of the bottleneck for longer than a
   // batch: the fragments are released at different times, and each is idle until both ends of some
@@ -363,7 +408,7 @@ double RepairScheduler::GetRateFraction(RepairPriority priority) const {
   return rate_fractions_[static_cast<size_t>(priority)];
 }
 
-RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
+RepairTask RepairScheduler::ReserveTask(const Candidate& candidate) {
   RepairGroup& group = *candidate.group;
   if (candidate.destination &&
       !absl::c_linear_search(group.used_destinations, *candidate.destination)) {
@@ -381,10 +426,14 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
   }
   task.resources = ListTaskResources(budget_, task.request, task.sources, task.destination);
   budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);
+  return task;
+}
 
+RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
+  RepairTask task = ReserveTask(candidate);
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
                            std::clamp(remaining_seconds_ / 4, kMinTaskSeconds, kMaxTaskSeconds);
-  for (const auto& [chunk_id, byte_count] : group.chunks) {
+  for (const auto& [chunk_id, byte_count] : candidate.group->chunks) {
     const bool is_full = task.chunk_ids.size() == kMaxTaskChunkCount ||
                          static_cast<double>(task.byte_count + byte_count) > max_bytes;
     if (is_full && !task.chunk_ids.empty()) break;

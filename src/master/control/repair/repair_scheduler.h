@@ -25,6 +25,8 @@ struct RepairTask {
   ResourceList resources;
   // The fraction of each capacity that the priority of the task may use.
   double rate_fraction = 1;
+  // Part of a plan of concurrent copies. Its rate may be raised while it runs.
+  bool is_concurrent = false;
   // Set when the task has run until its timeout.
   bool has_expired = false;
 
@@ -62,6 +64,13 @@ class RepairScheduler {
 
   // Returns the racks that have waiting sources, the most urgent first.
   std::vector<RackIndex> StartPass(TimePoint now, const RateFractions& rate_fractions);
+
+  // True if the waiting chunks may be a short repair, for which CreateConcurrentTasks() has a plan.
+  bool MayPlanCopies() const;
+
+  // Call at the start of a pass, unless a repair is running. Like CreateTask(), but for the copies
+  // of PlanConcurrentCopies().
+  std::vector<RepairTask> CreateConcurrentTasks();
 
   // Removes the chunks of one task with a source in `rack` from the queue and reserves its rate.
   std::optional<RepairTask> CreateTask(RackIndex rack);
@@ -109,6 +118,8 @@ class RepairScheduler {
   double GetMinRateFraction() const;
   double GetBacklogScore(DiskIndex source) const;
   double GetRateFraction(RepairPriority priority) const;
+  // Returns a task without chunks.
+  RepairTask ReserveTask(const Candidate& candidate);
   RepairTask BuildTask(const Candidate& candidate);
 
   const DiskCatalog& catalog_;
@@ -118,6 +129,9 @@ class RepairScheduler {
 
   // For each source, the id of the group at which its next search starts.
   std::vector<uint64_t> group_cursors_;
+
+  // The nominal end of the latest concurrent tasks.
+  TimePoint plan_end_time_;
 
   // Valid during one pass.
   TimePoint now_;

@@ -55,6 +55,32 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST_F(RepairSchedulerTest, ConcurrentTasksDivideTheRateAndOmitShortChunks) {
+  for (ChunkId id = 1; id <= 4; ++id) {
+    queue_.PutChunk(id, id == 1 ? kMiB : kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  }
+  scheduler_.StartPass(now_, {1, 1, 1, 1, 1});
+  const std::vector<RepairTask> tasks = scheduler_.CreateConcurrentTasks();
+  ASSERT_THAT(tasks, SizeIs(3));
+  for (const RepairTask& task : tasks) {
+    EXPECT_NEAR(task.bytes_per_second, BandwidthBudget::kLinkFraction * 40e6 / 3, 1);
+  }
+  EXPECT_EQ(queue_.GetChunkCount(), 1);
+}
+
+TEST_F(RepairSchedulerTest, LastReplicaAndOccupiedLinkPreventConcurrentTasks) {
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  queue_.PutChunk(2, kChunkBytes,
+                  {.priority = RepairPriority::kLastReplica, .sources = {0}, .kept_disks = {0}});
+  scheduler_.StartPass(now_, {1, 1, 1, 1, 1});
+  EXPECT_THAT(scheduler_.CreateConcurrentTasks(), IsEmpty());
+
+  queue_.RemoveChunk(2);
+  const Resource host_link = budget_.ListOutgoingResources(0)[1];
+  budget_.ReserveRate({host_link}, host_link.capacity / 2);
+  EXPECT_THAT(scheduler_.CreateConcurrentTasks(), IsEmpty());
+}
+
 TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
   DiskView view = catalog_.GetDisk(0);
   view.transfer_bandwidth = 10'000'000;
@@ -234,6 +260,19 @@ TEST(RepairTailTest, FewChunksOnSharedHostsMeetTheBoundDespiteSlowDispatch) {
   for (options.seed = 1; options.seed <= 20; ++options.seed) {
     const ClusterModel::RepairResult result = ClusterModel(options).RepairLostRack(400, 1, kMiB);
     EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.ideal_seconds);
+  }
+}
+
+TEST(ShortRepairTest, MeetsTheBoundWithOneOrTwoLostChunksForEachServer) {
+  ClusterModel::Options options = {
+      .rack_sizes = std::vector<size_t>(10, 10),
+      .bandwidths = {.host_bandwidth = 25'000'000, .disk_bandwidth = 31'500'000}};
+  for (options.seed = 1; options.seed <= 20; ++options.seed) {
+    const ClusterModel::RepairResult result =
+        ClusterModel(options).RepairLostRack(options.seed % 2 == 0 ? 307 : 600, 1, 256 * kMiB);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LT(result.peak_utilization, kBackgroundBandwidthFraction);
     EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.ideal_seconds);
   }
 }

@@ -1,0 +1,207 @@
+#include "master/control/repair/copy_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+
+namespace rackfs {
+namespace {
+
+// The least rate of a copy, as a fraction of the capacity of its narrowest resource. It bounds the
+// time for which a chunk that is lost later waits for the plan.
+constexpr double kMinRateFraction = 1.0 / 6;
+
+// A slower copy fetches pieces so small that their overhead costs more than the plan gains.
+constexpr double kMinBytesPerSecond = 160 * kKiB;
+
+// A plan would keep its low rates after the other tasks on a resource have ended.
+constexpr double kMinFreeFraction = 0.75;
+
+// The choice of disks minimizes the sum of this power of each resource's time, which the longest
+// times dominate.
+constexpr double kCostExponent = 8;
+
+// Each round lets every chunk change its source. The first rounds favor a change, since one that
+// gains nothing itself can make room for another chunk.
+constexpr int kSourceRoundCount = 8;
+constexpr int kExploringRoundCount = 6;
+constexpr double kUnchangedSourcePenalty = 1.2;
+
+// Among equally loaded destinations, the emptier one is chosen.
+constexpr double kUsedSpaceWeight = 0.1;
+
+// The bytes that the planned copies send over each resource.
+class ResourceLoads {
+ public:
+  explicit ResourceLoads(const BandwidthBudget& budget) : budget_(budget) {}
+
+  void AddBytes(const ResourceList& resources, double byte_count) {
+    for (const Resource& resource : resources) bytes_[resource.id] += resource.weight * byte_count;
+  }
+
+  // The time that the busiest of `resources` needs.
+  double GetMaxSeconds(const ResourceList& resources) const {
+    double seconds = 0;
+    for (const Resource& resource : resources) seconds = std::max(seconds, GetSeconds(resource, 0));
+    return seconds;
+  }
+
+  double GetAddedCost(const ResourceList& resources, double byte_count) const {
+    const auto get_cost = [](double seconds) { return std::pow(seconds, kCostExponent); };
+    double cost = 0;
+    for (const Resource& resource : resources) {
+      cost += get_cost(GetSeconds(resource, byte_count)) - get_cost(GetSeconds(resource, 0));
+    }
+    return cost;
+  }
+
+ private:
+  double GetSeconds(Resource resource, double added_bytes) const {
+    const auto entry = bytes_.find(resource.id);
+    const double byte_count =
+        (entry == bytes_.end() ? 0 : entry->second) + resource.weight * added_bytes;
+    resource.weight = 1;
+    const uint64_t free_rate = budget_.GetAvailableRate({resource}, 1);
+    return byte_count / static_cast<double>(std::max<uint64_t>(free_rate, 1));
+  }
+
+  const BandwidthBudget& budget_;
+  absl::flat_hash_map<uint32_t, double> bytes_;
+};
+
+class CopyPlanner {
+ public:
+  CopyPlanner(const std::vector<CopyChoices>& choices, const DiskCatalog& catalog,
+              const BandwidthBudget& budget)
+      : catalog_(catalog), budget_(budget), loads_(budget) {
+    for (const CopyChoices& group_choices : choices) {
+      choices_[group_choices.group] = group_choices;
+      for (const auto& [chunk_id, byte_count] : group_choices.group->chunks) {
+        copies_.push_back({group_choices.group, chunk_id, byte_count});
+      }
+    }
+    std::ranges::sort(copies_, std::greater(), [](const PlannedCopy& copy) {
+      return std::pair(copy.byte_count, copy.chunk_id);
+    });
+  }
+
+  std::vector<PlannedCopy> BuildPlan() && {
+    ChooseSources();
+    if (!ChooseDestinations() || !RemoveSlowCopies()) return {};
+    ChooseRates();
+    return std::move(copies_);
+  }
+
+ private:
+  void ChooseSources() {
+    for (int round = 0; round < kSourceRoundCount; ++round) {
+      for (PlannedCopy& copy : copies_) {
+        loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));
+        const DiskIndex old_source = copy.source;
+        double min_cost = std::numeric_limits<double>::infinity();
+        for (const DiskIndex source : choices_[copy.group].sources) {
+          ResourceList resources = budget_.ListOutgoingResources(source);
+          const bool is_penalized =
+              round > 0 && round < kExploringRoundCount && source == old_source;
+          const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
+                              (is_penalized ? kUnchangedSourcePenalty : 1);
+          if (cost >= min_cost) continue;
+          min_cost = cost;
+          copy.source = source;
+          copy.resources = std::move(resources);
+        }
+        loads_.AddBytes(copy.resources, copy.byte_count);
+      }
+    }
+  }
+
+  // Returns false if a chunk has no destination.
+  bool ChooseDestinations() {
+    absl::flat_hash_map<const RepairGroup*, DiskList> new_destinations;
+    for (PlannedCopy& copy : copies_) {
+      loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));
+      DiskList& new_disks = new_destinations[copy.group];
+      const auto is_used = [&](DiskIndex disk) {
+        return absl::c_linear_search(copy.group->used_destinations, disk) ||
+               absl::c_linear_search(new_disks, disk);
+      };
+      const bool has_choice = new_disks.size() < choices_[copy.group].unused_destination_count;
+      std::optional<double> min_cost;
+      for (const DiskIndex disk : copy.group->candidate_destinations) {
+        if (!has_choice && !is_used(disk)) continue;
+        ResourceList resources =
+            budget_.ListResources({copy.source}, disk, copy.group->request->ReplacesFile(disk));
+        const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
+                            (1 + kUsedSpaceWeight * catalog_.GetDisk(disk).GetUsedFraction());
+        if (min_cost && cost >= *min_cost) continue;
+        min_cost = cost;
+        copy.destination = disk;
+        copy.resources = std::move(resources);
+      }
+      if (!min_cost) return false;
+      if (!is_used(copy.destination)) new_disks.push_back(copy.destination);
+      loads_.AddBytes(copy.resources, copy.byte_count);
+    }
+    return true;
+  }
+
+  // Leaves short chunks to later tasks. Returns false if a long one would be too slow.
+  bool RemoveSlowCopies() {
+    std::vector<PlannedCopy> kept_copies;
+    for (const PlannedCopy& copy : copies_) {
+      const double min_rate =
+          std::max(kMinRateFraction * GetMinCapacity(copy.resources), kMinBytesPerSecond);
+      if (GetFairRate(loads_, copy) >= min_rate && IsNearlyFree(copy.resources)) {
+        kept_copies.push_back(copy);
+      } else if (copy.byte_count > copies_.front().byte_count / 2) {
+        return false;
+      }
+    }
+    copies_ = std::move(kept_copies);
+    return true;
+  }
+
+  bool IsNearlyFree(const ResourceList& resources) const {
+    return std::ranges::all_of(resources, [&](const Resource& resource) {
+      return static_cast<double>(budget_.GetAvailableRate({resource}, 1)) >=
+             kMinFreeFraction * GetMinCapacity({resource});
+    });
+  }
+
+  // The copies on any resource need at most its free rate if each has this rate.
+  static double GetFairRate(const ResourceLoads& loads, const PlannedCopy& copy) {
+    return copy.byte_count / loads.GetMaxSeconds(copy.resources);
+  }
+
+  void ChooseRates() {
+    ResourceLoads loads(budget_);
+    for (const PlannedCopy& copy : copies_) loads.AddBytes(copy.resources, copy.byte_count);
+    for (PlannedCopy& copy : copies_) {
+      copy.bytes_per_second =
+          std::max<uint64_t>(1, static_cast<uint64_t>(GetFairRate(loads, copy)));
+    }
+  }
+
+  const DiskCatalog& catalog_;
+  const BandwidthBudget& budget_;
+  absl::flat_hash_map<const RepairGroup*, CopyChoices> choices_;
+  // The longest first.
+  std::vector<PlannedCopy> copies_;
+  ResourceLoads loads_;
+};
+
+}  // namespace
+
+std::vector<PlannedCopy> PlanConcurrentCopies(const std::vector<CopyChoices>& choices,
+                                              const DiskCatalog& catalog,
+                                              const BandwidthBudget& budget) {
+  return CopyPlanner(choices, catalog, budget).BuildPlan();
+}
+
+}  // namespace rackfs

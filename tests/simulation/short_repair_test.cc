@@ -1,0 +1,36 @@
+// Repairs that last only a few copy times, and whose copies therefore run concurrently.
+#include "simulation/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class ShortRepairTest : public ControlTest {
+ protected:
+  ShortRepairTest() { options_.master.control.scrub_period = 24h; }
+};
+
+TEST_F(ShortRepairTest, MeetsTheBoundIfDisksAreLittleFasterThanLinks) {
+  constexpr double kLinkRate = 2'500'000;
+  constexpr double kDiskRate = 1.26 * kLinkRate;
+  options_.chunkserver.seek_time = 1us;
+  options_.rack_count = 10;
+  options_.chunkservers_per_rack = 4;
+  options_.bandwidth = {.host_bandwidth = static_cast<uint64_t>(kLinkRate),
+                        .disk_bandwidth = static_cast<uint64_t>(kDiskRate)};
+  StartCluster(120);
+  const Nodes lost_nodes = SelectNodes("chunkserver0-");
+  // Each copy reads one disk and writes another.
+  const double disk_bytes = 2.0 * static_cast<double>(ListReplicas(lost_nodes).size() * kMiB) /
+                            static_cast<double>(SelectNodes().size() - lost_nodes.size());
+  const Duration bound = options_.master.control.dead_timeout +
+                         FromSeconds((kMiB / kLinkRate + 1.25 * disk_bytes / kDiskRate) / 0.25);
+  ObserveLinks();
+  CutPower(lost_nodes);
+  GetWorld().RunFor(bound);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
+}  // namespace
+}  // namespace rackfs
