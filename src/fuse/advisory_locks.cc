@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <iterator>
+#include <limits>
 
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
+
+// No session has this id, so the masters refuse every write with it.
+constexpr uint64_t kEndedSessionId = std::numeric_limits<uint64_t>::max();
 
 void RemoveRange(const FileLock& lock, std::map<uint64_t, uint64_t>& ranges) {
   auto range = ranges.upper_bound(lock.first_byte);
@@ -76,6 +80,7 @@ void AdvisoryLocks::RecordResult(const LockResult& result) {
   // No program relies on a lock that it was refused, or unlocks it.
   has_owner_ =
       std::ranges::any_of(owners_, [](const auto& entry) { return !entry.second.ranges.empty(); });
+  if (has_owner_ && has_lost_locks_) writes_.SetLockSession(kEndedSessionId);
   if (has_owner_) return;
   has_lost_locks_ = false;
   writes_.SetLockSession(0);
@@ -105,7 +110,7 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
   if (owner.ranges.empty() && owner.uncertain_ranges.empty()) owners_.erase(key);
   ASSIGN_OR_RETURN(const LockResult result, reply);
   RecordResult(result);
-  if (has_owner_ && !is_release) writes_.SetLockSession(result.session_id);
+  if (has_owner_ && !has_lost_locks_ && !is_release) writes_.SetLockSession(result.session_id);
   return result.conflicting_lock;
 }
 

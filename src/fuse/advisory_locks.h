@@ -13,7 +13,7 @@
 namespace rackfs {
 
 // The owners on this mount that may have locks on one file. The masters decide every lock. While
-// there is an owner, the writes to the file fail if the locks have expired.
+// there is an owner, the writes to the file fail if the locks have expired or were revoked.
 //
 // Thread ownership: thread-safe; calls block. Lifetime: the arguments must outlive it.
 class AdvisoryLocks {

@@ -78,6 +78,19 @@ absl::btree_map<SessionId, Lock> LockTable::FindConflicts(SessionId session_id, 
   return conflicts;
 }
 
+bool LockTable::HasRevocation(SessionId session_id, FileId file_id) const {
+  return !HasLocks(session_id, file_id) &&
+         sessions_.FindSession(session_id)->locks.contains(file_id);
+}
+
+void LockTable::RecordRevocation(SessionId session_id, FileId file_id) {
+  Session& session = sessions_.GetMutable(session_id);
+  if (session.locks.contains(file_id)) ReleaseFileLocks(session_id, file_id);
+  session.locks[file_id].emplace_back();
+  ++lock_counts_[session.team_id];
+  sessions_.ChargeLocks(session, 1);
+}
+
 absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock,
                                 bool has_write_access) {
   Session& session = sessions_.GetMutable(session_id);
@@ -89,8 +102,10 @@ absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock
   Lock change = lock;
   change.DiscardUnknownFields();
   std::vector<Lock> locks = ApplyChange(old_locks, change);
-  if (locks.size() > old_locks.size()) {
-    RETURN_IF_ERROR(CheckLimits(session.team_id, file_id, locks.size() - old_locks.size(),
+  std::erase_if(locks, [](const Lock& held) { return held.mode() == Lock::MODE_UNLOCKED; });
+  if (const size_t old_count = HasLocks(session_id, file_id) ? old_locks.size() : 0;
+      locks.size() > old_count) {
+    RETURN_IF_ERROR(CheckLimits(session.team_id, file_id, locks.size() - old_count,
                                 has_write_access ? kMaxFileLocks : kMaxFileLocks / 2));
   }
   size_t& lock_count = lock_counts_[session.team_id];
@@ -175,7 +190,13 @@ absl::Status Mutation::SetLock(const proto::SetLock& request) {
   if (!response_.has_conflicting_lock() && !request.is_test()) {
     RETURN_IF_ERROR(
         locks.SetLock(session_id_, file_id, request.lock(), has_write_access(session_id_)));
-    for (const auto& [holder_id, lock] : conflicts) locks.ReleaseFileLocks(holder_id, file_id);
+    for (const auto& [holder_id, lock] : conflicts) {
+      if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+        locks.RecordRevocation(holder_id, file_id);
+      } else {
+        locks.ReleaseFileLocks(holder_id, file_id);
+      }
+    }
   }
   response_.set_has_locks(locks.HasLocks(session_id_, file_id));
   return absl::OkStatus();

@@ -28,6 +28,11 @@ class LockTable {
     return locking_sessions_.contains({file_id, session_id});
   }
 
+  // Returns true from RecordRevocation() until the next SetLock() of the session on that file.
+  bool HasRevocation(SessionId session_id, FileId file_id) const;
+  // Releases the session's locks on the file. The record is one lock with MODE_UNLOCKED.
+  void RecordRevocation(SessionId session_id, FileId file_id);
+
   // Replaces what the owner holds in the range of `lock`. Does not check for conflicts. Returns
   // ResourceExhausted if the file or the team would have too many locks. Half of the file's limit
   // is reserved for sessions with write access.

@@ -82,6 +82,34 @@ TEST_F(LockTableTest, ReaderCannotExcludeAWriter) {
   EXPECT_FALSE(SetLock("UNLOCKED", 0, 0).value().had_locks());
 }
 
+TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLockRequest) {
+  ApplyText("cluster {raise_feature_level {feature_level: 3}}");
+  AddTeam("owner");
+  AddTeam("guest");
+  const auto set_grant = [&](const std::string& level) {
+    SelectClient("owner");
+    EXPECT_OK(Mutate("set_grant {team: 'owner' grantee: 'guest' level: " + level + "}"));
+  };
+  set_grant("ACCESS_LEVEL_WRITE");
+  file_id_ = PutFile("/owner/file", 1).value().file_id();
+  SelectClient("guest");
+  const std::string truncation =
+      StrFormat("truncate {file {file_id: %d lock_session_id: %d}}", file_id_,
+                SetLock("EXCLUSIVE", 0, 9).value().session_id());
+  set_grant("ACCESS_LEVEL_READ");
+  ASSERT_OK(Mutate(
+      StrFormat("set_lock {file {file_id: %d} revokes_readers: true lock {mode: MODE_EXCLUSIVE}}",
+                file_id_)));
+  set_grant("ACCESS_LEVEL_WRITE");
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_TRUE(TryLock("EXCLUSIVE", 0, 9));
+
+  SelectClient("guest");
+  EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
+  EXPECT_FALSE(SetLock("SHARED", 20, 20).value().had_locks());
+  EXPECT_OK(Mutate(truncation));
+}
+
 TEST_F(LockTableTest, ExpiryReleasesLocksAndFencesTheirHolder) {
   const SessionId session_id = SetLock("EXCLUSIVE", 0, 9).value().session_id();
   SelectClient("admin");

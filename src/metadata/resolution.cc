@@ -75,6 +75,12 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
                                               DescribeFile(reference),
                                               reference.lock_session_id()));
   }
+  if (has_level_2 && reference.lock_session_id() != 0 &&
+      tables.locks.HasRevocation(reference.lock_session_id(), reference.file_id())) {
+    return absl::AbortedError(absl::StrFormat("the locks on %s were revoked: lock_session_id=%d",
+                                              DescribeFile(reference),
+                                              reference.lock_session_id()));
+  }
   if (location.state == InodeState::kTrashed && level == proto::ACCESS_LEVEL_WRITE &&
       !(has_level_2 && reference.allows_deleted())) {
     return absl::NotFoundError(

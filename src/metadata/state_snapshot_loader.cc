@@ -130,8 +130,10 @@ class Loader : public SnapshotLoader {
       tables_->sessions.AddResult(session, result.sequence(), result.response());
     }
     for (const proto::StoredSession::Lock& lock : stored.locks()) {
-      if (!ValidateLock(lock.lock()).ok() ||
-          !tables_->locks.SetLock(stored.session_id(), lock.file_id(), lock.lock()).ok()) {
+      if (lock.lock().mode() == proto::FileLock::MODE_UNLOCKED) {
+        tables_->locks.RecordRevocation(stored.session_id(), lock.file_id());
+      } else if (!ValidateLock(lock.lock()).ok() ||
+                 !tables_->locks.SetLock(stored.session_id(), lock.file_id(), lock.lock()).ok()) {
         return MakeSnapshotError("a lock is invalid or exceeds a limit");
       }
     }

@@ -97,3 +97,23 @@ def test_reader_cannot_block_a_writer_beyond_its_timeout(add_team, tmp_path):
         assert get_errno(os.pread, holder, 100, 0) == errno.EIO
         fcntl.flock(holder, fcntl.LOCK_UN)
         assert os.pread(holder, 100, 0) == b"cont"
+
+
+@pytest.mark.parametrize("unlocks_a_part", [False, True])
+def test_mount_with_a_revoked_lock_cannot_write(add_team, tmp_path, unlocks_a_part):
+    (owner_name, owner), (guest_name, guest) = add_team(), add_team()
+    owner.run_command("team", "grant", owner_name, guest_name, "write")
+    owner.write_file(f"/{owner_name}/file", b"content")
+    with (run_mount(owner, tmp_path / "owner", "--timeout=3s") as owner_mount,
+          run_mount(guest, tmp_path / "guest") as guest_mount,
+          open_descriptor(owner_mount / owner_name / "file", os.O_RDWR) as successor):
+        holder = os.open(guest_mount / owner_name / "file", os.O_RDWR | os.O_SYNC)
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        owner.run_command("team", "grant", owner_name, guest_name, "read")
+        fcntl.lockf(successor, fcntl.LOCK_EX)
+        owner.run_command("team", "grant", owner_name, guest_name, "write")
+        if unlocks_a_part:
+            fcntl.lockf(holder, fcntl.LOCK_UN, 1, 100)
+        assert get_errno(os.write, holder, b"stale") == errno.EIO
+        assert get_errno(os.close, holder) == errno.EIO
+        assert os.pread(successor, 100, 0) == b"content"

@@ -1,0 +1,14 @@
+# A mount kept writing after its lock was revoked
+
+**Found.** A model that tested the clients lowered a lock holder's grant to `read`, let the owner revoke the lock, and restored the grant. The former holder's write replaced the owner's.
+
+**Cause.** The log fenced a write only if the session of its lock had ended, and a revocation leaves the session alive. The mount checked its locks only for reads.
+
+**Fix.** From level 3, a revocation leaves a record in the session, and requests that name this session and file fail until its next lock request for the file. That request tells the mount of the loss,
+and the mount then fences its writes itself, at every level.
+
+**Test.** `RevocationFencesTheHolderUntilItsNextLockRequest` and `test_mount_with_a_revoked_lock_cannot_write`. `revoked_lock_does_not_fence_writes.py` gets `EIO`.
+
+**Cost and limits.** The record counts as one lock of the team. At level 2, writes succeed until the mount reads the file or changes a lock on it.
+
+**Rejected.** Requiring a lock on the written file would break programs that lock another file, and would fail a write that overlaps an unlock.
