@@ -206,6 +206,10 @@ std::string FormatFaultyDiskNames(const proto::ClusterStatus& status) {
 }
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
+  if (!status.freeze_reason().empty()) {
+    return "DATA IS NOT CHECKED: frozen masters do not know what the disks hold. Run `rackfs "
+           "fsck`.";
+  }
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
   if (CountKnownMissingRacks(chunks) == kReplicaCount) {
     return absl::StrFormat(
@@ -316,8 +320,9 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
-  const uint32_t rack_count =
-      HasAmbiguousChunkCounts(status) ? 0 : CountAssuredRacks(status.chunks());
+  const uint32_t rack_count = HasAmbiguousChunkCounts(status) || !status.freeze_reason().empty()
+                                  ? 0
+                                  : CountAssuredRacks(status.chunks());
   Json report = {{"safety",
                   {{"is_all_data_readable", rack_count > 0},
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},

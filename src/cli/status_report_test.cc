@@ -47,6 +47,13 @@ TEST(StatusReportTest, LeaderOfFirstReleaseAssuresOnlyTheChunksThatItClassifies)
   EXPECT_EQ(get_safety().at("is_all_data_readable"), true);
 }
 
+TEST(StatusReportTest, FrozenClusterAssuresNothing) {
+  proto::ClusterStatus status;
+  status.set_freeze_reason("restored");
+  EXPECT_THAT(FormatSafety(status), HasSubstr("NOT CHECKED"));
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("is_all_data_readable"), false);
+}
+
 TEST(StatusReportTest, WarningsNameServersDisksMastersAndMaintenance) {
   proto::ClusterStatus status;
   ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(R"(

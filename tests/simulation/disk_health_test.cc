@@ -128,6 +128,20 @@ TEST_F(DiskHealthTest, HungDiskStaysAFaultAndCanBeDrainedAfterItsServerRegisters
   EXPECT_EQ(response.remaining_replicas(), 0) << response.wait_cause();
 }
 
+TEST_F(DiskHealthTest, HungDiskDoesNotMakeItsServerSuspect) {
+  options_.master.control.scrub_period = ControlSettings().scrub_period;
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  options_.disks_per_chunkserver = 2;
+  StartCluster(12);
+  SelectNodes().front()->disks[0]->GetConditions().is_stalled = true;
+  GetWorld().RunFor(3min);
+  for (int sample_index = 0; sample_index < 400; ++sample_index) {
+    ASSERT_EQ(FetchStatus().chunkservers().suspect(), 0);
+    GetWorld().RunFor(50ms);
+  }
+}
+
 TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

@@ -433,6 +433,46 @@ TEST_F(RestoreDataTest, DrainWaitsForALaterBackupOnlyForTheLifetimeOfTheTrash) {
   EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
 }
 
+TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/first", "first"));
+  CreateBackup("older");
+  ASSERT_OK(WriteText("/second", "second"));
+  CreateBackup("latest");
+  RestoreBackup("older");
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/first", {.purge = true})));
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(1min);
+
+  RestoreBackup("latest");
+  EXPECT_EQ(ReadText("/second"), "second");
+}
+
+TEST_F(RestoreDataTest, DeadServerIsNotRemovableWhileARestoredChunkIsLost) {
+  StartCluster(1);
+  GetWorld().RunFor(30s);
+  CreateBackup();
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+  for (const ReplicaInfo& replica : layout.extents.front().replicas) {
+    ASSERT_OK(Drain(replica.server_name));
+    GetWorld().RunFor(30s);
+  }
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [&](ServerNode* node) { return ListReplicas({node}).empty(); });
+  CutPower(holders);
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(options_.master.control.mass_silence_hold + 2min);
+  const std::string name = holders.front()->GetName();
+  EXPECT_THAT(Drain(name).value().wait_cause(), HasSubstr("may hold"));
+
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(Drain(name).value().remaining_replicas(), 0);
+}
+
 TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {
   StartCluster(1);
   ASSERT_OK(WriteText("/before", "before"));

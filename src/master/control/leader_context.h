@@ -85,11 +85,13 @@ class LeaderContext : public ControlEnvironment {
   Task<absl::StatusOr<LogIndex>> Propose(proto::ClusterCommand command);
 
   // Calls a chunkserver that may be unregistered. If `server` is set, the result counts toward its
-  // RequestFailures, and the call is abandoned when it dies or registers again.
+  // RequestFailures, an error only with `counts_error`, and the call is abandoned when it dies or
+  // registers again.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallAddress(Method<Request, Response> method, Address address,
                                              Request request, Duration timeout,
-                                             std::optional<ServerIndex> server = std::nullopt) {
+                                             std::optional<ServerIndex> server = std::nullopt,
+                                             bool counts_error = true) {
     const LogIndex registration =
         server ? GetServers().GetServer(*server).registration_log_index : 0;
     const auto promise =
@@ -101,7 +103,7 @@ class LeaderContext : public ControlEnvironment {
       CO_RETURN_IF_ERROR(CheckActive());
       if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
       if (!reply) continue;
-      if (server) RecordRequest(*server, reply->status());
+      if (server && (counts_error || reply->ok())) RecordRequest(*server, reply->status());
       CO_RETURN_IF_ERROR(reply->status());
       co_return std::move((*reply)->header);
     }
@@ -116,8 +118,10 @@ class LeaderContext : public ControlEnvironment {
     CO_RETURN_IF_ERROR(CheckCallable(disk));
     *request.mutable_stamp() = CreateStamp();
     const ServerIndex server = GetServers().GetDisk(disk).server_index;
+    // An unhealthy disk explains an error, which then says nothing about the server's other disks.
     co_return co_await CallAddress(method, GetServers().GetServer(server).address,
-                                   std::move(request), timeout, server);
+                                   std::move(request), timeout, server,
+                                   /*counts_error=*/!catalog_.GetDisk(disk).is_unhealthy);
   }
 
   // Returns OK once the server of `disk` has accepted this leader's stamp.

@@ -25,6 +25,7 @@ class LeaderTerm final : public ClusterObserver {
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
   ReleaseChecker& GetReleaseChecker() { return release_checker_; }
+  const RedundancyTracker& GetTracker() const { return tracker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }

@@ -72,8 +72,9 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
 
 // Adds to `response` the replicas of `disk` that the chunk table does not list, but that may be
 // needed. A disk whose content is unknown counts as one.
-Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& release_checker,
-                                       DiskIndex disk, proto::DrainResponse& response) {
+Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyTracker& tracker,
+                                       ReleaseChecker& release_checker, DiskIndex disk,
+                                       proto::DrainResponse& response) {
   const auto add_replica = [&](const auto& describe_cause) {
     response.set_remaining_replicas(response.remaining_replicas() + 1);
     if (response.wait_cause().empty()) response.set_wait_cause(describe_cause());
@@ -102,6 +103,18 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& r
             "a backup from before the restore may need the replica of chunk %016x; restore that "
             "backup, or take a new one to give it up",
             **chunk_id);
+      });
+    }
+  } else if (context.GetState().GetEpoch() > 0) {
+    // The lost history may have moved replicas to this disk, which no listing has found since.
+    proto::ClusterStatus::Chunks counts;
+    tracker.FillCounts(counts);
+    if (counts.max_missing_racks() == kReplicaCount) {
+      add_replica([&] {
+        return absl::StrFormat(
+            "%s:%s is unavailable, and since a restore it may hold a chunk that has no other "
+            "replica; start it, or purge the files that `rackfs fsck` reports as lost",
+            servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
       });
     }
   }
@@ -135,6 +148,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, ReleaseChecker& r
 
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
+                                                       const RedundancyTracker& tracker,
                                                        ReleaseChecker& release_checker,
                                                        proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const absl::btree_set<DiskIndex> disks,
@@ -178,19 +192,22 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
   }
   if (!is_draining || response.remaining_replicas() > 0) co_return response;
   for (const DiskIndex disk : disks) {
-    CO_RETURN_IF_ERROR(co_await AddUnlistedReplicas(context, release_checker, disk, response));
+    CO_RETURN_IF_ERROR(
+        co_await AddUnlistedReplicas(context, tracker, release_checker, disk, response));
   }
   co_return response;
 }
 
-Task<absl::Status> RemoveDrainedServer(LeaderContext& context, ReleaseChecker& release_checker,
+Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyTracker& tracker,
+                                       ReleaseChecker& release_checker,
                                        proto::RemoveServer request) {
   // The log refuses an unknown server, and one with listed replicas.
   if (const std::optional<ServerIndex> server = context.GetServers().FindServer(request.name())) {
     proto::DrainResponse unlisted;
     const std::vector<DiskIndex> disks = context.GetServers().GetServer(*server).disks;
     for (const DiskIndex disk : disks) {
-      CO_RETURN_IF_ERROR(co_await AddUnlistedReplicas(context, release_checker, disk, unlisted));
+      CO_RETURN_IF_ERROR(
+          co_await AddUnlistedReplicas(context, tracker, release_checker, disk, unlisted));
     }
     if (unlisted.remaining_replicas() > 0) {
       co_return absl::FailedPreconditionError(

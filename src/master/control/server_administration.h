@@ -2,6 +2,7 @@
 
 #include "master/control/inventory/release_checker.h"
 #include "master/control/liveness/server_monitor.h"
+#include "master/control/repair/redundancy_tracker.h"
 #include "proto/administration.pb.h"
 
 // The operator's commands on racks, servers and disks. ClusterController documents them.
@@ -11,9 +12,11 @@ namespace rackfs {
 // `context` must outlive the call.
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
+                                                       const RedundancyTracker& tracker,
                                                        ReleaseChecker& release_checker,
                                                        proto::DrainRequest request);
-Task<absl::Status> RemoveDrainedServer(LeaderContext& context, ReleaseChecker& release_checker,
+Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyTracker& tracker,
+                                       ReleaseChecker& release_checker,
                                        proto::RemoveServer request);
 Task<absl::Status> SetTargetMaintenance(LeaderContext& context,
                                         proto::AdministrationRequest::Maintenance request);

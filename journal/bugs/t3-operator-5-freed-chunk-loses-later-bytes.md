@@ -1,0 +1,15 @@
+# Freeing a restored chunk deleted the bytes of a later backup
+
+**Found by** a model that tested the operator's tools (`later_backup_is_lost_by_compaction.py`).
+
+**How it showed.** A shared chunk had grown between two backups. After the older one had been accepted, compaction emptied the chunk, and the files
+of the later backup were deleted with it.
+
+**Cause.** A deletion spared [a longer replica](operator-4-acceptance-truncates-chunks.md) only while its chunk was in the table.
+
+**Fix.** For a freed chunk, the limit is the length that the pending deletion records. The manual had also promised a later backup without a time
+limit, which 0.2.0 never did; it now ends with the next backup, which frees what compaction has rewritten.
+
+**Cost.** Such a replica stays on its disk, like the chunks that were written after the restored state.
+
+**Test.** `RestoreDataTest.PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` failed before the fix. The script passes.
