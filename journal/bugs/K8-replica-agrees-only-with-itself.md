@@ -16,11 +16,22 @@ partial copies of a chunk with a lost block look the same. A cluster id in each 
 header already has the chunk id, whose generation always started at 1. At feature level 3 it starts at one of 2^23 values, derived from the
 history id and the time of the command, and is drawn again in each epoch. Another cluster's file then has another name, and no valid header.
 
-**What remains.** Chunks that were allocated below level 3 keep their ids. For the others, a foreign file of the same slot has the
-same id with a probability of 2^-23.
+**A third fix.** Chunks that were allocated below level 3 keep their ids, so a chunkserver now serves their files only after a match with the CRC
+of the chunk or of the extent. A partial copy had gaps and could never match. For such a chunk it now stores each lost block as a damaged record with the
+checksum that a source still has, which 0.2.0 reads as ordinary damage. A further repair attempt rewrites a copy with gaps that way.
+
+I rejected two other proofs of origin without building them. A mark in the file changes the format. Checksums computed so that they yield the committed CRC
+would give wrong CRCs for ranges within the gaps.
+
+The price is that a file of such a chunk that has lost checksums is not served, even if it is the cluster's own. It is still kept, copied to three racks and used
+for a complete copy. [No rule can serve it](K5-salvage-ignores-sources.md) and refuse the foreign file. Its lost blocks now also take space in a partial copy.
+
+**What remains.** At level 3, a foreign file of the same slot has the same id with a probability of 2^-23. Masters or chunkservers of earlier releases check nothing.
 
 **Cost.** A token grows by about 20 bytes, and the first read of a replica after it is opened combines one checksum for each 64
 KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.
 
 **Tests.** `ReplicaContentTest.RangeReadFailsIfEveryReplicaHasOtherContent` and `RangeReadsUseTheCorrectReplica` failed before the
-fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix.
+fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix,
+and its variant at level 2 before the third. `SalvageTest.NeverServesShortListedReplicasWithOtherContent`, `PartialCopyAtLevelTest` and
+`PartialCopyTest.CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks` cover the third too.

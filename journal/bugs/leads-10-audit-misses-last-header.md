@@ -20,11 +20,16 @@ damaged, although a restart would have made the record unreadable.
 - `audit` reports any data that follows a zero sector after the last record. It reads three times, because a running server may be
   appending. An append that a power cut has interrupted can leave the same bytes. The file alone cannot distinguish the two, and a
   replica that cannot be verified must not count as good.
-- A zeroed record of under 4 KiB leaves only zeros, exactly like a truncation or the zeros that a writer puts ahead of small appends.
-  No check without the committed length can find that, so `audit` says that it has not checked the length of open replicas.
+
+**A third fix.** A zeroed record of under 4 KiB left only zeros, like those that a writer put ahead of small appends, and this file claimed that
+no check could find it. The writer now fills with `0xff`, which every release skips and a seal removes, so `audit` reports zeros after the last record.
+
+It still accepts them where an earlier release may have written them: up to the end of the file, after more than 32 KiB of records, in a chunk that was allocated below level 3.
+A truncation between two records leaves no trace either, so `audit` says that it has not checked the length of open replicas.
 
 **Cost.** `audit` reads up to one more frame for each open replica, and can fail on a disk after a power cut until its replicas are sealed.
 
 **Tests.** In `OpenReplicaTest`, `DeepCheckAndAuditReportADamagedLastHeader` failed before the first fix, and
-`DeepCheckCountsARecordWithoutAHeaderAsDamaged` and `AuditReportsDataAfterAZeroedLastHeader` before the second. Two further cases check
+`DeepCheckCountsARecordWithoutAHeaderAsDamaged` and `AuditReportsDataAfterAZeroedLastHeader` before the second, and
+`AuditReportsAZeroedLastRecordOfOneSector` before the third. Three further cases check
 that there is no false alarm.

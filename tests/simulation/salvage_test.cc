@@ -188,7 +188,14 @@ TEST_F(SalvageTest, NextLeaderRestoresThreeRacksAfterDisksWereExchangedBetweenRa
   EXPECT_EQ(ListReplicas(SelectNodes()).size(), 32 * kReplicaCount);
 }
 
-TEST_F(SalvageTest, SpreadsTheIntactBlocksOfADamagedLastReplicaAndLaterCompletesThem) {
+class PartialCopyAtLevelTest : public SalvageTest,
+                               public ::testing::WithParamInterface<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, PartialCopyAtLevelTest,
+                         ::testing::Values(kFeatureLevel2, kFeatureLevel3));
+
+TEST_P(PartialCopyAtLevelTest, SpreadsTheIntactBlocksOfADamagedLastReplicaAndLaterCompletesThem) {
+  options_.master.control.initial_feature_level = GetParam();
   StartSevenRacks();
   const Nodes holders = SelectHolders();
   DamageReplica(*holders[0], 5 * kBlockBytes + 100);
@@ -325,6 +332,31 @@ TEST_F(SalvageTest, NeverServesAShortFoundReplicaWithOtherContent) {
   StartNodes({&survivor});
   GetWorld().RunFor(1min);
   EXPECT_EQ(SelectHolders().size(), 1);
+  EXPECT_FALSE(IsReadable(0, 100));
+}
+
+TEST_F(SalvageTest, NeverServesShortListedReplicasWithOtherContent) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartSevenRacks();
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+  const auto files = FindReplicaFiles(0);
+  const Nodes holders = SelectHolders();
+  CutPower(holders);
+  const Buffer data = Buffer::AllocateZeroed(kBlockBytes);
+  const Buffer record =
+      Buffer::Concatenate(EncodeRecord(layout.extents[0].chunk_id, {.length = kBlockBytes},
+                                       ComputeBlockChecksums(0, data.GetView()), data));
+  for (const auto& [disk, path] : files) {
+    ASSERT_OK(disk->OverwriteBytes(path, 0, record.GetView()));
+    ASSERT_OK(disk->TruncateFile(path, record.size()));
+  }
+  StartNodes(holders);
+  EXPECT_FALSE(IsReadable(0, 100));
+
+  // The partial copy that replaces a lost server must not be served either.
+  CutPower({holders.front()});
+  GetWorld().RunFor(2min);
+  EXPECT_EQ(SelectHolders().size(), kReplicaCount);
   EXPECT_FALSE(IsReadable(0, 100));
 }
 

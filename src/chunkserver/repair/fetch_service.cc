@@ -68,6 +68,20 @@ uint64_t FindUnreadableEnd(const DuplicateSet::Files& files, uint64_t offset) {
   return end;
 }
 
+// The arguments must outlive the task.
+Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadStoredChecksum(
+    const DuplicateSet::Files& files, const proto::FetchReplicaRequest& request) {
+  absl::StatusOr<uint32_t> crc32c;
+  for (const std::shared_ptr<ReplicaFile>& file : files) {
+    crc32c = co_await CombineStoredChecksums(*file, request.offset(), request.length());
+    if (!absl::IsDataLoss(crc32c.status())) break;
+  }
+  CO_RETURN_IF_ERROR(crc32c.status());
+  Message<proto::ReadChunkResponse> reply;
+  reply.header.add_block_crc32cs(*crc32c);
+  co_return reply;
+}
+
 // A repair must not wait for a failed disk to recover.
 absl::Status ConvertReadError(const ServedDisk& disk, absl::Status error) {
   if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
@@ -103,6 +117,7 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     if (!absl::IsDataLoss(error) || !header.has_required_chunk()) co_return error;
     co_return absl::NotFoundError(error.message());
   }
+  if (header.omits_data()) co_return co_await ReadStoredChecksum(*files, header);
   const uint64_t file_bytes = files->front()->index.GetFileEnd();
   if (header.has_max_file_bytes() && file_bytes > header.max_file_bytes()) {
     Message<proto::ReadChunkResponse> reply;

@@ -39,6 +39,32 @@ TEST_F(PartialCopyTest, IsStoredBesideATruncatedFile) {
   EXPECT_OK(first_.disk->ReadFile(truncated_path));
 }
 
+// Release 0.2.0 stores such a copy too.
+TEST_F(PartialCopyTest, CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks) {
+  const TestChunk chunk = WriteSealedChunk({&second_, &third_}, kMiB);
+  ASSERT_OK(second_.disk->TruncateFile(second_.FindReplicaPath(chunk), kMiB / 2));
+  ASSERT_OK(third_.disk->FlipBit(third_.FindReplicaPath(chunk), kMiB));
+  RestartNode(second_);
+  const auto copy_and_read = [&](const TestNode& source, LogIndex placement_index) {
+    auto request = MakeRepairRequest(first_, {chunk}, {&source}, 20 * kMiB);
+    request.set_placement_log_index(placement_index);
+    request.set_allows_partial_copy(true);
+    request.set_has_listed_replicas(true);
+    EXPECT_EQ(Await(Call(kRepairReplicasMethod, first_, request))->header.outcomes(0),
+              proto::REPLICA_OUTCOME_PARTIAL);
+    RestartNode(first_);
+    proto::ChunkGrant grant = MakeGrant(chunk.id);
+    *grant.mutable_committed_chunk() = chunk.GetSummary();
+    auto read = MakeReadRequest<proto::ReadChunkRequest>(first_, chunk.id, 0, kMiB);
+    read.set_read_token(SignGrant(grant));
+    return Await(Call(kReadChunkMethod, first_, read));
+  };
+
+  EXPECT_TRUE(absl::IsDataLoss(copy_and_read(second_, 12).status()));
+  ASSERT_OK_AND_ASSIGN(const auto reply, copy_and_read(third_, 13));
+  EXPECT_TRUE(reply.payload.GetView() == chunk.data.substr(0, kMiB - kBlockBytes));
+}
+
 TEST_F(PartialCopyTest, DoesNotPaceRangesThatNoSourceHas) {
   const TestChunk chunk = WriteSealedChunk({&second_}, 16 * kMiB);
   ASSERT_OK(second_.disk->TruncateFile(second_.FindReplicaPath(chunk), 0));

@@ -216,7 +216,9 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
     CO_ASSIGN_OR_RETURN(const Inspection inspection,
                         co_await InspectFile(*replica, committed.length()));
-    if (inspection.CountDamagedBytes() <= lost_bytes) co_return absl::OkStatus();
+    const bool adds_checksums =
+        copy.HasAllChecksums() && replica->matched_length < committed.length();
+    if (inspection.CountDamagedBytes() <= lost_bytes && !adds_checksums) co_return absl::OkStatus();
   }
   if (installation.expected_generation) {
     CO_ASSIGN_OR_RETURN(const Inspection inspection,

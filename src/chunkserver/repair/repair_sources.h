@@ -60,6 +60,10 @@ class RepairSources {
   // Like ReadRange(), but omits the blocks that no source can supply.
   Task<std::vector<ChunkFragment>> ReadIntactFragments(uint64_t offset, uint64_t length);
 
+  // Returns the CRC32C that a source stores for the range, whose bytes can be damaged, or nullopt
+  // if none does. Consults only files whose stored checksums yield the committed CRC.
+  Task<std::optional<uint32_t>> FindStoredChecksum(uint64_t offset, uint64_t length);
+
   // True if ReadIntactFragments() has found that no source has a block of the range.
   bool IsKnownUnreadable(uint64_t offset, uint64_t length) const {
     return offset >= unreadable_offset_ && offset + length <= unreadable_end_;
@@ -104,6 +108,8 @@ class RepairSources {
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
+  Task<absl::StatusOr<uint32_t>> ReadStoredChecksum(const Source& source, uint64_t offset,
+                                                    uint64_t length);
   absl::Status RefuseFile(uint64_t file_bytes);
 
   ServerContext& server_;

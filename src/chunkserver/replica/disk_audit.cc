@@ -7,6 +7,7 @@
 #include "chunkserver/disk/disk_identity.h"
 #include "chunkserver/replica/replica_format.h"
 #include "chunkserver/replica/replica_inspector.h"
+#include "common/chunk_generation.h"
 
 namespace rackfs {
 namespace {
@@ -36,18 +37,22 @@ Task<absl::StatusOr<ReplicaName>> FindReplicaName(Disk& disk, ChunkId chunk_id) 
 }
 
 // The scan of an unsealed file takes a destroyed last header for the end of the file. Returns true
-// if the last record is followed by anything but zeros, an index, or a record that is newer than
+// if the last record is followed by anything but a fill, an index, or a record that is newer than
 // the scan. An append that a power cut has interrupted can leave the same bytes.
 Task<absl::StatusOr<bool>> HasHeaderlessData(const ReplicaFile& replica) {
   Device& device = replica.device;
   const uint64_t offset = replica.index.GetFileEnd();
+  // Only a chunk that was allocated below feature level 3 can have a writer of an earlier release.
+  const bool may_have_zero_fill =
+      !IsClusterSpecific(replica.chunk_id) && offset > kMinSmallRunBytes;
   for (int attempt = 1;; ++attempt) {
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
         co_await device.ReadSectors(*replica.file, offset, kSectorBytes + kMaxFrameBytes,
                                     IoPriority::kBackground));
     const std::string_view bytes = sectors.GetView();
-    if (bytes.find_first_not_of('\0') == std::string_view::npos ||
+    if (bytes.find_first_not_of(kFillByte) == std::string_view::npos ||
+        (may_have_zero_fill && bytes.find_first_not_of('\0') == std::string_view::npos) ||
         StartsRecordOrIndex(replica.chunk_id, offset, bytes.substr(0, kSectorBytes))) {
       co_return false;
     }

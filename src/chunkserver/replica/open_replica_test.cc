@@ -1,5 +1,7 @@
 // Unsealed replicas on disks that are full, slow or damaged.
+#include "chunkserver/replica/replica_index.h"
 #include "chunkserver/testing.h"
+#include "common/chunk_generation.h"
 
 namespace rackfs {
 namespace {
@@ -54,7 +56,7 @@ TEST_F(OpenReplicaTest, AuditAcceptsTheIndexOfAFullChunk) {
   EXPECT_FALSE(HasDamagedMetadataInAudit());
 }
 
-TEST_F(OpenReplicaTest, AuditAcceptsTheZerosAfterSmallAppends) {
+TEST_F(OpenReplicaTest, AuditAcceptsTheFillAfterSmallAppends) {
   WriteChunk({&first_}, MakeChunk(100'000), 1000);
   EXPECT_FALSE(HasDamagedMetadataInAudit());
 }
@@ -107,6 +109,28 @@ TEST_F(OpenReplicaTest, AuditReportsDataAfterAZeroedLastHeader) {
   ASSERT_OK(first_.disk->OverwriteBytes(first_.FindReplicaPath(chunk), 4096 + kBlockBytes,
                                         std::string(4096, '\0')));
   EXPECT_TRUE(HasDamagedMetadataInAudit());
+}
+
+TEST_F(OpenReplicaTest, AuditReportsAZeroedLastRecordOfOneSector) {
+  // The first fill follows record 9, and record 18 overwrites its last sector.
+  for (const auto& [chunk_id, record_count] : std::initializer_list<std::pair<ChunkId, size_t>>{
+           {1, 1}, {2, 5}, {3, 12}, {kMinRandomGeneration, 18}, {kMinRandomGeneration + 1, 19}}) {
+    const TestChunk chunk = WriteChunk({&first_}, {chunk_id, std::string(record_count, 'x')}, 1);
+    const std::string path = first_.FindReplicaPath(chunk);
+    EXPECT_FALSE(HasDamagedMetadataInAudit()) << record_count;
+    ASSERT_OK(first_.disk->OverwriteBytes(path, (record_count - 1) * 4096, std::string(4096, 0)));
+    EXPECT_TRUE(HasDamagedMetadataInAudit()) << record_count;
+    ASSERT_OK(first_.disk->RemoveFile(path));
+    ASSERT_OK(StartNode(first_));
+  }
+}
+
+TEST_F(OpenReplicaTest, AuditAcceptsTheZeroFillOfAnEarlierRelease) {
+  const std::string path = first_.FindReplicaPath(WriteChunk({&first_}, MakeChunk(12), 1));
+  const size_t fill_bytes = first_.disk->ReadFile(path)->size() - 12 * kSectorBytes;
+  ASSERT_GT(fill_bytes, 0);
+  ASSERT_OK(first_.disk->OverwriteBytes(path, 12 * kSectorBytes, std::string(fill_bytes, 0)));
+  EXPECT_FALSE(HasDamagedMetadataInAudit());
 }
 
 TEST_F(OpenReplicaTest, TokenOfAnEarlierBootCreatesNoReplica) {

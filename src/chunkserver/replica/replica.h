@@ -13,7 +13,7 @@
 namespace rackfs {
 
 // What a writer has put after the last record of its file.
-enum class Trailer { kNone, kZeros, kIndex };
+enum class Trailer { kNone, kFill, kIndex };
 
 // An open replica file and its index. The bytes below `length` never change, so a holder may keep
 // reading while the replica is appended to, sealed, replaced or deleted.

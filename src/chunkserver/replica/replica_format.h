@@ -29,6 +29,13 @@ inline constexpr uint64_t kMaxIndexBytes = 1 * kMiB;
 // distinguishes the file from a truncated one.
 inline constexpr uint64_t kOmittedIndexBytes = 1;
 
+// A writer fills the sectors ahead of small appends with this byte, so that they differ from a
+// zeroed record. Releases before 0.3.0 write zeros.
+inline constexpr char kFillByte = '\xff';
+
+// No release fills ahead of a record that starts before this offset of a run of small appends.
+inline constexpr uint64_t kMinSmallRunBytes = 32 * kKiB;
+
 struct RecordHeader {
   Record record;
   std::vector<uint32_t> checksums;

@@ -32,11 +32,10 @@ constexpr uint64_t kCapacityDivisor = 20;
 // larger one is probably part of a stream, whose next write should overlap the sync.
 constexpr uint64_t kMaxSyncedBatchBytes = 256 * kKiB;
 
-// A run of small batches writes zeros ahead of itself, because the sync of overwritten sectors
+// A run of small batches writes a fill ahead of itself, because the sync of overwritten sectors
 // needs no file system metadata. See journal/replica-format.md.
-constexpr uint64_t kMaxZeroFilledBatchBytes = 96 * kKiB;
-constexpr uint64_t kMinSmallRunBytes = 32 * kKiB;
-constexpr uint64_t kMaxZeroFillBytes = 512 * kKiB;
+constexpr uint64_t kMaxFilledBatchBytes = 96 * kKiB;
+constexpr uint64_t kMaxFillBytes = 512 * kKiB;
 
 uint64_t GetEfficientWriteBytes(const Device& device) {
   const DiskCostModel& model = device.GetCostModel();
@@ -94,7 +93,7 @@ std::optional<uint32_t> ReplicaWriter::FindPrefixCrc32c(uint64_t length) const {
 }
 
 void ReplicaWriter::AppendIndex() {
-  // A repeated record may have left the queue, and zeros would follow the index.
+  // A repeated record may have left the queue, and the fill would follow the index.
   if (queue_.empty() || replica_->trailer != Trailer::kNone) return;
   queue_.back().parts.push_back(EncodeIndex(replica_->chunk_id, replica_->index));
   replica_->trailer = Trailer::kIndex;
@@ -249,17 +248,19 @@ Task<absl::Status> ReplicaWriter::CreateFile() {
   co_return absl::OkStatus();
 }
 
-Buffer ReplicaWriter::PlanZeroFill(uint64_t file_offset, uint64_t file_end) {
-  if (file_end - file_offset > kMaxZeroFilledBatchBytes) small_run_offset_ = file_end;
-  if (!queue_.empty() || file_end <= zero_fill_end_ ||
+Buffer ReplicaWriter::PlanFill(uint64_t file_offset, uint64_t file_end) {
+  if (file_end - file_offset > kMaxFilledBatchBytes) small_run_offset_ = file_end;
+  if (!queue_.empty() || file_end <= fill_end_ ||
       file_offset < small_run_offset_ + kMinSmallRunBytes || replica_->trailer == Trailer::kIndex) {
     return {};
   }
   // The fill grows with the run, so that the end of a run wastes at most the length of the run.
-  const uint64_t length = std::min(kMaxZeroFillBytes, file_end - small_run_offset_);
-  zero_fill_end_ = file_end + length;
-  replica_->trailer = Trailer::kZeros;
-  return Buffer::AllocateZeroed(length);
+  const uint64_t length = std::min(kMaxFillBytes, file_end - small_run_offset_);
+  fill_end_ = file_end + length;
+  replica_->trailer = Trailer::kFill;
+  Buffer fill = Buffer::Allocate(length);
+  std::fill_n(fill.data(), length, kFillByte);
+  return fill;
 }
 
 Task<> ReplicaWriter::PreallocateSpace(uint64_t file_offset, uint64_t file_end) {
@@ -299,8 +300,8 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
     queue_.pop_front();
   }
   const Record last_record = batch_.back().record;
-  if (Buffer zeros = PlanZeroFill(file_offset, last_record.GetFileEnd()); !zeros.empty()) {
-    parts.push_back(std::move(zeros));
+  if (Buffer fill = PlanFill(file_offset, last_record.GetFileEnd()); !fill.empty()) {
+    parts.push_back(std::move(fill));
   }
   if (last_record.GetFileEnd() > replica_->preallocated_end) {
     co_await PreallocateSpace(file_offset, last_record.GetFileEnd());

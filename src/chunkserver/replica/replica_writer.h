@@ -86,8 +86,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Call when a sync of the first `length` bytes has succeeded.
   void RecordSync(uint64_t length);
   void PublishDurableLength();
-  // Returns the zeros to write after a batch that covers [file_offset, file_end), if any.
-  Buffer PlanZeroFill(uint64_t file_offset, uint64_t file_end);
+  // Returns the fill to write after a batch that covers [file_offset, file_end), if any.
+  Buffer PlanFill(uint64_t file_offset, uint64_t file_end);
 
   // `self` keeps the writer alive while these run.
   Task<> RunWrites(std::shared_ptr<ReplicaWriter> self);
@@ -118,9 +118,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   size_t unconfirmed_sync_count_ = 0;
   // The arguments of WaitUntilDurable() that exceed `synced_length_`.
   std::set<uint64_t> sync_requests_;
-  // The file offsets at which the current run of small batches starts and the zero fill ends.
+  // The file offsets at which the current run of small batches starts and the fill ends.
   uint64_t small_run_offset_ = 0;
-  uint64_t zero_fill_end_ = 0;
+  uint64_t fill_end_ = 0;
   bool is_directory_synced_ = false;
   bool is_syncing_directory_ = false;
   bool is_writing_ = false;

@@ -7,6 +7,7 @@
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
+#include "common/chunk_generation.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -43,16 +44,21 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
   co_return AdmittedRead{disk, std::move(grant), std::move(ticket)};
 }
 
-// Returns DataLoss if `replica` contradicts the token of `read`. The
-// arguments must outlive the task.
+// Returns DataLoss if `replica` contradicts the token of `read`, or if nothing shows that it is not
+// another cluster's file. The arguments must outlive the task.
 Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
   CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
-  if (match != ContentMatch::kDifferent) co_return absl::OkStatus();
+  // Masters before 0.3.0 name no committed CRC.
+  const bool needs_match = read.grant.has_committed_chunk() && !IsClusterSpecific(replica.chunk_id);
+  if (match == ContentMatch::kEqual || (match == ContentMatch::kUnknown && !needs_match)) {
+    co_return absl::OkStatus();
+  }
   // A longer prefix may belong to a token from before a restore of the masters.
   if (replica.length >= read.grant.committed_chunk().length())
     read.disk->store.ReportDamage(replica);
   co_return absl::DataLossError(
-      absl::StrFormat("replica contradicts the committed checksum: chunk_id=%016x disk_id=%016x",
+      absl::StrFormat("replica %s the committed checksum: chunk_id=%016x disk_id=%016x",
+                      match == ContentMatch::kDifferent ? "contradicts" : "cannot be compared with",
                       replica.chunk_id, read.disk->id));
 }
 

@@ -10,12 +10,6 @@
 namespace rackfs {
 namespace {
 
-constexpr int kGenerationBits = 24;
-constexpr uint32_t kMaxGeneration = (1U << kGenerationBits) - 1;
-// The highest random generation leaves a slot more than four million uses.
-constexpr uint32_t kMinRandomGeneration = 1U << 22;
-constexpr uint32_t kRandomGenerationCount = 1U << 23;
-
 uint32_t GetGeneration(uint32_t tag) { return tag & kMaxGeneration; }
 uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
 
@@ -38,10 +32,6 @@ void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_me
 }
 
 }  // namespace
-
-bool IsClusterSpecific(ChunkId chunk_id) {
-  return GetGeneration(static_cast<uint32_t>(chunk_id)) >= kMinRandomGeneration;
-}
 
 template <typename Visitor>
 void ChunkTable::VisitIndexEntries(ChunkSlot slot, Visitor visitor) const {

@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "common/chunk_generation.h"
 #include "common/constants.h"
 #include "common/copy_on_write.h"
 #include "common/identifiers.h"
@@ -23,10 +24,6 @@ namespace rackfs {
 using ChunkSlot = uint32_t;
 
 inline ChunkSlot GetChunkSlot(ChunkId chunk_id) { return static_cast<ChunkSlot>(chunk_id >> 32); }
-
-// True if the generation of `chunk_id` descends from a random one, so that another cluster has the
-// same id with a probability of only 2^-23. A replica file names no cluster otherwise.
-bool IsClusterSpecific(ChunkId chunk_id);
 
 inline constexpr uint32_t kMaxEpoch = 255;
 
