@@ -15,7 +15,7 @@ With the fix below, five failovers on a loaded machine gave no error with 100 fi
 and only the tester's script shows it.
 
 **Failed attempts.** The first version gave up the lock whenever probes were queued, and its waiting tasks delayed the recalls that would end their wait. The same tester saw errors with 100 files
-(r2-clients-7). Those tasks now get threads of their own, and a probe must have been queued for 300 ms.
+(r2-clients-7). Those tasks now get threads of their own, and a probe must have been queued for 300 ms. `LongTasksLeaveThreadsForOtherTasks` shows the former.
 
 **`RWF_APPEND`.** It always failed during a lapse. A write at an extended size now succeeds as an append if the caller's system call has an explicit offset, also `pwrite` with `O_APPEND` on a stopped mount.
 `test_append_flag_with_an_offset_succeeds_during_an_outage` and `test_append_with_an_offset_outlasts_its_extension` show it. `test_writes_do_not_use_an_extended_size` asserted that error, and now uses the offset -1.

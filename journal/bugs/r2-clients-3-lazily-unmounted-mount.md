@@ -6,4 +6,11 @@
 
 **Partly fixed.** The call fails at once, and appends do not wait for a delegation that cannot return. A descriptor of the root would keep a path, but would make every ordinary unmount fail with `EBUSY`.
 
-**Test.** `test_lazily_unmounted_mount_seeks_to_the_new_end` is an expected failure.
+**Second fix.** A clone from `open_tree` does not make the original busy. With `CAP_SYS_ADMIN` the mount keeps one for its probes, until it has left the mount table and no file is open.
+
+**Test.** `test_open_file_stays_current`, for a lazy unmount and a covered mount point.
+
+**Cost.** After an unmount, the process of a privileged mount ends up to 100 ms later.
+
+**What remains.** An unprivileged mount cannot be cloned. The clone also keeps the session alive, so it must go when the last file is closed, although a current directory can still open one.
+`test_lazily_unmounted_mount_seeks_to_the_new_end` shows that case as an expected failure. A reply to `lseek` without a probe was rejected, because the kernel can discard it and return the old size.

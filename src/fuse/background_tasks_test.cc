@@ -23,5 +23,18 @@ TEST(BackgroundTasksTest, TasksCanWaitForLaterOnes) {
   EXPECT_EQ(completion_count, kTaskCount);
 }
 
+TEST(BackgroundTasksTest, LongTasksLeaveThreadsForOtherTasks) {
+  // More than the threads that other tasks get without a delay.
+  constexpr int kLongTaskCount = 300;
+  std::latch end_of_outage(1);
+  BackgroundTasks tasks;
+  for (int index = 0; index < kLongTaskCount; ++index) {
+    tasks.StartLongTask([&] { end_of_outage.wait(); });
+  }
+  tasks.StartTask([&] { end_of_outage.wait(); });
+  EXPECT_FALSE(tasks.HasBacklog());
+  end_of_outage.count_down();
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -567,6 +567,7 @@ absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_
   }
   crash_handler_.emplace(std::array{fuse_session_fd(session), watchdog_.GetLifetimeDescriptor()});
   open_files_->Start(session);
+  probe_.KeepClone(tasks_, [this] { return !open_files_->IsEmpty(); });
   return absl::OkStatus();
 }
 

@@ -1,6 +1,8 @@
 #include "fuse/kernel_probe.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -14,9 +16,12 @@
 #include <absl/strings/str_split.h>
 
 #include "fuse/private_descriptors.h"
+#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
+
+constexpr Duration kMountTableCheckInterval = 100ms;
 
 absl::Status MakeProbeError(const char* call_name) {
   return absl::InternalError(absl::StrFormat(
@@ -81,6 +86,32 @@ void KernelProbe::SetMount(std::string mount_path, dev_t device) {
   device_ = device;
 }
 
+void KernelProbe::KeepClone(BackgroundTasks& tasks, std::function<bool()> is_needed) {
+  FileDescriptor table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  FileDescriptor clone(
+      open_tree(AT_FDCWD, GetMountPath().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!table.IsValid() || !clone.IsValid()) return;
+  clone_descriptor_ = clone.GetValue();
+  tasks.StartTask([this, &tasks, table = std::move(table), clone = std::move(clone),
+                   is_needed = std::move(is_needed)] {
+    bool is_mounted = !ListMountPaths(device_).empty();
+    while ((is_mounted || is_needed()) && tasks.Sleep(kMountTableCheckInterval)) {
+      pollfd change = {.fd = table.GetValue(), .events = POLLPRI};
+      if (poll(&change, 1, /*timeout=*/0) > 0) is_mounted = !ListMountPaths(device_).empty();
+    }
+    clone_descriptor_ = -1;
+  });
+}
+
+std::vector<std::string> KernelProbe::ListOtherPaths() const {
+  std::vector<std::string> paths = ListMountPaths(device_);
+  // This link belongs to the descriptor table of the main thread.
+  if (const int clone = clone_descriptor_; clone >= 0) {
+    paths.push_back(absl::StrFormat("/proc/self/fd/%d", clone));
+  }
+  return paths;
+}
+
 std::string KernelProbe::GetMountPath() {
   const MutexLock lock(mutex_);
   return mount_path_;
@@ -91,7 +122,7 @@ absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path,
   // Together, the two paths can exceed PATH_MAX.
   std::optional<PrivateDescriptor> root(std::in_place, AT_FDCWD, GetMountPath(), O_PATH);
   if (!IsOnDevice(*root, device_)) {
-    for (const std::string& mount_path : ListMountPaths(device_)) {
+    for (const std::string& mount_path : ListOtherPaths()) {
       if (!IsOnDevice(root.emplace(AT_FDCWD, mount_path, O_PATH), device_)) continue;
       const MutexLock lock(mutex_);
       mount_path_ = mount_path;

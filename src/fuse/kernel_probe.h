@@ -8,6 +8,7 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -41,6 +42,13 @@ class KernelProbe {
   // Must precede the first probe. `mount_path` is absolute, and `device` is its st_dev.
   void SetMount(std::string mount_path, dev_t device);
 
+  // With CAP_SYS_ADMIN, keeps a detached clone of the mount, through which probes reach it after it
+  // has been covered or lazily unmounted. Unlike a descriptor of the mount, the clone does not make
+  // an unmount fail, but the session does not end before its release. That follows once the mount
+  // has left the mount table and `is_needed` returns false, or when `tasks` stop. Their threads
+  // must share the descriptors of the process.
+  void KeepClone(BackgroundTasks& tasks, std::function<bool()> is_needed);
+
   // The paths of this class begin with "/", which is the root of the mount.
   static std::string GetNodePath(uint64_t node_id);
 
@@ -63,9 +71,12 @@ class KernelProbe {
  private:
   absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, ProbeCall call);
   std::string GetMountPath();
+  // Returns the paths that may lead to the mount if the last one does not.
+  std::vector<std::string> ListOtherPaths() const;
 
   dev_t device_ = 0;
   std::atomic<bool> is_mount_reachable_ = true;
+  std::atomic<int> clone_descriptor_ = -1;
   Mutex mutex_;
   std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);
   std::string mount_path_ ABSL_GUARDED_BY(mutex_);

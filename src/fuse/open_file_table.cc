@@ -80,6 +80,11 @@ std::shared_ptr<SharedFile> OpenFileTable::FindFile(uint64_t file_id) {
   return entry == files_.end() ? nullptr : entry->second.file;
 }
 
+bool OpenFileTable::IsEmpty() {
+  const MutexLock lock(mutex_);
+  return files_.empty();
+}
+
 std::vector<std::shared_ptr<SharedFile>> OpenFileTable::ListFiles() {
   const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<SharedFile>> files;

@@ -76,6 +76,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   // Returns null unless the file is open.
   std::shared_ptr<SharedFile> FindFile(uint64_t file_id);
 
+  bool IsEmpty();
+
   // Drops the cached pages of the open nodes of `file`, as KernelPages::DropPages() does.
   absl::Status DropPages(const SharedFile& file, uint64_t skipped_node_id,
                          absl::FunctionRef<bool()> ends_wait);

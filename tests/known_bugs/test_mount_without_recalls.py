@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -45,11 +46,21 @@ def test_append_flag_succeeds_during_an_outage(cluster, tmp_path):
     check_promise(not has_failed, "RWF_APPEND failed with ESTALE before the timeout")
 
 
+def has_mount_clone(process):
+    with contextlib.suppress(FileNotFoundError):
+        return any(os.readlink(link) == "/" for link in Path(f"/proc/{process.pid}/fd").iterdir())
+    return True
+
+
 def test_lazily_unmounted_mount_seeks_to_the_new_end(shared_cluster, directory, mount, tmp_path):
+    """The file is opened once the mount has no clone, as one without CAP_SYS_ADMIN never has."""
     (mount / "file").write_bytes(b"first,")
-    with (run_mount(shared_cluster, tmp_path / "old", "--path", directory) as old_mount,
-          open_descriptor(old_mount / "file", os.O_RDONLY) as descriptor):
-        subprocess.run(["fusermount3", "-uz", old_mount], check=True)
+    with (run_mount_process(shared_cluster, tmp_path / "old", "--path", directory) as process,
+          open_descriptor(tmp_path / "old", os.O_PATH) as root,
+          contextlib.ExitStack() as stack):
+        subprocess.run(["fusermount3", "-uz", tmp_path / "old"], check=True)
+        wait_until(lambda: not has_mount_clone(process))
+        descriptor = stack.enter_context(open_descriptor(f"/proc/self/fd/{root}/file", os.O_RDONLY))
         append_bytes(mount / "file", b"second")
         try:
             size = os.lseek(descriptor, 0, os.SEEK_END)
