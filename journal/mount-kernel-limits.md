@@ -44,6 +44,4 @@ other operations for a directory. `fcntl` locks are right: an exclusive one gave
 **io_uring without ptrace permission.** `/proc/PID/fdinfo` of a ring lists its submissions, and needs only the weaker permission that Yama leaves. The ring's poll reaches the mount before the
 transfer, so that seemed the moment to read it. With the mount stopped in that poll, the file had no fields of the ring on Linux 7.3. Afterwards the entry is consumed. So this remains open.
 
-**The name in `/proc/PID/fd`.** Nothing was built. A lookup moves only the dentry of a directory, so the mount would have to call `rename` on itself. The masters would also have to recall
-an open file for each rename and wait for that. Two mounts that rename each other's open files in one directory would then each hold the lock that the other's correction needs, as they
-do for directories today, where a race test took about a second for each round.
+The [name in `/proc/PID/fd`](bugs/descriptor-link-has-old-name.md) and the [false end of file at level 1](bugs/false-end-at-level-1.md) have their own entries.

@@ -17,5 +17,15 @@ for the repair.
 probes started each other until there were 1,500 threads (review2-1). A node now has one such probe at a time;
 `test_rotation_of_entered_directories_starts_few_threads` shows it.
 
-**What remains.** `test_current_directory_never_appears_removed_during_a_rename` is an expected failure. `fuse_dentry_revalidate` unlinks the dentry after every reply but the same
-node, `ENOMEM` or `EINTR`. The first would find a name that the masters have already removed, and the others would fail an ordinary `stat`, so neither was built.
+A later attempt answered `EINTR` instead of `ENOENT` while an entered directory was at that name or had just left it, because `fuse_dentry_revalidate` keeps the dentry after that error. Each run had
+200 renames by another mount beside a loop of `stat`, on a loaded machine. It was withdrawn, because every variant fails ordinary calls and none removes the wrong answer.
+
+| `EINTR` | Renames with a false removal | With `EINTR` during the rename | After it had returned |
+|---|---|---|---|
+| Never | 190 | 0 | 0 |
+| Until the move begins | 84 | 190 | 0 |
+| For another 1 ms | 43 | 197 | 0 |
+| For another 20 ms | 1 | 199 | 181 |
+
+**What remains.** `test_current_directory_never_appears_removed_during_a_rename` is an expected failure, and no reply can fix it. A thread can be delayed for any time between finding the dentry and sending its
+request. That request equals a new lookup of the old name, which must get `ENOENT`, and `ENOENT` unlinks the dentry. A dentry with a timeout is not revalidated, but a disconnected mount would then resolve old names.

@@ -20,3 +20,7 @@ raise the size.
 **Second cause.** A model that tested this fix still got the wrong size for a mapped file that grew (r2-clients-2). A reply with a new time makes the caller drop the
 pages, and so wait for one that the stopped mount had not read. The mount now makes the kernel discard the reply, since the size has been verified.
 `test_seek_does_not_wait_for_a_page_after_its_reply` shows it.
+
+**What remains.** The assumption of 180 ms gives a wrong answer. A caller with `SCHED_IDLE` beside a busy thread got the extended size in 3 of 4 runs of at most 10 s, in which the mount was stopped repeatedly.
+`test_seek_of_a_delayed_caller_returns_no_extended_size` is an expected failure. No fix exists, and none was built. After the reply, the call reads the size at an unknown time, and that must be exact. From 1.8 s after a stop,
+the same size must be extended, or other readers see a false end of file. Waiting for the caller would exchange one wrong answer for the other.
