@@ -103,44 +103,6 @@ Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) 
   }
 }
 
-TEST_F(ClusterScenario, TruncatedPartialCopyOnAFullDisk) {
-  options_ = {.rack_count = 6, .chunkservers_per_rack = 1};
-  StartCluster(1);
-  const auto list_holders = [&](uint64_t min_bytes) {
-    std::vector<std::pair<ServerNode*, std::string>> holders;
-    for (ServerNode* node : SelectNodes()) {
-      SimulatedDisk& disk = *node->disks.front();
-      const std::vector<std::string> paths = disk.ListFiles();
-      const auto path = std::ranges::find_if(paths, [&](const std::string& candidate) {
-        return candidate.ends_with(".sealed") &&
-               disk.ReadFile(candidate).value().size() >= min_bytes;
-      });
-      if (node->IsRunning() && path != paths.end()) holders.emplace_back(node, *path);
-    }
-    return holders;
-  };
-  // One block is lost, so the others are copied to two more racks.
-  const auto originals = list_holders(kMiB);
-  ASSERT_EQ(originals.size(), kReplicaCount);
-  ASSERT_OK(originals[0].first->disks.front()->FlipBit(originals[0].second, kMiB / 2));
-  CutPower({originals[1].first, originals[2].first});
-  GetWorld().RunFor(10min);
-  const auto holders = list_holders(kMiB / 2);
-  ASSERT_EQ(holders.size(), kReplicaCount);
-
-  const auto& [node, path] = holders[holders[0].first == originals[0].first ? 1 : 0];
-  SimulatedDisk& disk = *node->disks.front();
-  CutPower({node});
-  ASSERT_OK(disk.TruncateFile(path, 2 * kBlockBytes));
-  disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 100 / 97;
-  StartNodes({node});
-  GetWorld().RunFor(10min);
-
-  // The rack without a copy is among them.
-  ASSERT_EQ(FetchStatus().writable_racks(), 3);
-  RecordProperty("rack_count", static_cast<int>(list_holders(kMiB / 2).size()));
-}
-
 TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {
   constexpr size_t kTeamCount = 8;
   options_.use_encryption = false;

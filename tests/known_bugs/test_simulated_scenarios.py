@@ -68,9 +68,3 @@ def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario)
 def test_compaction_after_a_backup_does_not_end_writes(measure_scenario):
     rack_count = measure_scenario("CompactionOfANearlyFullClusterAfterABackup", "writable_racks")
     check_promise(rack_count == 3, f"a purge left {rack_count} writable racks")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_truncated_partial_copy_on_a_full_disk_is_replaced(measure_scenario):
-    rack_count = measure_scenario("TruncatedPartialCopyOnAFullDisk", "rack_count")
-    check_promise(rack_count >= 3, f"the intact blocks are in {rack_count} racks")

@@ -36,6 +36,14 @@ class RepairFailureTest : public ControlTest {
     return replica.substr(replica.find(':') + 1);
   }
 
+  // Returns the number of running servers with more than half of the only chunk.
+  size_t CountPartialCopies() {
+    return std::ranges::count_if(SelectHolders(), [](ServerNode* node) {
+      return !ListReplicas({node}).empty() &&
+             node->disks.front()->ReadFile(FindReplicaPath(*node)).value().size() > kMiB / 2;
+    });
+  }
+
   // Leaves one replica with a lost block and two partial copies. Returns the server of the first.
   ServerNode& LoseOneBlock() {
     const Nodes holders = SelectHolders();
@@ -88,6 +96,37 @@ TEST_F(RepairFailureTest, PartialCopyThatAnOldDiskLacksIsReplaced) {
 TEST_F(RepairFailureTest, TruncatedPartialCopyIsCompleted) {
   ExpectPartialCopiesAreRestored(
       [](SimulatedDisk& disk, const std::string& path) { return disk.TruncateFile(path, 0); });
+}
+
+TEST_F(RepairFailureTest, TruncatedPartialCopyOnAFullDiskIsReplaced) {
+  options_.rack_count = 6;
+  StartCluster(1);
+  ServerNode& survivor = LoseOneBlock();
+  ServerNode& node = *SelectHolders()[SelectHolders().front() == &survivor ? 1 : 0];
+  SimulatedDisk& disk = *node.disks.front();
+  CutPower({&node});
+  ASSERT_OK(disk.TruncateFile(FindReplicaPath(node), 2 * kBlockBytes));
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 100 / 97;
+  StartNodes({&node});
+  GetWorld().RunFor(10min);
+  EXPECT_EQ(CountPartialCopies(), kReplicaCount);
+}
+
+TEST_F(RepairFailureTest, StalledSourceDoesNotPreventPartialCopies) {
+  options_.rack_count = 6;
+  StartCluster(1);
+  const Nodes holders = SelectHolders();
+  SimulatedDisk& stalled_disk = *holders[1]->disks.front();
+  ASSERT_OK(holders[0]->disks.front()->FlipBit(FindReplicaPath(*holders[0]), kDamagedFileOffset));
+  stalled_disk.GetConditions().is_stalled = true;
+  CutPower({holders[2]});
+  GetWorld().RunFor(5min);
+  // The stalled disk's file is among them.
+  EXPECT_EQ(CountPartialCopies(), kReplicaCount + 1);
+
+  stalled_disk.GetConditions().is_stalled = false;
+  GetWorld().RunFor(2min);
+  ExpectFullRedundancy();
 }
 
 TEST_F(RepairFailureTest, LostChunksDoNotDelayTheRepairOfOthers) {

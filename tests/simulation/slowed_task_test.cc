@@ -62,6 +62,23 @@ TEST_P(SlowedTaskTest, RestartOfItsDestinationEndsACopy) {
   ExpectRepairAfterLossOf("chunkserver0-");
 }
 
+TEST_P(SlowedTaskTest, StalledDestinationDoesNotDelayTheRepairOfItsChunks) {
+  options_.rack_count = 7;
+  StartCluster(1);
+  SetRates(1, kReducedRate);
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
+  ASSERT_OK(Drain(holders[0]->GetName()));
+  StartSlowTasks();
+  const auto files = FindReplicaFiles(0);
+  const auto copy = std::ranges::find_if(
+      files, [](const auto& file) { return !file.second.ends_with(".sealed"); });
+  ASSERT_NE(copy, files.end());
+  copy->first->GetConditions().is_stalled = true;
+  GetWorld().RunFor(30s);
+  ExpectRepairAfterLossOf(holders[1]->GetName());
+}
+
 TEST_P(SlowedTaskTest, TrimDoesNotDelayTheRepairOfItsChunks) {
   StartCluster(24);
   SetRates(1, kReducedRate);

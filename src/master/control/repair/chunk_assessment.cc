@@ -143,6 +143,7 @@ class Assessor {
           [](ReplicaState /*state*/, const DiskView& view) { return view.IsReadable(); });
       std::ranges::copy_if(unlisted_disks_, std::back_inserter(request.sources),
                            [&](DiskIndex disk) { return disks_[disk].IsReadable(); });
+      if (history_.failure_count % 2 == 1) RemoveFailingSources(request.sources);
     } else if (const auto* source = std::ranges::find(request.sources, history_.failed_source);
                source != request.sources.end() && request.sources.size() > 1) {
       request.sources.erase(source);
@@ -182,13 +183,28 @@ class Assessor {
     return request;
   }
 
+  // A source that does not answer may have the blocks that the others lack, so an attempt that
+  // includes it stores no partial copy.
+  void RemoveFailingSources(DiskList& sources) const {
+    const auto is_failing = [&](DiskIndex disk) {
+      return disks_[disk].is_evacuated && disks_[disk].condition != DiskCondition::kHealthy;
+    };
+    if (std::ranges::all_of(sources, is_failing)) return;
+    sources.erase(std::ranges::remove_if(sources, is_failing).begin(), sources.end());
+  }
+
   // While no replica is whole, damaged ones are kept until they are in three racks.
   void PlanPartialCopy(RepairRequest& request) const {
     if (CountGoodRacks(DiskCondition::kHealthy) > 0) return;
     DiskList holders = SelectDisks([](ReplicaState state, const DiskView& view) {
       return state != ReplicaState::kMissing && view.IsMember();
     });
-    request.allows_partial_update = SelectFirstOfEachRack(holders).size() >= kReplicaCount;
+    DiskList updatable_holders;
+    std::ranges::copy_if(holders, std::back_inserter(updatable_holders), [&](DiskIndex disk) {
+      return std::ranges::count(history_.full_holders, disk) == 0;
+    });
+    request.allows_partial_update =
+        SelectFirstOfEachRack(updatable_holders).size() >= kReplicaCount;
     if (request.allows_partial_update) return;
     request.allows_partial_copy = true;
     request.kept_disks = std::move(holders);

@@ -91,6 +91,9 @@ struct RepairHistory {
   bool has_failed_merge = false;
   // The latest partial copy has found no block to store.
   bool has_failed_partial_copy = false;
+  // The full disks with a damaged replica, if another rack has space. Such a replica is not
+  // updated, so it may lack any blocks, and does not count as a partial copy.
+  DiskList full_holders;
   // The largest replica file that an attempt has refused to read.
   uint32_t file_bytes = 0;
 };

@@ -143,6 +143,7 @@ void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome ou
   history.has_unreadable_block |= is_unreadable;
   history.allows_partial_copy =
       history.has_unreadable_block && context_.GetState().HasFeatureLevel(kFeatureLevel2);
+  history.full_holders = history.allows_partial_copy ? FindFullHolders(chunk_id) : DiskList();
   if (is_unreadable && !has_new_source) {
     history.has_failed_merge |= task.request.needs_all_sources;
     const bool was_partial_allowed =
@@ -159,6 +160,19 @@ void RedundancyTracker::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome ou
   backoff.end_time = context_.GetTime() + delay;
   backoff.disks = ListChunkDisks(chunk_id);
   backoff_timers_.emplace(backoff.end_time, chunk_id);
+}
+
+DiskList RedundancyTracker::FindFullHolders(ChunkId chunk_id) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  std::vector<RackIndex> other_racks = catalog.GetWritableRacks();
+  DiskList disks;
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+    const DiskView& view = catalog.GetDisk(replica.disk_index);
+    if (replica.state == ReplicaState::kMissing || !view.IsMember()) continue;
+    std::erase(other_racks, view.rack);
+    if (view.is_full) disks.push_back(DiskIndex{replica.disk_index});
+  }
+  return other_racks.empty() ? DiskList() : disks;
 }
 
 uint32_t RedundancyTracker::GetCopyBytes(ChunkId chunk_id) const {

@@ -118,6 +118,8 @@ class RedundancyTracker {
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
   void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
+  // See RepairHistory::full_holders.
+  DiskList FindFullHolders(ChunkId chunk_id) const;
   void RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outcome, const RepairTask& task);
   // Ends the backoff if the disks of the chunk, other than `ignored_disk`, have changed, and
   // forgets most of the history if they include a new source. Returns true in the second case.

@@ -162,23 +162,36 @@ bool RepairDispatcher::RaiseRate(RepairTask& task) {
   return true;
 }
 
-Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(RepairTask& task, RemoteRepairJob& job,
-                                                     Task<OutcomesByChunk> execution) {
+bool RepairDispatcher::IsBlockedByDestination(const RepairTask& task) const {
+  if (!context_.IsActive() ||
+      context_.GetCatalog().GetDisk(*task.destination).condition == DiskCondition::kHealthy) {
+    return false;
+  }
+  // The task may have made no progress, and its timeout is a multiple of its nominal duration.
+  return IsRestartFaster(task, context_.GetTime() + task.GetNominalDuration()) ||
+         (task.is_concurrent && kMinRestartSpeedup * static_cast<double>(task.bytes_per_second) <
+                                    GetMinCapacity(task.resources));
+}
+
+Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, RemoteRepairJob& job,
+                                      Task<OutcomesByChunk> execution, TimePoint expiry_time) {
   const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
   const Promise<OutcomesByChunk> promise = StartTask(context_.runtime, std::move(execution));
-  for (bool is_cancelled = false;;) {
+  bool is_cancelled = false;
+  std::optional<OutcomesByChunk> outcomes;
+  while (true) {
     const TimePoint now = context_.GetTime();
     TimePoint check_time = now + kSupervisionInterval;
     if (task.is_concurrent) check_time = std::clamp(end_time, now + kRaiseInterval, check_time);
-    if (auto outcomes = co_await promise.TakeValue(check_time)) {
-      absl::erase_if(*outcomes, [&](const auto& entry) {
-        return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
-      });
-      for (const auto& [chunk_id, file_bytes] : job.GetExceedingFileSizes()) {
-        if (context_.IsActive()) dependencies_.tracker.RecordFileBytes(chunk_id, file_bytes);
-        outcomes->erase(chunk_id);
+    outcomes = co_await promise.TakeValue(check_time);
+    if (outcomes) break;
+    if (IsBlockedByDestination(task)) {
+      // A stalled disk refuses the cancellation, so the chunks do not wait for it. The rates do.
+      co_await FinishCopies(task, task_id, FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY));
+      while (!co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval)) {
+        if (context_.IsActive()) co_await job.CancelJob();
       }
-      co_return *std::move(outcomes);
+      co_return;
     }
     if (task.is_concurrent && context_.GetTime() >= end_time && !job.IsEnding() &&
         context_.IsActive() && RaiseRate(task)) {
@@ -188,6 +201,15 @@ Task<OutcomesByChunk> RepairDispatcher::SuperviseJob(RepairTask& task, RemoteRep
     is_cancelled = true;
     co_await job.CancelJob();
   }
+  absl::erase_if(*outcomes, [&](const auto& entry) {
+    return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
+  });
+  for (const auto& [chunk_id, file_bytes] : job.GetExceedingFileSizes()) {
+    if (context_.IsActive()) dependencies_.tracker.RecordFileBytes(chunk_id, file_bytes);
+    outcomes->erase(chunk_id);
+  }
+  task.has_expired = context_.GetTime() >= expiry_time;
+  co_await FinishCopies(task, task_id, *std::move(outcomes));
 }
 
 Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
@@ -203,14 +225,13 @@ Task<> RepairDispatcher::CopyReplicas(RepairTask task) {
     co_return;
   }
   owned_task_ids_.insert(*task_id);
-  OutcomesByChunk outcomes;
-  if (co_await handover_.ActivateRate(task)) {
-    RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
-    const TimePoint expiry_time = ComputeExpiryTime(context_.GetTime(), GetTaskTimeout(task));
-    outcomes = co_await SuperviseJob(task, job, job.StartJob(std::move(copy_sizes)));
-    task.has_expired = context_.GetTime() >= expiry_time;
+  if (!co_await handover_.ActivateRate(task)) {
+    co_await FinishCopies(task, *task_id, {});
+    co_return;
   }
-  co_await FinishCopies(task, *task_id, std::move(outcomes));
+  RemoteRepairJob job(context_, handover_, task, *task_id, GetTaskTimeout(task));
+  co_await SuperviseJob(task, *task_id, job, job.StartJob(std::move(copy_sizes)),
+                        ComputeExpiryTime(context_.GetTime(), GetTaskTimeout(task)));
 }
 
 proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task) const {
@@ -329,7 +350,7 @@ Task<> RepairDispatcher::ResumeCopies(LogIndex task_id, RepairTask task, Duratio
   RemoteRepairJob job(context_, handover_, task, task_id, timeout);
   // Spreads the requests of a new leader that inherits thousands of tasks.
   co_await context_.Sleep(Duration(context_.runtime.GetRandomBelow(running_task_count_) * 100us));
-  co_await FinishCopies(task, task_id, co_await SuperviseJob(task, job, job.ResumeJob()));
+  co_await SuperviseJob(task, task_id, job, job.ResumeJob(), kNoDeadline);
 }
 
 }  // namespace rackfs

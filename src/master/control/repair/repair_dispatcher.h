@@ -54,11 +54,14 @@ class RepairDispatcher {
   // is not logged: a later leader resumes the job at the old one.
   bool RaiseRate(RepairTask& task);
 
-  // Returns the result of `execution`, which must wait for `job`. Cancels the job once a restart is
-  // faster, and then omits the outcomes that the cancellation causes. All concurrent copies are due
-  // together, so a late one delays the repair; it gets the rate that the others release.
-  Task<OutcomesByChunk> SuperviseJob(RepairTask& task, RemoteRepairJob& job,
-                                     Task<OutcomesByChunk> execution);
+  // True if the destination of `task` is not healthy, and a new task would be much faster.
+  bool IsBlockedByDestination(const RepairTask& task) const;
+
+  // Ends the task with the result of `execution`, which must wait for `job`. Cancels the job once a
+  // restart is faster, and then omits the outcomes that the cancellation causes. Concurrent copies
+  // are due together, so a late one delays the repair; it gets the rate that the others release.
+  Task<> SuperviseJob(RepairTask& task, LogIndex task_id, RemoteRepairJob& job,
+                      Task<OutcomesByChunk> execution, TimePoint expiry_time);
 
   Task<> CopyReplicas(RepairTask task);
   proto::ClusterCommand BuildStartCommand(const RepairTask& task) const;
