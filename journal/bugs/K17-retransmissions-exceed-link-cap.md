@@ -1,4 +1,4 @@
-# Repair exceeded 25% of a link with packet loss (open)
+# Repair exceeded 25% of a link with packet loss
 
 **Found by** the run on [100 machines](../hundred-machines.md), with up to 26.0%, and by a model that tested repair (`repair_exceeds_link_cap.py`).
 
@@ -7,7 +7,7 @@
 **Cause.** Retransmissions were charged only to the source's host, so no reservation on an uplink saw them. They are also known only afterwards:
 a stalled connection could hold a whole second of requests, which then crossed the links at once, with their retransmissions on top.
 
-**Attempt.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, twice, to the rate of the copy,
+**Fix.** Each reply to a fetch reports the retransmissions of its connection. The destination charges them, twice, to the rate of the copy,
 which is what the leader has reserved on every link of the path. A copy has at most half a second of its rate outstanding.
 
 | Charge for a retransmitted byte | Outstanding | Peak in each run, % | Idle CPU, % |
@@ -34,14 +34,15 @@ and one run missed its bound by 0.01 s. The margins to that bound, at 0 to 19% i
 | 2, 1/3 s | 0.63, 0.26, 0.50, 0.20, 0.24, 0.29, 0.21 |
 | 2, 1/2 s (chosen) | 0.53, 0.62, 0.36, 0.40 |
 
-**Partly withdrawn.** On idle cores the chosen values still missed the time bound of the saturated FIFO case in one of six runs (margins of -0.11 to
-0.68 s), and in 4 of 16 runs beside other work. A retransmission is now charged once, and a copy may have a second outstanding, as before. That had
+**Withdrawn for a time.** On idle cores the chosen values still missed the time bound of the saturated FIFO case in one of six runs (margins of -0.11 to
+0.68 s), and in 4 of 16 runs beside other work. A retransmission was then charged once, and a copy could have a second outstanding, as before. That had
 margins of 0.15 to 0.64 s in six runs on idle cores, and 0.33 to 0.83 s in five beside two other runs. The code before this attempt missed in three of six
-runs beside others, so the case is marginal in any version. By the first table, the cap is again exceeded with 5% loss; the script was not run with these
+runs beside others, so the case is marginal in any version. By the first table, the cap was again exceeded with 5% loss; the script was not run with these
 values before this was written. With a whole second outstanding, or 3/4 s, `PacingTest.DividedTransfersUseMostOfTheDiskCap` then failed: a copy at
-9 MB/s from a slower disk reached 76% of that disk's cap instead of 80%. The cause was not found. A copy now has half a second outstanding, but up to a
-second within 4 MiB, which leaves each of the two cases as it was measured. That threshold is a compromise between two tests, and has no other evidence.
-Keeping both needs more margin from elsewhere, or a bound on outstanding bytes that applies only under heavy loss.
+9 MB/s from a slower disk reached 76% of that disk's cap instead of 80%. The cause was not found.
+
+**Restored.** Traces showed that those misses had other causes: [a sixth round of copies](K16-repair-exceeds-bound.md) and [a lost SYN](lost-syn-delays-repair.md). With both removed, the chosen values are back,
+and the FIFO case met its bound in 25 of 25 runs. The script's peaks were 23.06 and 22.95%, at 1 and 9% idle CPU.
 
 **Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
 bound on outstanding bytes.

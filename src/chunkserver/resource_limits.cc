@@ -23,8 +23,12 @@ constexpr uint64_t kPayloadBytesPerOverheadByte = 20;
 // The leader budgets 90% of each cap as payload, which leaves this factor for overhead and bursts.
 constexpr double kRepairWindowFactor = kUsableCapFraction / 0.9;
 
-// A copy requests half a second of its rate ahead, or up to a second within this many bytes.
-constexpr uint64_t kMinRunningBytes = 4 * kMiB;
+// A retransmission is known only from a later reply. At most this part of a second's bytes is
+// requested at a time, so that the unknown ones are few when a stalled connection resumes.
+constexpr uint64_t kRunningBytesDivisor = 2;
+
+// A known retransmission also pays for those unknown ones, and for duplicate acknowledgements.
+constexpr uint64_t kRetransmissionFactor = 2;
 
 }  // namespace
 
@@ -63,7 +67,7 @@ RateLimit GetRepairRateLimit(const ChunkserverSettings& settings, uint64_t bytes
       static_cast<uint64_t>(static_cast<double>(bytes_per_second) * kRepairWindowFactor);
   return {.bytes_per_second = limit,
           .window_bytes = limit,
-          .max_running_bytes = std::max(limit / 2, std::min(limit, kMinRunningBytes))};
+          .max_running_bytes = limit / kRunningBytesDivisor};
 }
 
 double GetBackgroundShare(const ChunkserverSettings& settings) {
@@ -87,6 +91,10 @@ uint64_t EstimateWireBytes(uint64_t payload_bytes) {
   // The request, the headers of the reply, its last partial segment, and their acknowledgements.
   constexpr uint64_t kFetchOverheadBytes = 640;
   return payload_bytes + payload_bytes / kPayloadBytesPerOverheadByte + kFetchOverheadBytes;
+}
+
+uint64_t EstimateRetransmissionBytes(uint64_t retransmitted_bytes) {
+  return kRetransmissionFactor * retransmitted_bytes;
 }
 
 }  // namespace rackfs

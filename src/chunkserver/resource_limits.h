@@ -45,4 +45,7 @@ uint64_t GetGuaranteedClientRate(uint64_t bandwidth);
 // Returns an upper estimate of the bytes on the network for one transfer of `payload_bytes`.
 uint64_t EstimateWireBytes(uint64_t payload_bytes);
 
+// Returns what a limiter is charged for `retransmitted_bytes` of TCP payload.
+uint64_t EstimateRetransmissionBytes(uint64_t retransmitted_bytes);
+
 }  // namespace rackfs

@@ -25,7 +25,6 @@ DETERMINISTIC_SCRIPTS = [
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
     "uploads_starve_repair.py",
-    "repair_exceeds_link_cap.py",
 ]
 
 

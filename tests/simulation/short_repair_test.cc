@@ -32,5 +32,17 @@ TEST_F(ShortRepairTest, MeetsTheBoundIfDisksAreLittleFasterThanLinks) {
   ExpectFullRedundancy();
 }
 
+TEST_F(ShortRepairTest, LateCopyGetsTheRateOfThoseThatHaveEnded) {
+  options_.rack_count = 6;
+  options_.chunkservers_per_rack = 4;
+  options_.bandwidth = {.host_bandwidth = 5'000'000, .rack_bandwidth = 5'000'000};
+  StartCluster(40);
+  // The copies to this server lose about half of their rate.
+  cluster_->GetNode("chunkserver1-0").host->GetInterface().retransmitted_fraction = 0.4;
+  EXPECT_LE(MeasureRackRepair(), 0);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+  ExpectFullRedundancy();
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -136,7 +136,7 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   }
   if (!range.ok()) co_return ConvertReadError(*disk, range.status());
   const uint64_t retransmitted_bytes = context.retransmission_meter->TakeBytes();
-  server_.egress_cap.ChargeBytes(retransmitted_bytes);
+  server_.egress_cap.ChargeBytes(EstimateRetransmissionBytes(retransmitted_bytes));
   const auto egress_permit =
       co_await server_.egress_cap.Acquire(EstimateWireBytes(range->data.size()), context.deadline);
   CO_RETURN_IF_ERROR(egress_permit.status());

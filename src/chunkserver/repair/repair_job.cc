@@ -250,8 +250,10 @@ Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(ChunkId chunk_id
   co_return permit;
 }
 
-void RepairJob::Resume(const proto::LeaderStamp& stamp) {
+void RepairJob::Resume(const proto::LeaderStamp& stamp, uint64_t bytes_per_second) {
   *request_.mutable_stamp() = stamp;
+  request_.set_bytes_per_second(bytes_per_second);
+  request_limiter_.SetLimit(GetRequestLimit(server_.options.settings, request_));
   resume_deadline_.reset();
   state_change_.NotifyAll();
 }

@@ -24,15 +24,16 @@ class RepairJob {
   RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
             TimePoint deadline);
 
-  // Holds the stamp of the latest Resume().
+  // Holds the stamp and the rate of the latest Resume().
   const proto::RepairReplicasRequest& GetRequest() const { return request_; }
 
   // Returns OK once the disk durably holds a verified replica, DataLoss if the local replica and
   // the sources do not yield the committed CRC, and otherwise Unavailable. Calls may overlap.
   Task<absl::Status> RepairChunk(proto::ChunkSummary committed);
 
-  // Continues the job under `stamp`, which must be durable on the disk.
-  void Resume(const proto::LeaderStamp& stamp);
+  // Continues the job under `stamp`, which must be durable on the disk, at the rate that this
+  // leader has reserved.
+  void Resume(const proto::LeaderStamp& stamp, uint64_t bytes_per_second);
 
   // Makes the running and the later calls of RepairChunk() fail before their next fetch.
   void Cancel();

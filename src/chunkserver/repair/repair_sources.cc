@@ -226,10 +226,10 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   CO_RETURN_IF_ERROR(reply.status());
   if (reply->header.file_bytes() > 0) co_return RefuseFile(reply->header.file_bytes());
   // The rate of the request is what the leader has reserved on each link of the path.
-  const uint64_t extra_bytes = reply->header.retransmitted_bytes();
+  const uint64_t extra_bytes = EstimateRetransmissionBytes(reply->header.retransmitted_bytes());
   request_limiter_.ChargeBytes(extra_bytes);
   server_.ingress_cap.ChargeBytes(extra_bytes);
-  server_.client_traffic_limiter.RecordIncomingLoss(extra_bytes);
+  server_.client_traffic_limiter.RecordIncomingLoss(reply->header.retransmitted_bytes());
   if (reply->header.unreadable_end() > offset) {
     unreadable_end = std::min(unreadable_end, reply->header.unreadable_end());
     co_return absl::DataLossError(

@@ -279,7 +279,7 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> job
   if (header.chunks().empty()) {
     job = jobs->FindJob(header);
     if (job == nullptr) co_return Message<proto::ReplicaOutcomes>();
-    job->Resume(header.stamp());
+    job->Resume(header.stamp(), header.bytes_per_second());
     if (header.cancels_job()) job->Cancel();
   } else {
     job = std::make_shared<RepairJob>(server, *disk, header, context.deadline);
