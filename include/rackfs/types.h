@@ -79,7 +79,7 @@ struct FileInfo {
   // The file is in the trash.
   bool is_deleted = false;
   // When a directory above the file was last renamed, restored or created as a snapshot. Zero if
-  // none was at feature level 3.
+  // none was at feature level 3. Without a change time, also when the file replaced a newer one.
   int64_t ancestor_move_time_unix_ns = 0;
 };
 
@@ -198,8 +198,8 @@ struct CreateDirectoryOptions {
 struct RenameOptions {
   // Moves an existing file, or an empty directory, at the destination to the trash.
   bool overwrite = false;
-  // Ignored below feature level 3. Fails with ErrorReason::kFileChanged unless the destination has
-  // this id.
+  // Ignored by a leader before release 0.3.0. Fails with ErrorReason::kFileChanged unless the
+  // destination has this id.
   std::optional<uint64_t> expected_destination_id;
 };
 
@@ -212,8 +212,8 @@ struct RemoveOptions {
   EntryKind expected_kind = EntryKind::kAny;
   // Fails with ErrorReason::kFileChanged if the entry has an attribute. Needs feature level 2.
   bool expects_no_attributes = false;
-  // The next two are ignored below feature level 3. Fails with ErrorReason::kFileChanged if the
-  // entry has another id.
+  // The next two are ignored by a leader before release 0.3.0. Fails with ErrorReason::kFileChanged
+  // if the entry has another id. Below feature level 3, the parents are purged some seconds later.
   std::optional<uint64_t> expected_file_id;
   // Also purges the parents that become empty and have no attributes, except the top-level one.
   bool removes_empty_parents = false;
@@ -270,7 +270,7 @@ struct StagingOptions {
   // Staging files that this one will replace. From now on their bytes are charged as trash.
   std::vector<uint64_t> replaced_file_ids;
   // The part repeats an earlier one, which keeps its quota. This one is charged as trash until it
-  // is the required file of a discard that frees enough quota.
+  // is the required file of a discard that frees quota, which fails if its growth does not fit.
   bool is_duplicate = false;
 };
 

@@ -15,11 +15,14 @@ between the file and what its sources were charged, so neither rule lets a team 
 The first version charged the predecessor as trash instead, which needed no handover. A model that reviewed it let a repetition fail and
 filled the freed quota, and the completion was refused (`failed_part_loses_quota_of_upload.py`).
 
+A model that compared the manual with the promises of 0.2.0 noted that a larger repetition, or one without a declared size, still needed room beside its predecessor. Every repetition
+is now charged as trash, and the handover checks the growth (`test_larger_repetition_of_a_part_needs_only_the_quota_of_its_growth`).
+
 One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
 charges the excess as trash first. `test_upload_of_10000_parts_needs_only_the_quota_of_its_object` checks that with part copies, and fails with 0.2.0.
 
 **Test.** `test_part_of_a_killed_gateway_does_not_hold_the_quota`, `test_upload_needs_only_the_quota_of_its_object` and the tests of parts in
 `QuotaChargeTest`.
 
-**Cost and limits.** A larger repetition needs room beside its predecessor. If a completion of 10,000 parts fails, its excess stays charged as
+**Cost and limits.** A repetition that grows beyond the quota is refused only at its end. If a completion of 10,000 parts fails, its excess stays charged as
 trash. Only the metadata budget bounds the number of parts.

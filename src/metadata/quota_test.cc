@@ -84,11 +84,18 @@ TEST_F(QuotaChargeTest, DuplicatePartTakesOverOnlyTheQuotaThatItsDiscardFrees) {
   EXPECT_THAT(CommitData(write, 111), HasReason(ErrorReason::kQuotaExceeded));
   ASSERT_OK(CommitData(write, 70));
 
-  for (const auto& [file_id, used_bytes] : {std::pair(small_id, 80U), std::pair(first_id, 70U)}) {
-    ASSERT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d required_file_id: %d}", file_id,
-                               duplicate_id)));
-    EXPECT_EQ(Query("list_teams {}").value().teams(0).used_bytes(), used_bytes);
-  }
+  const auto replace_part = [&](FileId file_id) {
+    return Mutate(StrFormat("discard_staging_files {file_ids: %d required_file_id: %d}", file_id,
+                            duplicate_id));
+  };
+  const auto get_used_bytes = [&] { return Query("list_teams {}").value().teams(0).used_bytes(); };
+  EXPECT_THAT(replace_part(small_id), HasReason(ErrorReason::kQuotaExceeded));
+  EXPECT_EQ(get_used_bytes(), 90U);
+  // Frees nothing.
+  ASSERT_OK(replace_part(0));
+  EXPECT_EQ(get_used_bytes(), 90U);
+  ASSERT_OK(replace_part(first_id));
+  EXPECT_EQ(get_used_bytes(), 80U);
 }
 
 TEST_F(QuotaChargeTest, DiscardCanRequireAStagingFile) {

@@ -105,9 +105,16 @@ absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& req
   if (required_slot) {
     const Inode& inode = tables_.inodes[*required_slot];
     const Detachment& staging = *inode.detachment;
+    const int64_t byte_count = inode.GetUsage().byte_count;
+    const int64_t freed_bytes = SumStagingCharges(slots, staging.team_id).active.byte_count;
+    // Without freed bytes, a concurrent repetition has taken over the quota.
     if (staging.staging_role == StagingRole::kDuplicatePart && staging.creator_team_id == caller_ &&
-        inode.GetUsage().byte_count <=
-            SumStagingCharges(slots, staging.team_id).active.byte_count) {
+        (freed_bytes > 0 || byte_count == 0)) {
+      if (byte_count > freed_bytes) {
+        RETURN_IF_ERROR(tables_.teams.CheckQuota(staging.team_id,
+                                                 {.byte_count = byte_count - freed_bytes},
+                                                 {.byte_count = -byte_count}));
+      }
       tree_.SetStagingRole(*required_slot, StagingRole::kPart);
     }
   }

@@ -39,7 +39,7 @@ absl::StatusOr<Part> CopyPart(Context& context, const Upload& upload, uint64_t n
   ASSIGN_OR_RETURN(const CopySource source, FindCopySource(context));
   const FileInfo& file = source.file;
   ASSIGN_OR_RETURN(const FileRange range, GetCopyRange(context.request, file));
-  return StorePart(context, upload, number, range.length, [&](Part& part) -> absl::Status {
+  return StorePart(context, upload, number, [&](Part& part) -> absl::Status {
     ASSIGN_OR_RETURN(part.digest, GetCopyDigest(context, file, range, upload.checksum_algorithm));
     part.size = range.length;
     const ConcatenationSource content{FileReference::FromId(file.file_id), range, file.version};
@@ -70,8 +70,9 @@ absl::Status UploadPart(Context& context) {
     part.size = content.size;
     return writer.Close().Get().status();
   };
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> size, GetPayloadSize(context));
-  ASSIGN_OR_RETURN(const Part part, StorePart(context, upload, number, size, write_content));
+  // A request without a length is refused before it creates an attempt.
+  RETURN_IF_ERROR(GetPayloadSize(context).status());
+  ASSIGN_OR_RETURN(const Part part, StorePart(context, upload, number, write_content));
   return context.exchange.SendResponse(200, FormatDigestHeaders(part.digest));
 }
 

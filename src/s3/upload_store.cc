@@ -182,7 +182,6 @@ absl::Status VisitUploads(Client& client, const ObjectName& start,
 }
 
 absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t part_number,
-                               std::optional<uint64_t> size,
                                const std::function<absl::Status(Part& part)>& write_content) {
   Client& client = context.client;
   const std::string key_prefix = GetAttemptPrefix(upload, part_number);
@@ -192,7 +191,7 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& attempt) {
     superseded_ids.push_back(attempt.file_id);
     // A finished attempt keeps its quota, and passes it on only after this one has succeeded.
-    options.is_duplicate |= !attempt.attributes.empty() && size && *size <= attempt.size;
+    options.is_duplicate |= !attempt.attributes.empty() && attempt.size > 0;
     return true;
   }));
   const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, options);
@@ -203,6 +202,11 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   if (status.ok()) status = FinishPart(client, part);
   if (status.ok()) {
     status = DiscardFiles(client, superseded_ids, options.is_duplicate ? part.file_id : 0);
+    // The quota has no room for the growth of the part, so its predecessor must count again.
+    if (GetReason(status) == ErrorReason::kQuotaExceeded) {
+      RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, {part.file_id})));
+      return status;
+    }
     // A later attempt, or the end of the upload, has discarded this one and its predecessors.
     if (!absl::IsNotFound(status)) RETURN_IF_ERROR(MarkPartiallyApplied(status));
     return part;

@@ -60,9 +60,8 @@ absl::Status VisitUploads(Client& client, const ObjectName& start,
 
 // Stores a new attempt at the part `part_number`. `write_content` fills the staging file
 // `part.file_id`, and sets the size and digest. Only then are the earlier attempts discarded,
-// including unfinished ones, whose writers get OperationAborted. `size` is the declared size.
+// including unfinished ones, whose writers get OperationAborted.
 absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t part_number,
-                               std::optional<uint64_t> size,
                                const std::function<absl::Status(Part& part)>& write_content);
 
 // Lists the parts above `start_number`, and stops after `max_count` + 1 of them.

@@ -336,6 +336,25 @@ def test_upload_needs_only_the_quota_of_its_object(shared_cluster, gateway, add_
     assert (usage["used_bytes"], usage["used_files"], usage["trash_bytes"]) == (10 * MIB, 1, 0)
 
 
+def test_larger_repetition_of_a_part_needs_only_the_quota_of_its_growth(shared_cluster, gateway,
+                                                                        add_team, expect_error):
+    name, team = add_team()
+    shared_cluster.run_command("team", "quota", name, "--bytes=3MiB")
+    s3, upload = gateway.create_client(team), {"Bucket": name, "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+
+    for size in MIB, 2 * MIB + 1, 5 * MIB // 2:
+        etag = s3.upload_part(**upload, PartNumber=1, Body=bytes(size))["ETag"]
+        [usage] = team.get_report("team", "list")
+        assert (usage["used_bytes"], usage["trash_bytes"]) == (size, 0)
+    with expect_error("QuotaExceeded"):
+        s3.upload_part(**upload, PartNumber=1, Body=bytes(3 * MIB + 1))
+
+    assert [part["ETag"] for part in s3.list_parts(**upload)["Parts"]] == [etag]
+    s3.complete_multipart_upload(**upload, MultipartUpload={
+        "Parts": [{"PartNumber": 1, "ETag": etag}]})
+
+
 def test_overloaded_batch_deletes_leave_no_directory_below_level_3(stored_cluster):  # noqa: F811
     batch_count, names = 12, [f"{index // 50}/{index % 50}" for index in range(1000)]
     stored_cluster.start_nodes()
