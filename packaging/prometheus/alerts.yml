@@ -140,12 +140,12 @@ groups:
 
       - alert: RackfsChunkserverSuspect
         expr: |
-          max by (job, server) (rackfs_cluster_fault{state="suspect"}
+          max by (job, server) (max_over_time(rackfs_cluster_fault{state="suspect"}[10m])
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: Chunkserver {{ $labels.server }} is silent or fails requests, but is not dead.
+          summary: Chunkserver {{ $labels.server }} keeps falling silent or failing requests.
 
       - alert: RackfsWritesRefused
         expr: |

@@ -140,6 +140,9 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       *command.mutable_update_background_policy() = request.update_background_policy();
       break;
     case proto::AdministrationRequest::kStartBackup:
+      // The acceptance would count it as finished even if it fails.
+      if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3))
+        CO_RETURN_IF_ERROR(CheckNotFrozen());
       command.mutable_start_backup();
       break;
     case proto::AdministrationRequest::kFinishBackup:

@@ -5,6 +5,7 @@
 
 #include "common/status.h"
 #include "metadata/feature_level_fields.h"
+#include "metadata/team_table.h"
 
 namespace rackfs {
 
@@ -52,8 +53,12 @@ absl::Status CheckFeatureLevel(std::span<const std::string_view> mutations, Feat
 }
 
 absl::Status CheckKeyIsUnique(const proto::MutationRequest& mutation, const ClusterState& state) {
-  const bool issues_key = mutation.has_create_team() || mutation.has_create_access_key() ||
-                          mutation.has_create_read_only_key();
+  // Removing servers needs the administrator's key, which can equal only another key of that team.
+  const bool issues_key =
+      mutation.has_create_team() ||
+      (mutation.has_create_access_key() &&
+       mutation.create_access_key().team() != metadata::kAdministratorTeamName) ||
+      mutation.has_create_read_only_key();
   if (!issues_key || state.GetEpoch() == 0 || state.HasFeatureLevel(kFeatureLevel3)) {
     return absl::OkStatus();
   }

@@ -59,6 +59,8 @@ FAULTS = [
       "rackfs_cluster_under_replicated_chunks": "37000-150"}, ["RackfsDiskFailed"]),
     ({DEAD_SERVER: 1}, ["RackfsChunkserverDead"]),
     ({SUSPECT_SERVER: 1}, ["RackfsChunkserverSuspect"]),
+    ({SUSPECT_SERVER: "1 stale " * 75 + "1"}, ["RackfsChunkserverSuspect"]),
+    ({SUSPECT_SERVER: "_x120 1x5 stale _"}, []),
     ({"rackfs_cluster_writable_racks": 2}, ["RackfsWritesRefused"]),
     ({"rackfs_cluster_available_bytes": 14}, ["RackfsCapacityLow"]),
     ({"up": 0}, ["RackfsProcessDown"]),

@@ -164,6 +164,32 @@ TEST_F(RestoreDataTest, NewBackupAtLevel2FreesTheReplicasThatARecoveryKept) {
   EXPECT_LT(ListReplicas(SelectNodes()).size(), replica_count);
 }
 
+TEST_F(RestoreDataTest, FrozenClusterAtLevel2StartsNoBackup) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  EXPECT_THAT(Administer([](auto& request) { request.mutable_start_backup(); }).message(),
+              HasSubstr("accept-restore"));
+}
+
+TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {
+  StartCluster(1);
+  CreateBackup();
+  const auto shift_clocks = [&](Duration offset) {
+    for (ServerNode* master : SelectNodes("master")) master->host->ShiftWallClock(offset);
+  };
+  shift_clocks(1h);
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(5s);
+  shift_clocks(-1h);
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(5s);
+  EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
+}
+
 TEST_F(RestoreDataTest, BackupIsReplacedAfterARollbackToALaterState) {
   StartCluster(1);
   CreateBackup();
@@ -260,6 +286,8 @@ TEST_F(RestoreDataTest, KeyAfterARestoreAtLevel2NeedsAMajorityOfTheChunkservers)
   ASSERT_OK(AcceptRestore());
   EXPECT_THAT(client_.RunTask(client_.core->CreateTeam("team")).status().message(),
               HasSubstr("majority of the chunkservers"));
+  // The administrator needs a key to remove the missing servers.
+  EXPECT_OK(client_.RunTask(client_.core->CreateAccessKey("admin")));
   StartNodes(SelectNodes());
   EXPECT_OK(client_.RunTask(client_.core->CreateTeam("team")));
 }

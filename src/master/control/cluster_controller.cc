@@ -69,7 +69,8 @@ Task<absl::Status> ClusterController::SetMaintenance(
 
 Task<absl::Status> ClusterController::AcceptRestore() {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  if (const std::string name = FindServerOfNewerGroup(); !name.empty()) {
+  // The order of two restores depends on the clocks of their hosts.
+  if (const std::string name = FindServerOfNewerGroup(); !name.empty() && !IsRestorePending()) {
     co_return absl::FailedPreconditionError(
         "these masters were superseded by a restore; stop them, or, if the newer group is lost, "
         "run `master-state recover` on one of them: chunkserver=" +
@@ -87,15 +88,18 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
   }
   const ClusterState& state = master_.GetClusterState();
   const bool is_frozen = !state.GetFreezeReason().empty();
-  const bool is_restored =
-      is_frozen && state.GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
-  if (is_history_confirmed_ || is_restored || state.GetServers().GetServerCount() == 0 ||
+  if (is_history_confirmed_ || (is_frozen && IsRestorePending()) ||
+      state.GetServers().GetServerCount() == 0 ||
       (has_heard_server_ && (is_frozen || !master_.GetLog().GetLeadership()))) {
     return absl::OkStatus();
   }
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
                                            "since its start; start the chunkservers"),
                     ErrorReason::kNotLeader);
+}
+
+bool ClusterController::IsRestorePending() const {
+  return master_.GetClusterState().GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
 }
 
 std::string ClusterController::FindServerOfNewerGroup() const {

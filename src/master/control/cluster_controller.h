@@ -80,6 +80,7 @@ class ClusterController {
   void UpdateHistoryConfirmation();
   // Returns the name of a chunkserver that has obeyed a later restore, or an empty string.
   std::string FindServerOfNewerGroup() const;
+  bool IsRestorePending() const;
 
   // Replaces `term_` if the leadership has changed.
   void UpdateTerm();
