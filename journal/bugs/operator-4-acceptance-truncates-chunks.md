@@ -24,6 +24,8 @@ an ordinary restore. `ServerWithChunksOfALaterBackupIsRemovableOnlyAfterANewBack
 `DrainWaitsForALaterBackupOnlyForTheLifetimeOfTheTrash` fail without it. `MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` asserted the false
 report, and now requires that the listed bytes have moved and that the drain names the backup.
 
+A model that tested this fix found that `remove-server` of a stopped server then failed with an error that named no remedy. It now names the backup.
+
 **What remains, and why.** Those bytes are not repaired when a disk fails. The accepted state has neither their length nor their CRC, so a copy
 could only trust the replica itself, and the slot of a lost chunk's id can belong to a new chunk.
 

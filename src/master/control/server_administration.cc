@@ -96,7 +96,12 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
   } else if (is_listable) {
     const auto chunk_id = co_await release_checker.FindReplicaOfOtherBackup(disk);
     if (!chunk_id.ok()) {
-      add_replica([&] { return absl::StrCat("a listing failed: ", chunk_id.status().message()); });
+      add_replica([&] {
+        return absl::StrCat(
+            "a backup from before the restore may need a disk that cannot be listed; take a new "
+            "backup to give it up: ",
+            chunk_id.status().message());
+      });
     } else if (*chunk_id) {
       add_replica([&] {
         return absl::StrFormat(
