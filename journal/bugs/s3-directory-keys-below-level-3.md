@@ -17,5 +17,8 @@ emptied, and tree listings omit such directories until they change. The gateway 
 
 **Test.** `OlderLevelTest.EmptiedParentsAreUnlistedAtOnceAndRemovedByTheLeader` and `test_listing_has_only_keys_that_were_put`.
 
+**Measured.** With the leader paused repeatedly, eight clients made 1,500 puts and deletes at each level beside a listing loop, with no wrong answer. After a gateway was killed in a batch delete,
+the leader removed about 590 directories in 11 s. A batch delete of 1,000 keys in as many directories took 2.0 to 5.0 s in three runs, and 3.0 to 3.8 s before, at a load of 80.
+
 **What remains.** A master of an earlier release shows the directories (`listing_by_masters_of_0_2_0_has_only_keys_that_were_put`), and so does one that loads a snapshot from
 between the steps. After a gateway is killed, `DeleteBucket` can fail for those 10 s although the listing is empty.

@@ -90,7 +90,10 @@ void PruneDirectories(Context& context, std::set<std::string> keys) {
     }
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-    if (status.ok()) keys.insert(GetParentKey(name.key));
+    // Below level 3, where the error has no version, the leader can have overtaken a long batch.
+    const bool is_overtaken =
+        absl::IsNotFound(status) && !GetDetail(status, ErrorDetail::kNamespaceVersion);
+    if (status.ok() || is_overtaken) keys.insert(GetParentKey(name.key));
   }
 }
 
