@@ -16,8 +16,11 @@ The same model showed that with 50 to 83% of the reserve left, no batch fitted. 
 see `CompactionProceedsWithAPartOfTheReserve`. Reporting the reserve in each heartbeat would be exact, and was not built.
 
 A later variant of the script showed that the copies also filled a cluster that was still writable. Compaction now waits for a master that is
-behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`. The holds of a backup can still do that until the next backup, as in 0.2.0. That is open, and no fix was built: the leader would have to know
-the space above the reserves.
+behind while space is scarce; see `CompactionDoesNotEndWritesWhileAMasterIsDown`.
+
+The holds of a backup did the same until the next backup, as in 0.2.0. Heartbeats now name the free space at which a disk is full, and between two backups the copies get a third of the space above it.
+Stopping them altogether was rejected: the cluster would fill with unreferenced bytes, and could then rewrite only half a reserve for each backup. A new leader starts that count again, so it
+can take a third of the rest. See `CompactionBackupTest`, which replaces an expected failure; the script keeps 59 MiB free, where it fell to 30.
 
 **Rejected.** No use of the reserve while sources would be held. With daily backups they always are, so a full cluster would never compact.
 

@@ -8,6 +8,7 @@
 #include "master/chunk_assembler.h"
 #include "master/compaction_job.h"
 #include "master/compaction_order.h"
+#include "master/control/placement/file_capacity.h"
 #include "master/control/placement/reserve_placement.h"
 
 namespace rackfs {
@@ -35,6 +36,22 @@ bool IsSpaceScarce(const LeaderContext& context) {
   }
   return IsClusterFull(catalog) || std::cmp_less(available_bytes / kReplicaCount,
                                                  context.GetChunks().CountUnreferencedBytes());
+}
+
+// Returns the size of the files that would fill the cluster.
+uint64_t ComputeWritableBytes(const LeaderContext& context) {
+  const ServerTable& servers = context.GetServers();
+  std::vector<uint64_t> rack_bytes(servers.GetRackCount());
+  for (const DiskIndex disk : context.GetCatalog().GetWritableDisks()) {
+    const auto heartbeat = context.liveness.GetHeartbeat(servers.GetDisk(disk).server_index);
+    if (heartbeat == nullptr) continue;
+    for (const proto::DiskHealth& health : heartbeat->disks()) {
+      if (health.disk_id() != context.GetDiskId(disk) || !health.accepts_writes()) continue;
+      rack_bytes[servers.GetServerOfDisk(disk).rack_index] +=
+          health.available_bytes() - health.min_available_bytes();
+    }
+  }
+  return ComputeFileCapacity(std::move(rack_bytes));
 }
 
 }  // namespace
@@ -71,7 +88,8 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   // If only the reserve is available, a batch and its headers must fit in half of it.
   const uint64_t max_job_bytes = FindReservePlacement(context.GetCatalog()).max_chunk_bytes;
   Batch batch = {.max_bytes =
-                     std::min(settings_.chunk_bytes, max_job_bytes / 5 * 4 / batch_divisor_)};
+                     std::min({settings_.chunk_bytes, max_job_bytes / 5 * 4 / batch_divisor_,
+                               ComputeCopyLimit(context)})};
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
@@ -129,6 +147,20 @@ Task<> Compactor::StartSalvageJob(LeaderTerm& term, CompactionRange range) {
   co_await StartJob(term, std::move(batch));
 }
 
+uint64_t Compactor::ComputeCopyLimit(const LeaderContext& context) {
+  const auto& backup = context.GetState().GetBackupHolds().GetProgress();
+  if (std::exchange(backup_log_index_, backup.start_log_index()) != backup.start_log_index()) {
+    copied_bytes_ = 0;
+  }
+  const bool holds_sources =
+      backup.start_log_index() != 0 &&
+      log_.GetCommandTimeMs() - backup.start_unix_ms() < ToMilliseconds(settings_.trash_lifetime);
+  if (!holds_sources || IsClusterFull(context.GetCatalog())) return UINT64_MAX;
+  // The copies reduce the writable bytes, so they stop at a third of the initial ones.
+  const uint64_t max_bytes = ComputeWritableBytes(context) / 2;
+  return max_bytes - std::min(max_bytes, copied_bytes_);
+}
+
 Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   if (batch.ranges.empty()) co_return;
   LeaderContext& context = term.GetContext();
@@ -141,16 +173,21 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   }
   if (!context.IsActive() || MustWaitForMaster(log_, batch.ranges, IsSpaceScarce(context)))
     co_return;
-  jobs_.Spawn(RunJob(term, std::move(batch.ranges)));
+  // A job that saves an extent of a damaged chunk has no byte count.
+  if (batch.byte_count > ComputeCopyLimit(context)) co_return;
+  copied_bytes_ += batch.byte_count;
+  jobs_.Spawn(RunJob(term, std::move(batch)));
 }
 
-Task<> Compactor::RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges) {
+Task<> Compactor::RunJob(LeaderTerm& term, Batch batch) {
+  std::vector<CompactionRange>& ranges = batch.ranges;
   std::optional<ExtentSource> source;
   if (const auto disk = ranges.front().source_disk)
     source = MakeExtentSource(ranges.front(), *disk);
   CompactionJob job(term, log_, expiry_manager_, std::move(ranges));
   const absl::Status status = co_await job.RewriteRanges();
   has_completed_job_ |= status.ok();
+  if (!status.ok()) copied_bytes_ -= std::min(copied_bytes_, batch.byte_count);
   is_out_of_space_ |=
       !source && GetReason(status) == ErrorReason::kNoSpace && IsSpaceScarce(term.GetContext());
   if (source && job.HasUnreadableSource()) unreadable_sources_.insert(*source);

@@ -9,6 +9,7 @@
 #include "master/command_log.h"
 #include "master/compaction_planner.h"
 #include "master/control/cluster_controller.h"
+#include "master/control/leader_context.h"
 #include "master/control/placement/disk_catalog.h"
 #include "master/expiry_manager.h"
 #include "runtime/synchronization.h"
@@ -55,9 +56,13 @@ class Compactor {
   // Copies a range of a damaged chunk from a replica that has not failed to supply it, if any.
   Task<> StartSalvageJob(LeaderTerm& term, CompactionRange range);
 
+  // Returns the bytes that further jobs may copy. A backup keeps their source chunks until the next
+  // one, so in a writable cluster they get only a part of the space above the reserves.
+  uint64_t ComputeCopyLimit(const LeaderContext& context);
+
   // Waits until compaction may use bandwidth and a job slot is free.
   Task<> StartJob(LeaderTerm& term, Batch batch);
-  Task<> RunJob(LeaderTerm& term, std::vector<CompactionRange> ranges);
+  Task<> RunJob(LeaderTerm& term, Batch batch);
 
   Runtime& runtime_;
   CommandLog& log_;
@@ -70,6 +75,9 @@ class Compactor {
   bool has_completed_job_ = false;
   // Doubles after each pass in which no batch fitted.
   uint64_t batch_divisor_ = 1;
+  // The bytes of the running and the completed jobs since the backup at `backup_log_index_`.
+  uint64_t copied_bytes_ = 0;
+  LogIndex backup_log_index_ = 0;
   // An entry stays until its chunk is repaired or freed.
   absl::btree_set<ExtentSource> unreadable_sources_;
   // The highest file version of the previous pass. All files draw their versions from one counter,

@@ -5,7 +5,6 @@
 
 #include "runtime/synchronization.h"
 #include "simulation/control_fixture.h"
-#include "simulation/recovery_procedures.h"
 #include "simulation/simulated_transfer.h"
 
 namespace rackfs {
@@ -62,33 +61,6 @@ TEST_F(ClusterScenario, RenameBesideAnUnresponsiveReader) {
 
   RecordProperty("seconds", absl::StrCat(MeasureSeconds(
                                 owner, owner.core->Rename("/owner/second", "/owner/third"))));
-}
-
-TEST_F(ClusterScenario, CompactionOfANearlyFullClusterAfterABackup) {
-  options_.rack_count = 3;
-  options_.chunkservers_per_rack = 1;
-  options_.master.chunk_bytes = kMiB;
-  options_.master.control.deletion_delay = 2s;
-  StartCluster(0);
-  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(kMiB / 4));
-  constexpr int kFileCount = 160;
-  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(WriteFile(absl::StrCat("/", index)));
-  GetWorld().RunFor(2min);
-  for (const ServerNode* node : SelectNodes()) {
-    SimulatedDisk& disk = *node->disks.front();
-    disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 100 / 85;
-  }
-  ASSERT_OK(CreateMasterBackup(*cluster_, "backup"));
-  GetWorld().RunFor(5s);
-  ASSERT_EQ(FetchStatus().writable_racks(), 3);
-
-  for (int index = 0; index < kFileCount; ++index) {
-    if (index % 4 == 0) continue;
-    ASSERT_OK(client_.RunTask(client_.core->Remove(absl::StrCat("/", index), {.purge = true})));
-  }
-  GetWorld().RunFor(5min);
-
-  RecordProperty("writable_racks", absl::StrCat(FetchStatus().writable_racks()));
 }
 
 // Counts the bytes that the writer accepts, until the process ends.

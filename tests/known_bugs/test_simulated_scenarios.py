@@ -62,9 +62,3 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
 def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_compaction_after_a_backup_does_not_end_writes(measure_scenario):
-    rack_count = measure_scenario("CompactionOfANearlyFullClusterAfterABackup", "writable_racks")
-    check_promise(rack_count == 3, f"a purge left {rack_count} writable racks")
