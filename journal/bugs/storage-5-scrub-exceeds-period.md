@@ -19,12 +19,15 @@ repeat the burst of one check in every later pass.
 **A related find.** A model that tested the core found that `stat`, and `status` after a failover, counted a replica whose verification
 kept timing out (`stat_reports_unverified_replica_as_scrubbed.py`). Only the leader's memory listed it. That list is now logged too.
 
-**Cost.** By calculation, up to 1 KiB for each disk in the state and in each scrub command. Below level 3, a new leader knows only the starts of two
+**Cost.** By calculation, up to 1 KiB for each disk in the state and in each scrub command. Below level 3, a leader that has just started knows only the starts of two
 passes, so it overstates the age and reads faster until it has caught up.
 
-**A regression that stays.** A model that tested this fix saw an age of 1.5 periods after a failover at level 2, with scrubbing on time
+**A regression.** A model that tested this fix saw an age of 1.5 periods after a failover at level 2, with scrubbing on time
 (`failover_reports_scrub_overdue.py`). The old interpolation would hide that, but it was the wrong answer above: a check may have visited any replica
-at the start of the previous pass, and the log of level 2 cannot show otherwise. A false warning is the lesser harm.
+at the start of the previous pass, and the log of level 2 cannot show otherwise. I first left it at that, but
+only the *snapshot* lacks the times: every master applies each advance of the cursor, and the replicas of one advance were verified after the previous one. Each master now keeps the latest 192
+advances of each disk in memory, at most 6 KiB, and a new leader starts from them. The script reports at most 30 s of 30 s. A master that has restarted from a snapshot during the
+last pass, as in an upgrade, still overstates the age: those times exist nowhere, and a false warning is the lesser harm.
 
-**Tests.** The cases in `scrub_deadline_test.cc`. In single runs the scripts found the flip after 0.67 periods, and after 0.79 with the
+**Tests.** The cases in `scrub_deadline_test.cc`; that of level 2 fails without the advances. In single runs the scripts found the flip after 0.67 periods, and after 0.79 with the
 purge. The pass over mixed chunks took 0.90 periods.

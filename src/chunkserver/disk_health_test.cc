@@ -52,6 +52,30 @@ TEST_F(DiskHealthTest, SlowBadSectorIsReportedAfterTheDeadlineAndNotReadAgain) {
   EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
 }
 
+TEST_F(DiskHealthTest, SlowlyFailingEndOfAReplicaIsReportedAtOnceAndSkipped) {
+  const TestChunk chunk = WriteSealedChunk(chain_, 6 * kMiB);
+  ASSERT_OK(disk_.SetFileFaults(
+      first_.FindReplicaPath(chunk),
+      {.unreadable_offset = 4 * kMiB, .unreadable_length = 4 * kMiB, .failure_delay = 3s}));
+  timeout_ = 15s;
+  EXPECT_EQ(Await(Verify(first_, chunk)), kRetry);
+  EXPECT_EQ(GetFindings(first_)[chunk.id], kDamaged);
+  world_.RunFor(4min);
+  EXPECT_TRUE(HasContent(first_, chunk.GetPrefix(3 * kMiB)));
+}
+
+TEST_F(DiskHealthTest, RecordsAfterASlowlyFailingRegionOfAnOpenReplicaStayReadable) {
+  const TestChunk chunk = WriteChunk(chain_, MakeChunk(200), 1);
+  RestartNode(first_);
+  ASSERT_OK(disk_.SetFileFaults(
+      first_.FindReplicaPath(chunk),
+      {.unreadable_offset = 10 * 4096, .unreadable_length = 150 * 4096, .failure_delay = 3s}));
+  timeout_ = 4min;
+  ASSERT_OK_AND_ASSIGN(const std::string bytes, Await(Read(first_, chunk.id, 160, 40)));
+  EXPECT_EQ(bytes, chunk.data.substr(160));
+  EXPECT_EQ(GetFindings(first_)[chunk.id], kDamaged);
+}
+
 TEST_F(DiskHealthTest, RepeatedSealDoesNotWaitForASlowBadSectorAgain) {
   const TestChunk chunk = WriteChunk(chain_, MakeChunk(200'000));
   RestartNode(first_);

@@ -137,6 +137,38 @@ TEST_F(ScrubDeadlineTest, CheckOfADiskContinuesAfterAFailover) {
       [](const auto& status) { return status.scrub().damaged_replicas_found() > 0; }));
 }
 
+TEST_F(ScrubDeadlineTest, FailoverAtLevel2KeepsTheAgeBetweenTheTrueOneAndThePeriod) {
+  options_.master_count = 3;
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(32);
+  GetWorld().RunFor(kPeriod * 13 / 10);
+  DamageReplica(3);
+  cluster_->FindLeader()->process->Kill();
+  GetWorld().RunFor(3s);
+  ASSERT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.scrub().oldest_unverified_age_seconds() > 0; }));
+
+  EXPECT_LT(FetchStatus().scrub().oldest_unverified_age_seconds() * 1s, kPeriod);
+  EXPECT_LT(MeasureDetectionTime(), kPeriod);
+  EXPECT_EQ(max_age_deficit_, Duration());
+}
+
+TEST_F(ScrubDeadlineTest, PassContinuesAfterABatchWhoseReplyIsLate) {
+  options_.master.control.scrub_period = 1min;
+  options_.chunkserver.stall_timeout = 1h;
+  // A batch then has at most two replicas.
+  options_.bandwidth.disk_bandwidth = 4'000'000;
+  StartCluster(8);
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  // The first attempt to read this replica lasts longer than the test.
+  ASSERT_OK(disk->SetFileFaults(path, {.unreadable_offset = 100'000, .failure_delay = 50min}));
+  GetWorld().RunFor(1min);
+  DamageReplica(5);
+
+  EXPECT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.scrub().damaged_replicas_found() > 0; }, 10min));
+}
+
 TEST_F(ScrubDeadlineTest, StalledDiskIsDrainedDuringShortTermsOfLeadership) {
   options_.rack_count = 4;
   StartCluster(12);

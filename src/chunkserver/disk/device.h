@@ -102,6 +102,9 @@ class Device {
   Task<absl::StatusOr<Buffer>> ReadSectors(File& file, uint64_t offset, uint64_t length,
                                            IoContext context, BadSectorMap* bad_sectors = nullptr);
 
+  // True if ReadSectors() returns zeros for the sector at `offset` without reading it.
+  bool IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const;
+
   // Syncs `file`, which must outlive the call, together with the waiting syncs of other files.
   // Includes WaitForRunningFlushes().
   Task<absl::Status> SyncFile(File& file);
@@ -145,7 +148,6 @@ class Device {
                                          BadSectorMap* bad_sectors, int slow_failure_count);
   Task<absl::StatusOr<Buffer>> ReadSector(File& file, uint64_t offset, BadSectorMap* bad_sectors,
                                           int slow_failure_count);
-  bool IsKnownBad(const BadSectorMap* bad_sectors, uint64_t offset) const;
 
   Runtime& runtime_;
   Disk& disk_;

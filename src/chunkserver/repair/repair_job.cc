@@ -161,7 +161,8 @@ Task<absl::Status> RepairJob::InstallReplica(ReplicaStore::Installation installa
 
 Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committed,
                                                      std::string path, ReplicaName name) {
-  ReplicaStore::Installation installation{.temporary_path = path, .name = name};
+  ReplicaStore::Installation installation{
+      .temporary_path = path, .name = name, .keeps_later_bytes = committed.keeps_later_bytes()};
   const absl::Status status = co_await InstallReplica(installation);
   if (!absl::IsAlreadyExists(status)) co_return status;
   CO_ASSIGN_OR_RETURN(const Inspection inspection, co_await InspectTemporaryFile(path, name));

@@ -12,9 +12,9 @@ constexpr uint64_t kDataFileOffset = 4096;
 class DuplicateTest : public ChunkserverTest {
  protected:
   // Gives `first_` a second file of the chunk, which its next process takes for the replica.
-  std::string AddFile(const std::string& bytes) {
+  std::string AddFile(const std::string& bytes, uint32_t length = kChunkBytes) {
     const ReplicaName name{
-        .chunk_id = chunk_.id, .placement_index = 5, .length = kChunkBytes, .is_sealed = true};
+        .chunk_id = chunk_.id, .placement_index = 5, .length = length, .is_sealed = true};
     first_.process->Kill();
     SimulatedProcess& process = first_.host->StartProcess();
     const auto write_file = [&]() -> Task<absl::Status> {
@@ -71,6 +71,28 @@ TEST_F(DuplicateTest, IsRemovedOnlyAfterTheReplicaHasMatchedTheCommittedCrc) {
   EXPECT_OK(first_.disk->ReadFile(original_path_));
   EXPECT_EQ(Await(Verify(first_, chunk_)), kOk);
   EXPECT_EQ(first_.FindReplicaPath(chunk_), path);
+}
+
+TEST_F(DuplicateTest, BytesOfALaterBackupOutlastAShorterReplica) {
+  const TestChunk prefix = WriteChunk({&second_}, chunk_.GetPrefix(kBlockBytes));
+  ASSERT_EQ(Await(Seal(second_, prefix)), kOk);
+  const std::string path =
+      AddFile(second_.disk->ReadFile(second_.FindReplicaPath(prefix)).value(), kBlockBytes);
+  auto verification = MakeCommand<proto::VerifyReplicasRequest>(first_);
+  *verification.add_chunks() = prefix.GetSummary();
+  verification.mutable_chunks(0)->set_keeps_later_bytes(true);
+  verification.set_bytes_per_second(100 * kMiB);
+  ASSERT_EQ(Await(Call(kVerifyReplicasMethod, first_, verification))->header.outcomes(0), kOk);
+  EXPECT_THAT(first_.disk->ListFiles(), ::testing::IsSupersetOf({path, original_path_}));
+
+  auto request = MakeCommand<proto::DeleteReplicasRequest>(first_);
+  auto& deletion = *request.add_deletions();
+  deletion.set_chunk_id(chunk_.id);
+  deletion.set_deletion_log_index(15);
+  deletion.set_max_length(kBlockBytes);
+  ASSERT_EQ(Await(Call(kDeleteReplicasMethod, first_, request))->header.outcomes(0), kOk);
+  EXPECT_THAT(first_.disk->ListFiles(), ElementsAre("fence", "identity", original_path_));
+  EXPECT_TRUE(HasContent(first_, chunk_));
 }
 
 TEST_F(DuplicateTest, IsDeletedWithTheReplica) {

@@ -34,9 +34,25 @@ Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const ReplicaF
   co_return DecodeIndex(replica.chunk_id, file_size - index_size, tail.GetView());
 }
 
-// Follows the record headers up to `chunk_length`. After a damaged one it tests every sector.
+// Returns the end of the slowly failing region that contains `bad_offset`. Each failure takes
+// seconds, so this probes at growing distances and then bisects.
+Task<absl::StatusOr<uint64_t>> FindBadRegionEnd(const ReplicaFile& replica, uint64_t bad_offset,
+                                                uint64_t file_size) {
+  uint64_t end = RoundUpToSector(file_size);
+  for (uint64_t distance = kSectorBytes; bad_offset + kSectorBytes < end; distance *= 2) {
+    const uint64_t offset =
+        bad_offset + std::min(distance, RoundDownToSector((end - bad_offset) / 2));
+    CO_RETURN_IF_ERROR((co_await ReadMetadata(replica, offset, kSectorBytes)).status());
+    (replica.device.IsKnownBad(replica.bad_sectors.get(), offset) ? bad_offset : end) = offset;
+  }
+  co_return end;
+}
+
+// Follows the record headers up to `chunk_length`. After a damaged one it tests every sector,
+// except within a slowly failing region.
 Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint64_t file_size,
-                                               uint64_t chunk_length) {
+                                               uint64_t chunk_length,
+                                               const DamageCallback& on_damage) {
   ReplicaIndex index;
   Buffer window;
   uint64_t window_offset = 0;
@@ -51,6 +67,9 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint6
     if (header && header->record.chunk_offset >= index.GetChunkEnd()) {
       index.AddRecord(header->record, header->checksums);
       offset = index.GetFileEnd();
+    } else if (replica.device.IsKnownBad(replica.bad_sectors.get(), offset)) {
+      if (on_damage) on_damage(replica);
+      CO_ASSIGN_OR_RETURN(offset, co_await FindBadRegionEnd(replica, offset, file_size));
     } else {
       offset += kSectorBytes;
     }
@@ -61,19 +80,23 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint6
 }  // namespace
 
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
-    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors) {
-  return LoadReplicaFromPath(device, name, name.FormatPath(), std::move(bad_sectors));
+    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors,
+    DamageCallback on_damage) {
+  return LoadReplicaFromPath(device, name, name.FormatPath(), std::move(bad_sectors),
+                             std::move(on_damage));
 }
 
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
-    Device& device, ReplicaName name, std::string path, std::shared_ptr<BadSectorMap> bad_sectors) {
+    Device& device, ReplicaName name, std::string path, std::shared_ptr<BadSectorMap> bad_sectors,
+    DamageCallback on_damage) {
   auto replica = std::make_shared<ReplicaFile>(device, name.chunk_id);
   if (bad_sectors) replica->bad_sectors = std::move(bad_sectors);
   CO_ASSIGN_OR_RETURN(replica->file, co_await device.OpenStoredFile(std::move(path)));
   CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.GetFileSize(*replica->file));
   file_size = std::min(file_size, kMaxReplicaFileBytes);
   if (!name.is_sealed) {
-    CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, kMaxChunkBytes));
+    CO_ASSIGN_OR_RETURN(replica->index,
+                        co_await ScanRecords(*replica, file_size, kMaxChunkBytes, on_damage));
     replica->length = replica->index.GetChunkEnd();
     co_return replica;
   }
@@ -84,7 +107,9 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
   if (index && index->GetChunkEnd() >= name.length) {
     replica->index = *std::move(index);
   } else {
-    CO_ASSIGN_OR_RETURN(replica->index, co_await ScanRecords(*replica, file_size, name.length));
+    if (on_damage && file_size % kSectorBytes != kOmittedIndexBytes) on_damage(*replica);
+    CO_ASSIGN_OR_RETURN(replica->index,
+                        co_await ScanRecords(*replica, file_size, name.length, on_damage));
     replica->has_damaged_index = replica->index.GetChunkEnd() < name.length ||
                                  file_size != replica->index.GetFileEnd() + kOmittedIndexBytes;
   }

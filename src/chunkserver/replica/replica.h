@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -43,16 +44,22 @@ struct ReplicaFile {
   std::shared_ptr<BadSectorMap> bad_sectors = std::make_shared<BadSectorMap>();
 };
 
+using DamageCallback = std::function<void(const ReplicaFile&)>;
+
 // Opens a replica file for reading. Loads the stored index of a sealed replica, and otherwise, or
 // if that is damaged, rebuilds the index from the intact record headers. Returns NotFound if the
 // file is absent, and DataLoss if it cannot be opened. `bad_sectors`, if set, is that of an earlier
 // ReplicaFile of the same file. `device` must outlive the result.
+//
+// Rebuilding the index can take minutes on a failing disk, so `on_damage`, if set, is called as
+// soon as the file is known to be damaged. That can happen several times.
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
-    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors = nullptr);
+    Device& device, ReplicaName name, std::shared_ptr<BadSectorMap> bad_sectors = nullptr,
+    DamageCallback on_damage = {});
 
 // Like LoadReplica(), for the file at `path` that is to be renamed to `name`.
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
     Device& device, ReplicaName name, std::string path,
-    std::shared_ptr<BadSectorMap> bad_sectors = nullptr);
+    std::shared_ptr<BadSectorMap> bad_sectors = nullptr, DamageCallback on_damage = {});
 
 }  // namespace rackfs

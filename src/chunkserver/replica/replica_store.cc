@@ -136,7 +136,10 @@ Task<absl::StatusOr<Inspection>> ReplicaStore::InspectRange(const ReplicaFile& r
 }
 
 void ReplicaStore::ReportDamage(const ReplicaFile& replica) {
-  if (!IsCurrent(replica)) return;
+  if (IsCurrent(replica)) RecordDamagedFile(replica);
+}
+
+void ReplicaStore::RecordDamagedFile(const ReplicaFile& replica) {
   RecordDamage(replica.chunk_id);
   if (!replica.bad_sectors->empty())
     bad_sectors_.try_emplace(replica.chunk_id, replica.bad_sectors);
@@ -202,13 +205,14 @@ Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deleti
   }
   const std::string path = entry->second.name.FormatPath();
   co_await StopWriter(chunk_id, "deleted");
-  const std::vector<ReplicaName> duplicate_names = duplicates_.ListFiles(chunk_id);
-  for (const ReplicaName& name : duplicate_names) {
-    CO_RETURN_IF_ERROR(co_await device_.RemoveFile(name.FormatPath()));
-    duplicates_.EraseFile(name);
-  }
+  CO_RETURN_IF_ERROR(co_await RemoveShortDuplicates(chunk_id, max_length));
   CO_RETURN_IF_ERROR(co_await device_.RemoveFile(path));
   ForgetReplica(chunk_id);
+  if (const std::vector<ReplicaName> names = duplicates_.ListFiles(chunk_id); !names.empty()) {
+    const ReplicaName name = std::ranges::max(names, {}, &ReplicaName::length);
+    duplicates_.EraseFile(name);
+    inventory_[chunk_id] = {.name = name, .generation = ++last_generation_};
+  }
   co_return absl::OkStatus();
 }
 
@@ -233,7 +237,10 @@ Task<absl::Status> ReplicaStore::InstallReplica(Installation installation,
                           .is_scored = installation.kind != CopyKind::kPartial};
   if (old_name) duplicates_.AddFile(*old_name);
   duplicates_.EraseFile(name);
-  if (installation.kind == CopyKind::kVerified) co_return co_await RemoveLockedDuplicates(chunk_id);
+  if (installation.kind == CopyKind::kVerified) {
+    co_return co_await RemoveLockedDuplicates(
+        chunk_id, installation.keeps_later_bytes ? name.length : UINT64_MAX);
+  }
   co_return co_await device_.SyncReplicaDirectory();
 }
 
@@ -264,20 +271,40 @@ Task<absl::StatusOr<DuplicateSet::Files>> ReplicaStore::OpenDuplicates(ChunkId c
   co_return co_await duplicates_.OpenFiles(chunk_id);
 }
 
-Task<> ReplicaStore::RemoveDuplicates(const ReplicaFile& replica) {
+Task<> ReplicaStore::RemoveDuplicates(const ReplicaFile& replica, uint64_t max_length) {
   if (duplicates_.ListFiles(replica.chunk_id).empty()) co_return;
   const ChunkLock lock = co_await LockChunk(replica.chunk_id);
   // The next verification repeats a failed attempt.
-  if (IsCurrent(replica)) (co_await RemoveLockedDuplicates(replica.chunk_id)).IgnoreError();
+  if (!IsCurrent(replica)) co_return;
+  (co_await RemoveLockedDuplicates(replica.chunk_id, max_length)).IgnoreError();
 }
 
-Task<absl::Status> ReplicaStore::RemoveLockedDuplicates(ChunkId chunk_id) {
+Task<absl::Status> ReplicaStore::RemoveLockedDuplicates(ChunkId chunk_id, uint64_t max_length) {
   CO_RETURN_IF_ERROR(co_await device_.SyncReplicaDirectory());
+  (co_await RemoveShortDuplicates(chunk_id, max_length)).IgnoreError();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ReplicaStore::RemoveShortDuplicates(ChunkId chunk_id, uint64_t max_length) {
+  absl::Status first_error;
   const std::vector<ReplicaName> names = duplicates_.ListFiles(chunk_id);
   for (const ReplicaName& name : names) {
-    if ((co_await device_.RemoveFile(name.FormatPath())).ok()) duplicates_.EraseFile(name);
+    uint64_t length = name.length;
+    if (!name.is_sealed && max_length != UINT64_MAX) {
+      const auto file = co_await LoadReplica(device_, name);
+      if (file.ok()) {
+        length = (*file)->length;
+      } else if (!absl::IsNotFound(file.status()) && !absl::IsDataLoss(file.status())) {
+        first_error.Update(file.status());
+        continue;
+      }
+    }
+    if (length > max_length) continue;
+    const absl::Status status = co_await device_.RemoveFile(name.FormatPath());
+    if (status.ok()) duplicates_.EraseFile(name);
+    first_error.Update(status);
   }
-  co_return absl::OkStatus();
+  co_return first_error;
 }
 
 Task<> ReplicaStore::InspectDuplicatedReplicas(uint64_t bytes_per_second) {
@@ -412,7 +439,9 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> ReplicaStore::LoadLockedRepli
         absl::StrFormat("no such replica: chunk_id=%016x disk_id=%016x", chunk_id, disk_id_));
   }
   const auto bad_sectors = bad_sectors_.contains(chunk_id) ? bad_sectors_.at(chunk_id) : nullptr;
-  auto replica = co_await LoadReplica(device_, inventory_.at(chunk_id).name, bad_sectors);
+  const DamageCallback on_damage = std::bind_front(&ReplicaStore::RecordDamagedFile, this);
+  auto replica =
+      co_await LoadReplica(device_, inventory_.at(chunk_id).name, bad_sectors, on_damage);
   RecordOpenResult(chunk_id, replica.status());
   if (replica.ok()) (*replica)->generation = inventory_.at(chunk_id).generation;
   co_return replica;

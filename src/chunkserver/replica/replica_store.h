@@ -47,6 +47,8 @@ class ReplicaStore {
     CopyKind kind = CopyKind::kUnread;
     // For kPartial, the result of FindGeneration() when the copy started.
     std::optional<uint64_t> expected_generation;
+    // For kVerified: longer files of the chunk stay as duplicates.
+    bool keeps_later_bytes = false;
   };
 
   // `cache_limits` applies separately to writable and to other replicas.
@@ -72,8 +74,8 @@ class ReplicaStore {
   Task<absl::StatusOr<DuplicateSet::Files>> OpenDuplicates(ChunkId chunk_id);
 
   // Removes the duplicates of `replica`, which was read from the device and has the committed CRC.
-  // `replica` must outlive the call.
-  Task<> RemoveDuplicates(const ReplicaFile& replica);
+  // Those that are longer than `max_length` stay. `replica` must outlive the call.
+  Task<> RemoveDuplicates(const ReplicaFile& replica, uint64_t max_length);
 
   // Reads each replica that has a duplicate at `bytes_per_second`, so that damage becomes a
   // finding.
@@ -101,7 +103,8 @@ class ReplicaStore {
   Task<absl::Status> SealReplica(proto::ChunkSummary committed);
 
   // Removes the replica and its duplicates, unless its placement index is at least
-  // `deletion_index` or its sealed length exceeds `max_length`.
+  // `deletion_index` or its sealed length exceeds `max_length`. A duplicate that exceeds
+  // `max_length` becomes the replica.
   Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index,
                                    uint64_t max_length = UINT64_MAX);
 
@@ -144,6 +147,7 @@ class ReplicaStore {
   Task<ChunkLock> LockChunk(ChunkId chunk_id);
   std::shared_ptr<ReplicaFile> FindCachedReplica(ChunkId chunk_id);
   void RecordDamage(ChunkId chunk_id);
+  void RecordDamagedFile(const ReplicaFile& replica);
   void RecordOpenResult(ChunkId chunk_id, const absl::Status& status);
   void ForgetReplica(ChunkId chunk_id);
   void DeferRemoval(std::string path);
@@ -154,7 +158,9 @@ class ReplicaStore {
   Task<> StopWriter(ChunkId chunk_id, const char* cause);
   absl::Status CheckInstallation(const Installation& installation);
   // The replica must be verified. Makes its name durable first.
-  Task<absl::Status> RemoveLockedDuplicates(ChunkId chunk_id);
+  Task<absl::Status> RemoveLockedDuplicates(ChunkId chunk_id, uint64_t max_length);
+  // Tries all duplicates of at most `max_length` bytes, and returns the first error.
+  Task<absl::Status> RemoveShortDuplicates(ChunkId chunk_id, uint64_t max_length);
 
   Device& device_;
   Runtime& runtime_;

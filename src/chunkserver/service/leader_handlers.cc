@@ -228,7 +228,8 @@ Task<absl::Status> VerifyReplica(ServerContext& server, ServedDisk& disk, Inspec
   }
   if (inspection.damaged_ranges.empty() && !inspection.has_damaged_metadata) {
     CO_RETURN_IF_ERROR(CheckCommittedCrc(committed, inspection.crc32c));
-    co_await disk.store.RemoveDuplicates(*replica);
+    co_await disk.store.RemoveDuplicates(
+        *replica, committed.keeps_later_bytes() ? committed.length() : UINT64_MAX);
     co_return absl::OkStatus();
   }
   co_return absl::DataLossError(absl::StrFormat(

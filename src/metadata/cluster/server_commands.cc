@@ -64,6 +64,23 @@ absl::btree_map<DiskIndex, std::string> ReassignVacatedPaths(const ServerTable& 
   return new_paths;
 }
 
+// A leader logs about 64 advances in each pass, and more at the start of its term.
+constexpr size_t kMaxAdvanceCount = 192;
+
+void RecordAdvance(const proto::AdvanceScrub& command, int64_t time_unix_ms, ScrubProgress& scrub) {
+  std::vector<ScrubProgress::Advance>& advances = scrub.applied_advances;
+  const ScrubProgress::Advance advance = {
+      .old_cursor = scrub.cursor_chunk_id,
+      .new_cursor = command.is_pass_complete() ? UINT64_MAX : command.cursor_chunk_id(),
+      .start_unix_ms = advances.empty() ? scrub.pass_start_unix_ms : advances.back().end_unix_ms,
+      .end_unix_ms = time_unix_ms};
+  if (advance.old_cursor != 0 &&
+      GetChunkSlot(advance.new_cursor) <= GetChunkSlot(advance.old_cursor))
+    return;
+  if (advances.size() == kMaxAdvanceCount) advances.erase(advances.begin());
+  advances.push_back(advance);
+}
+
 }  // namespace
 
 absl::Status ClusterState::ValidateRegistration(const proto::RegisterServer& command) const {
@@ -228,6 +245,11 @@ absl::Status ClusterState::RemoveServer(const proto::RemoveServer& command) {
 absl::Status ClusterState::AdvanceScrub(const proto::AdvanceScrub& command) {
   ASSIGN_OR_RETURN(const DiskIndex disk_index, ResolveDisk(command.disk_id()));
   DiskRecord disk = servers_.GetDisk(disk_index);
+  if (HasFeatureLevel(kFeatureLevel3)) {
+    disk.scrub.applied_advances = {};
+  } else {
+    RecordAdvance(command, time_unix_ms_, disk.scrub);
+  }
   if (command.is_pass_complete()) {
     disk.scrub.previous_pass_start_unix_ms =
         std::exchange(disk.scrub.pass_start_unix_ms, time_unix_ms_);

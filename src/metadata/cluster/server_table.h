@@ -40,6 +40,14 @@ struct ServerRecord {
 };
 
 struct ScrubProgress {
+  // The replicas in (old_cursor, new_cursor] were verified between the two times.
+  struct Advance {
+    ChunkId old_cursor = 0;
+    ChunkId new_cursor = 0;
+    int64_t start_unix_ms = 0;
+    int64_t end_unix_ms = 0;
+  };
+
   // The current pass has covered the chunk ids up to this one.
   ChunkId cursor_chunk_id = 0;
   int64_t pass_start_unix_ms = 0;
@@ -49,6 +57,9 @@ struct ScrubProgress {
   proto::ScrubHistory history;
   // When a good replica of the disk was last marked damaged or missing.
   int64_t bad_replica_unix_ms = 0;
+  // Replaces `history` below feature level 3: the latest advances that this process has applied,
+  // oldest first. Snapshots omit it, so no command may depend on it.
+  std::vector<Advance> applied_advances;
 };
 
 struct DiskRecord {

@@ -36,7 +36,8 @@ class SimulatedDisk::FileHandle final : public File,
     disk_.SeekToRange(node_.get(), offset, length);
     CO_RETURN_IF_ERROR(co_await AccessDevice(std::min<uint64_t>(length, node_->inode.GetSize())));
     if (const SimulatedInode::Faults faults = node_->inode.GetFaults();
-        faults.unreadable_offset >= offset && faults.unreadable_offset < offset + length) {
+        faults.unreadable_offset && offset < *faults.unreadable_offset + faults.unreadable_length &&
+        *faults.unreadable_offset < offset + length) {
       co_await runtime_.Sleep(faults.failure_delay);
       co_return MakeSimulatedDiskError(EIO, path_);
     }

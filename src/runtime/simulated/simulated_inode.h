@@ -23,8 +23,9 @@ class SimulatedInode {
   // Faults of the medium, which last as long as the file.
   struct Faults {
     bool is_unopenable = false;
-    // Reads that include this offset fail with EIO after `failure_delay`.
+    // Reads that overlap this range fail with EIO after `failure_delay`.
     std::optional<uint64_t> unreadable_offset;
+    uint64_t unreadable_length = 1;
     Duration failure_delay{0};
   };
 

@@ -50,7 +50,8 @@ Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::SealReplicas(DiskIndex dis
 
 Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::VerifyReplicas(DiskIndex disk,
                                                                      std::vector<ChunkId> chunk_ids,
-                                                                     uint64_t bytes_per_second) {
+                                                                     uint64_t bytes_per_second,
+                                                                     int timeout_factor) {
   proto::VerifyReplicasRequest request;
   request.set_bytes_per_second(bytes_per_second);
   for (const ChunkId id : chunk_ids) context_.AddCommittedChunk(id, *request.mutable_chunks());
@@ -58,7 +59,7 @@ Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::VerifyReplicas(DiskIndex d
   for (const proto::ChunkSummary& chunk : request.chunks()) byte_count += chunk.length();
   co_return co_await CheckReplicas(
       kVerifyReplicasMethod, disk, std::move(request),
-      GetTransferTimeout(byte_count, chunk_ids.size(), bytes_per_second));
+      timeout_factor * GetTransferTimeout(byte_count, chunk_ids.size(), bytes_per_second));
 }
 
 Task<absl::Status> ReplicaChecker::MarkReplicas(DiskIndex disk, OutcomesByChunk outcomes) {

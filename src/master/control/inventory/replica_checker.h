@@ -37,7 +37,8 @@ class ReplicaChecker {
   // Reads the committed bytes of each replica, also of an open chunk.
   Task<absl::StatusOr<OutcomesByChunk>> VerifyReplicas(DiskIndex disk,
                                                        std::vector<ChunkId> chunk_ids,
-                                                       uint64_t bytes_per_second);
+                                                       uint64_t bytes_per_second,
+                                                       int timeout_factor = 1);
 
   Task<absl::Status> MarkReplicas(DiskIndex disk, OutcomesByChunk outcomes);
 

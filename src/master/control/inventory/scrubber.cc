@@ -12,7 +12,7 @@ constexpr size_t kMaxConcurrentBatches = 4096;
 constexpr size_t kMaxBatchSize = 256;
 constexpr int kBatchesPerPollInterval = 3;
 constexpr size_t kMaxUrgentCount = 256;
-constexpr uint32_t kMaxRateHalvings = 10;
+constexpr uint32_t kMaxTimeoutDoublingCount = 10;
 
 // The rest of the period absorbs failovers, restarts and the growth of the inventory.
 constexpr double kPassFraction = 0.8;
@@ -115,7 +115,7 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   std::optional<Batch> batch = SelectBatch(disk);
   if (!batch) co_return absl::OkStatus();
 
-  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch->chunk_ids, GetReadRate(disk)));
+  CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch->chunk_ids, /*timeout_factor=*/1));
   CO_RETURN_IF_ERROR(co_await RecordProgress(disk, *std::move(batch)));
   LoadProgress(disk);
   if (SelectBatch(disk)) queue_.Schedule(disk, 1ms);
@@ -138,7 +138,7 @@ Task<> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
   }
 }
 
-// The timeout follows from the rate, so each timeout doubles the time for a slow disk.
+// Each timeout doubles the time for a slow disk.
 Task<absl::Status> Scrubber::VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id) {
   const auto find_timeout_count = [&]() -> uint32_t* {
     const auto replica = disks_[disk].unverified_replicas.find(chunk_id);
@@ -146,26 +146,31 @@ Task<absl::Status> Scrubber::VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_i
                                                              : &replica->second.timeout_count;
   };
   const uint32_t* previous_count = find_timeout_count();
-  const uint64_t rate =
-      (GetReadRate(disk) >> (previous_count == nullptr ? 0 : *previous_count)) + 1;
+  const int timeout_factor = 1 << (previous_count == nullptr ? 0 : *previous_count);
   const Duration timeout =
-      GetTransferTimeout(context_.GetChunks().FindChunk(chunk_id)->length, 1, rate);
+      timeout_factor *
+      GetTransferTimeout(context_.GetChunks().FindChunk(chunk_id)->length, 1, GetReadRate(disk));
   const TimePoint start_time = context_.GetTime();
-  const absl::Status status = co_await VerifyBatch(disk, {chunk_id}, rate);
+  const absl::Status status = co_await VerifyBatch(disk, {chunk_id}, timeout_factor);
   // An early refusal says nothing about the disk's speed.
   if (uint32_t* count = find_timeout_count();
       count != nullptr && context_.GetTime() - start_time > timeout / 2) {
-    *count = std::min(*count + 1, kMaxRateHalvings);
+    *count = std::min(*count + 1, kMaxTimeoutDoublingCount);
   }
   co_return status;
 }
 
 Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
-                                         uint64_t bytes_per_second) {
-  CO_ASSIGN_OR_RETURN(
-      const OutcomesByChunk outcomes,
-      co_await checker_.VerifyReplicas(disk, std::move(chunk_ids), bytes_per_second));
-  for (const auto& [chunk_id, outcome] : outcomes) {
+                                         int timeout_factor) {
+  absl::StatusOr<OutcomesByChunk> outcomes =
+      co_await checker_.VerifyReplicas(disk, chunk_ids, GetReadRate(disk), timeout_factor);
+  // A slow read delays the whole reply, and would do so again if the batch were repeated.
+  if (absl::IsDeadlineExceeded(outcomes.status()) && context_.CheckCallable(disk).ok()) {
+    outcomes.emplace();
+    for (const ChunkId chunk_id : chunk_ids) (*outcomes)[chunk_id] = proto::REPLICA_OUTCOME_RETRY;
+  }
+  CO_RETURN_IF_ERROR(outcomes.status());
+  for (const auto& [chunk_id, outcome] : *outcomes) {
     if (outcome != proto::REPLICA_OUTCOME_RETRY) {
       disks_[disk].unverified_replicas.erase(chunk_id);
       continue;
@@ -216,10 +221,14 @@ Scrubber::DiskProgress Scrubber::LoadHistory(DiskIndex disk) const {
   DiskProgress progress = {.history = VerificationHistory(logged.previous_pass_start_unix_ms),
                            .bad_replica_unix_ms = logged.bad_replica_unix_ms,
                            .cursor = logged.cursor_chunk_id};
-  // Below feature level 3, the log has only the starts of two passes.
+  // Below feature level 3, a snapshot has only the starts of two passes.
   if (progress.cursor != 0) {
     progress.history.RecordVerification(0, GetChunkSlot(progress.cursor),
                                         logged.pass_start_unix_ms);
+  }
+  for (const ScrubProgress::Advance& advance : logged.applied_advances) {
+    progress.history.RecordVerification(GetNextSlot(advance.old_cursor),
+                                        GetChunkSlot(advance.new_cursor), advance.start_unix_ms);
   }
   progress.history.LoadRanges(logged.history);
   for (const auto& replica : logged.history.unverified_replicas()) {

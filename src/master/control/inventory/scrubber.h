@@ -77,7 +77,7 @@ class Scrubber {
   Task<> VerifyUrgentReplicas(DiskIndex disk);
   Task<absl::Status> VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
-                                 uint64_t bytes_per_second);
+                                 int timeout_factor);
   void NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
   void ExtendYield(DiskIndex disk);
