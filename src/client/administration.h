@@ -23,4 +23,7 @@ Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
 // and does not block.
 std::vector<std::string> GetMasterAddresses(Client& client);
 
+// Counts the restores of the masters that replies to `client` have revealed. Does not block.
+uint64_t GetRollbackCount(Client& client);
+
 }  // namespace rackfs

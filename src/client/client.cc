@@ -262,6 +262,10 @@ std::vector<std::string> GetMasterAddresses(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetMasterAddresses();
 }
 
+uint64_t GetRollbackCount(Client& client) {
+  return ClientLoop::FromClient(client).GetCore().GetRollbackCount();
+}
+
 Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
                                                          proto::DrainRequest request) {
   ClientLoop& loop = ClientLoop::FromClient(client);

@@ -19,6 +19,7 @@
 #include "cli/output.h"
 #include "cli/parallel_jobs.h"
 #include "cli/progress_bar.h"
+#include "client/administration.h"
 #include "client/posix_attributes.h"
 #include "client/transfer/local_file.h"
 #include "client/transfer/path_transfers.h"
@@ -134,6 +135,10 @@ class TreeCopier {
           SyncLocalEntry(path, traversal_status.ok() ? std::optional(source) : std::nullopt));
     }
     if (traversal_status.ok()) traversal_status = SetRemoteDirectoryTimes();
+    // In an upload, the replies to those updates reveal any restore since the first file.
+    if (GetRollbackCount(client_) != rollback_count_) {
+      traversal_status = absl::AbortedError("the masters were restored during the copy");
+    }
     return MarkPartiallyApplied(
         traversal_status,
         absl::StrFormat("the copy is incomplete; continue it with `rackfs %s`", continuation));
@@ -302,6 +307,7 @@ class TreeCopier {
 
   Client& client_;
   const TreeTransfer& transfer_;
+  const uint64_t rollback_count_ = GetRollbackCount(client_);
   ProgressBar progress_bar_;
   // The directories that downloads write to.
   std::vector<LocalDirectory> local_directories_;

@@ -53,11 +53,13 @@ Task<absl::Status> CopyStream(TransferExecutor& executor, ReaderPointer reader, 
 // The download of one version of a file into a partial file.
 class Download {
  public:
-  // `head` reads the first TransferTuning::head_bytes of the file.
+  // `head` reads the first TransferTuning::head_bytes of the file, and was opened at
+  // `rollback_count`.
   Download(const TransferContext& context, const FileReference& source, ReaderPointer head,
-           PartialFile& output)
+           uint64_t rollback_count, PartialFile& output)
       : context_(context),
         head_(std::move(head)),
+        rollback_count_(rollback_count),
         output_(output),
         reference_(ReferenceById(source, head_->GetFileInfo().file_id)) {}
 
@@ -152,6 +154,9 @@ class Download {
   }
 
   absl::Status CheckVersion(const FileInfo& current) const {
+    // A restore can undo appends, which leave the rewrite version as it is.
+    if (executor_.GetCore().GetRollbackCount() != rollback_count_)
+      return MakeChangedError("may have changed, because the masters were restored");
     if (current.rewrite_version == file_.rewrite_version) return absl::OkStatus();
     return MakeChangedError("was modified during the download");
   }
@@ -163,6 +168,7 @@ class Download {
 
   const TransferContext& context_;
   const ReaderPointer head_;
+  const uint64_t rollback_count_;
   PartialFile& output_;
   const FileReference reference_;
   TransferExecutor& executor_ = context_.executor;
@@ -205,8 +211,13 @@ std::string MakeTrailer(const FileInfo& file) {
 
 Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileReference source,
                                               PartialFile& output) {
-  absl::StatusOr<ReaderPointer> reader =
-      co_await OpenReader(context.executor, source, {.length = context.tuning.head_bytes});
+  const ClientCore& core = context.executor.GetCore();
+  absl::StatusOr<ReaderPointer> reader;
+  uint64_t rollback_count = 0;
+  do {
+    rollback_count = core.GetRollbackCount();
+    reader = co_await OpenReader(context.executor, source, {.length = context.tuning.head_bytes});
+  } while (reader.ok() && rollback_count != core.GetRollbackCount());
   if (GetReason(reader.status()) == ErrorReason::kIsSymlink) {
     co_return co_await DownloadSymlink(context, std::move(source), output);
   }
@@ -214,7 +225,7 @@ Task<absl::StatusOr<FileInfo>> DownloadToFile(TransferContext context, FileRefer
   const FileInfo& file = head->GetFileInfo();
   CO_ASSIGN_OR_RETURN(const uint64_t partial_size, output.OpenExclusively(file));
   const bool is_resumable = file.size >= context.options.min_resumable_bytes;
-  Download download(context, source, head, output);
+  Download download(context, source, head, rollback_count, output);
   absl::Status status = co_await download.FillPartialFile(partial_size, is_resumable);
   const bool keeps_partial_file =
       is_resumable &&
