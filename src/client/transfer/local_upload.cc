@@ -72,6 +72,14 @@ bool EnableChangeDetection(const LocalFile& file, const struct stat& attributes)
              SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
 }
 
+// These file systems may report the modification time as the change time.
+bool MayLackChangeTime(const LocalFile& file) {
+  struct statfs file_system = {};
+  if (fstatfs(file.GetDescriptor(), &file_system) != 0) return true;
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  return type == FUSE_SUPER_MAGIC || type == MSDOS_SUPER_MAGIC || type == EXFAT_SUPER_MAGIC;
+}
+
 // What a descriptor supplies from its current position on.
 class DescriptorSource final : public UploadSource {
  public:
@@ -84,6 +92,7 @@ class DescriptorSource final : public UploadSource {
       file.EnlargePipeBuffer();
     } else if (*description_.size > 0) {
       description_.needs_verification = !EnableChangeDetection(file, attributes);
+      description_.has_settable_fingerprint = MayLackChangeTime(file);
     }
   }
 

@@ -75,7 +75,7 @@ class Upload {
   Task<absl::StatusOr<FileInfo>> WriteInOneCall(PublishOptions target) {
     CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadForUpload(0, size_));
     CO_RETURN_IF_ERROR(state_.RecordProgress(size_));
-    if (description_.needs_verification) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
+    if (needs_verification_) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
     co_return co_await executor_.StartOperation(
         core_.WriteFile(std::move(target), std::move(data), context_.options.stop_token));
@@ -84,7 +84,7 @@ class Upload {
   Task<absl::StatusOr<FileInfo>> WriteSequentially(std::shared_ptr<StreamWriter> writer) {
     CO_RETURN_IF_ERROR(state_.RecordProgress(0));
     absl::StatusOr<FileInfo> file =
-        co_await WriteRange({0, size_}, std::move(writer), description_.needs_verification);
+        co_await WriteRange({0, size_}, std::move(writer), needs_verification_);
     if (file.ok()) co_return file;
     co_return DescribeInputState(file.status());
   }
@@ -125,7 +125,7 @@ class Upload {
     }
     if (!version.ok()) co_return DescribeUnpublishedError(version.status());
     const FileReference staging_file = FileReference::FromId(staging_id);
-    if (description_.needs_verification) {
+    if (needs_verification_) {
       const auto checksum = co_await executor_.StartOperation(core_.ComputeChecksum(staging_file));
       if (absl::IsCancelled(checksum.status())) co_return checksum.status();
       if (!checksum.ok()) co_return MakeInterruptedUploadError(checksum.status());
@@ -160,7 +160,10 @@ class Upload {
       if (pass_count == 0) {
         uint64_t present_bytes = size_;
         for (const FileRange& range : ranges) present_bytes -= range.length;
-        if (present_bytes > 0) RACKFS_COVERAGE_PROBE("upload.resumed");
+        if (present_bytes > 0) {
+          RACKFS_COVERAGE_PROBE("upload.resumed");
+          needs_verification_ |= description_.has_settable_fingerprint;
+        }
         CO_RETURN_IF_ERROR(state_.RecordProgress(present_bytes, /*is_resumed=*/true));
       }
       if (ranges.empty()) co_return gaps.file.version;
@@ -217,7 +220,7 @@ class Upload {
 
   Task<absl::StatusOr<Buffer>> ReadForUpload(uint64_t offset, uint64_t length) {
     CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadSource(offset, length));
-    if (description_.needs_verification) {
+    if (needs_verification_) {
       const UploadedRange uploaded = {{offset, length}, absl::HashOf(data.GetView())};
       const MutexLock lock(mutex_);
       uploaded_ranges_.push_back(uploaded);
@@ -282,6 +285,8 @@ class Upload {
   ClientCore& core_ = executor_.GetCore();
   const UploadSource::Description description_ = source_.GetDescription();
   const uint64_t size_ = description_.size.value_or(kToEndOfFile);
+  // Changes only before the workers start.
+  bool needs_verification_ = description_.needs_verification;
   TransferState state_{context_, description_.size};
   Mutex mutex_;
   // Empty unless the source needs verification.
