@@ -26,7 +26,11 @@ now reserves three times the rate there. The test took 18.1 s and, with a reader
 **Tests.** `PacingTest.BothEndsEnforceTheDiskCap` has its original form again. It, `DividedTransfersUseMostOfTheDiskCap`,
 `ReadBackOfARepairInPlaceIsInsideTheDiskCap` and `PaddingOfTinyAppendsIsInsideTheDiskCap` failed before the fix. The share of compaction's read-back has no test.
 
-**Cost.** A repair in place that the disk limits runs at a third of the rate of another copy. A chunk of tiny appends is copied at the rate of its sectors, and [its copies can expire](r2-storage-4-tiny-appends-delay-repair.md).
+**Cost.** A repair in place that the disk limits runs at a third of the rate of another copy. A chunk of tiny appends is copied at the rate of its sectors, which [the leader must allow for](r2-storage-4-tiny-appends-delay-repair.md).
 
-**Remains.** The index of a replica is read and written outside the share. With chunks of 64 KiB and an empty cache, a source reaches 32.8%.
+**The indexes** were still read and written outside the share, so with chunks of 64 KiB and an empty cache a source reached 32.8%. Their bytes are now charged
+afterwards, which delays the next transfers, and a small replica is opened with a read of 4 KiB instead of 32. A slot for each index was rejected by reasoning: a client's read
+of that chunk would wait for it under the chunk's lock. In `IndexPacingTest` both ends peak at 24.1%; without the charge, three of its four cases fail, with up to 37.8%.
+
+**Remains.** Opening, syncing and renaming a file, and the seek to its index, are not charged as time.
 The time of a disk, as opposed to its bytes, can still exceed 25% of one second by one transfer, as the design allows.

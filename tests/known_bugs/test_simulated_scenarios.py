@@ -31,12 +31,6 @@ def measure_scenario(tmp_path):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_repair_of_small_chunks_uses_at_most_a_quarter_of_a_disk(measure_scenario):
-    percent = measure_scenario("RepairOfSmallChunksFromASlowDisk", "peak_disk_percent")
-    check_promise(percent <= 25, f"repair used {percent}% of the disk's bandwidth in one second")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 @pytest.mark.parametrize("operation", ["Write", "Rename"])
 def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, operation):
     """Without the reader, the scenario asserts that the operation takes under 0.1 s."""

@@ -146,6 +146,22 @@ Duration DiskScheduler::GetExpectedWait(TimePoint now) const {
 // Of operations that complete together, the first has the service time of all.
 bool DiskScheduler::IsSlow() const { return slow_operations_.count() >= kMinSlowOperationCount; }
 
+void DiskScheduler::ChargeRepairBytes(TimePoint now, uint64_t length) {
+  if (repair_window_bytes_ == 0 || length == 0) return;
+  ExpireRepairTransfers(now);
+  AdvanceRepairTime(now, model_.GetTransferTime(length));
+  repair_transfers_.emplace_back(now + kRepairWindow, length, started_cost_);
+  repair_transfer_bytes_ += length;
+}
+
+void DiskScheduler::AdvanceRepairTime(TimePoint now, Duration cost) {
+  // A request that is late by less than one full transfer loses none of the share. The short
+  // transfers of two tasks can therefore start together.
+  const Duration credit = std::max(cost, EstimateCost(transfer_bytes_));
+  next_repair_time_ = std::max(next_repair_time_, now - credit) +
+                      std::chrono::duration_cast<Duration>(cost / options_.repair_share);
+}
+
 void DiskScheduler::ExpireRepairTransfers(TimePoint now) {
   while (!repair_transfers_.empty() && repair_transfers_.front().expiry <= now) {
     repair_transfer_bytes_ -= repair_transfers_.front().length;
@@ -281,11 +297,7 @@ DiskScheduler::Grant DiskScheduler::StartEntry(TimePoint now, Entry& entry) {
   } else if (request.priority == IoPriority::kScrub) {
     last_scrub_time_ = now;
   } else if (options_.repair_share > 0) {
-    // A request that is late by less than one full transfer loses none of the share. The short
-    // transfers of two tasks can therefore start together.
-    const Duration credit = std::max(grant.cost, EstimateCost(transfer_bytes_));
-    next_repair_time_ = std::max(next_repair_time_, now - credit) +
-                        std::chrono::duration_cast<Duration>(grant.cost / options_.repair_share);
+    AdvanceRepairTime(now, grant.cost);
   }
   ExtendBacklog(grant);
   if (request.priority == IoPriority::kRepair && repair_window_bytes_ > 0) {

@@ -134,6 +134,10 @@ class DiskScheduler {
   Decision StartNextEntry(TimePoint now);
   void CompleteRequest(TimePoint now, const Grant& grant);
 
+  // Counts a few sectors that a repair has transferred without a request, which delays its next
+  // ones.
+  void ChargeRepairBytes(TimePoint now, uint64_t length);
+
   uint32_t GetWaitingCount() const { return waiting_count_; }
   // The duration of the running operations and of the waiting client transfers.
   Duration GetExpectedWait(TimePoint now) const;
@@ -176,6 +180,7 @@ class DiskScheduler {
     Duration cumulative_cost{};
   };
 
+  void AdvanceRepairTime(TimePoint now, Duration cost);
   void ExpireRepairTransfers(TimePoint now);
   uint64_t GetFreeWindowBytes() const;
 

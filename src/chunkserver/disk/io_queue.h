@@ -33,6 +33,10 @@ class IoQueue {
     return slot.get_deleter().grant.request.length;
   }
 
+  void ChargeRepairBytes(uint64_t length) {
+    scheduler_.ChargeRepairBytes(runtime_.GetTime(), length);
+  }
+
   const DiskScheduler& GetScheduler() const { return scheduler_; }
 
  private:

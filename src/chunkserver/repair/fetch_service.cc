@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/service/client_handlers.h"
@@ -42,6 +43,9 @@ Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
   }
   const auto replica = co_await disk.store.GetReplica(request.chunk_id());
   absl::Status status = replica.status();
+  if (status.ok()) {
+    disk.device.GetQueue().ChargeRepairBytes(std::exchange((*replica)->uncharged_index_bytes, 0));
+  }
   if (status.ok() && committed.length() > 0) {
     CO_ASSIGN_OR_RETURN(const ContentMatch match,
                         co_await MatchCommittedChunk(**replica, committed));

@@ -342,8 +342,9 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
     if (attempt >= sources.GetSourceCount()) co_return status;
     sources.RotateSources();
   }
-  CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(
-      replica.index.GetFileEnd(), {EncodeIndex(replica.chunk_id, replica.index)})));
+  const Buffer index = EncodeIndex(replica.chunk_id, replica.index);
+  device.GetQueue().ChargeRepairBytes(index.size());
+  CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(replica.index.GetFileEnd(), {index})));
   CO_RETURN_IF_ERROR(co_await device.SyncFile(*replica.file));
   co_return device.CheckFlushesSince(replica.initial_failed_flush_count);
 }

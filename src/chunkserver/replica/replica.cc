@@ -11,17 +11,22 @@ namespace {
 // Holds the index of a 256 MiB replica, or many headers of small records.
 constexpr uint64_t kMetadataReadBytes = 32 * kKiB;
 
-Task<absl::StatusOr<Buffer>> ReadMetadata(const ReplicaFile& replica, uint64_t offset,
-                                          uint64_t length) {
+// A record of one sector has a length and at most two checksums. The margin covers the preamble.
+constexpr uint64_t kMaxIndexBytesPerSector = 16;
+
+Task<absl::StatusOr<Buffer>> ReadMetadata(ReplicaFile& replica, uint64_t offset, uint64_t length) {
+  replica.uncharged_index_bytes += length;
   return replica.device.ReadSectors(*replica.file, offset, length, IoPriority::kBackground,
                                     replica.bad_sectors.get());
 }
 
 // Returns nullopt if the index is absent or damaged.
-Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const ReplicaFile& replica,
+Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(ReplicaFile& replica,
                                                                   uint64_t file_size) {
   if (file_size == 0 || file_size % kSectorBytes != 0) co_return std::nullopt;
-  const uint64_t tail_size = std::min(file_size, kMetadataReadBytes);
+  const uint64_t max_index_bytes =
+      RoundUpToSector(file_size / kSectorBytes * kMaxIndexBytesPerSector + 1);
+  const uint64_t tail_size = std::min({file_size, max_index_bytes, kMetadataReadBytes});
   CO_ASSIGN_OR_RETURN(Buffer tail,
                       co_await ReadMetadata(replica, file_size - tail_size, tail_size));
   const uint64_t index_size = DecodeIndexSize(tail.GetView());
@@ -36,7 +41,7 @@ Task<absl::StatusOr<std::optional<ReplicaIndex>>> ReadStoredIndex(const ReplicaF
 
 // Returns the end of the slowly failing region that contains `bad_offset`. Each failure takes
 // seconds, so this probes at growing distances and then bisects.
-Task<absl::StatusOr<uint64_t>> FindBadRegionEnd(const ReplicaFile& replica, uint64_t bad_offset,
+Task<absl::StatusOr<uint64_t>> FindBadRegionEnd(ReplicaFile& replica, uint64_t bad_offset,
                                                 uint64_t file_size) {
   uint64_t end = RoundUpToSector(file_size);
   for (uint64_t distance = kSectorBytes; bad_offset + kSectorBytes < end; distance *= 2) {
@@ -50,7 +55,7 @@ Task<absl::StatusOr<uint64_t>> FindBadRegionEnd(const ReplicaFile& replica, uint
 
 // Follows the record headers up to `chunk_length`. After a damaged one it tests every sector,
 // except within a slowly failing region.
-Task<absl::StatusOr<ReplicaIndex>> ScanRecords(const ReplicaFile& replica, uint64_t file_size,
+Task<absl::StatusOr<ReplicaIndex>> ScanRecords(ReplicaFile& replica, uint64_t file_size,
                                                uint64_t chunk_length,
                                                const DamageCallback& on_damage) {
   ReplicaIndex index;

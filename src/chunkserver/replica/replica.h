@@ -39,6 +39,8 @@ struct ReplicaFile {
   // The longest committed prefix that the stored checksums are known to yield, and its CRC32C.
   uint64_t matched_length = 0;
   uint32_t matched_crc32c = 0;
+  // The bytes that were read to load `index`, until a repair has been charged for them.
+  uint64_t uncharged_index_bytes = 0;
   // Distinguishes this file from earlier and later replicas of the chunk on the same disk.
   uint64_t generation = 0;
   std::shared_ptr<BadSectorMap> bad_sectors = std::make_shared<BadSectorMap>();
