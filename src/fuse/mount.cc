@@ -46,6 +46,8 @@ void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
   // because mmap() uses the page cache despite direct I/O, and FUSE_CAP_ASYNC_DIO, without which
   // io_uring fills the rest of a short read by reading the same offset again.
   connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // Reads of pages would queue behind asynchronous writes, which can wait for those pages.
+  connection->want &= ~FUSE_CAP_ASYNC_READ;
   // With this capability the kernel would set the size without the lock of the inode.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
 }

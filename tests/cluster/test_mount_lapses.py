@@ -22,7 +22,7 @@ from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount,
                     run_mount_process, start_blocking_call)
 from test_mount_coherence import get_kernel_size
-from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
+from test_mount_liveness import MAPPING_PROGRAM, is_waiting_for_page
 from test_mount_races import repeat_call
 from test_round_trip import has_thread_sanitizer
 
@@ -123,7 +123,7 @@ def test_stat_does_not_end_an_extension(memory_cluster, tmp_path):
             for node in memory_cluster.get_nodes(role="chunkserver"):
                 pauses.enter_context(pause_process(node))
             program.stdin.close()
-            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            wait_until(lambda: is_waiting_for_page(program))
             memory_cluster.run_command("truncate", "/file", "--size=2MiB")
             wait_until(lambda: has_extended_size(descriptor))
 
@@ -148,7 +148,7 @@ def test_seek_does_not_wait_for_a_page_after_its_reply(memory_cluster, tmp_path)
         for node in memory_cluster.get_nodes(role="chunkserver"):
             pauses.enter_context(pause_process(node))
         program.stdin.close()
-        wait_until(lambda: count_uninterruptible_threads(program) > 0)
+        wait_until(lambda: is_waiting_for_page(program))
         os.utime(other_mount / "file", (1, 1))
 
         assert executor.submit(os.lseek, descriptor, 0, os.SEEK_END).result(30) == MIB
@@ -287,7 +287,7 @@ def test_killing_a_stopped_mount_ends_its_callers(shared_cluster, directory, tmp
         wait_until(lambda: all(") T" in path.read_text()
                                for path in Path(f"/proc/{process.pid}/task").glob("*/stat")))
         program.stdin.close()
-        wait_until(lambda: count_uninterruptible_threads(program) > 0)
+        wait_until(lambda: is_waiting_for_page(program))
         shared_cluster.run_command("truncate", f"{directory}/file", "--size=1")
         process.kill()
         assert program.wait(60) == -signal.SIGBUS

@@ -50,6 +50,10 @@ def count_uninterruptible_threads(process):
     return thread_count
 
 
+def is_waiting_for_page(program):
+    return "request" in Path(f"/proc/{program.pid}/wchan").read_text()
+
+
 def test_write_beside_an_epoll_registration(shared_cluster, directory, tmp_path):
     """The runtime of Go sets O_NONBLOCK and adds each file to one epoll instance."""
     with (select.epoll() as instance, ThreadPoolExecutor(2) as executor,
@@ -80,7 +84,7 @@ def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
         program.stdout.readline()
         with memory_cluster.pause_nodes(role="chunkserver"):
             program.stdin.close()
-            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            wait_until(lambda: is_waiting_for_page(program))
             # The recall makes the mount drop the page that is being read.
             with open_descriptor(tmp_path / "other/file", os.O_WRONLY) as descriptor:
                 os.ftruncate(descriptor, 2 * MIB)

@@ -1,19 +1,23 @@
 """sendfile() of a mapped file, which some kernels answer from the page cache."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import subprocess
 import sys
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import native_aio
 from local_cluster import MIB, wait_until
 from mounts import open_descriptor, run_mount
 from test_mount_lapses import CLUSTER_OPTIONS, get_cached_size
-from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, count_uninterruptible_threads
+from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, is_waiting_for_page
 from test_mount_races import repeat_call
+from test_mount_write_offsets import pause_processes
 
 
 def send_range(descriptor, offset, length):
@@ -68,10 +72,30 @@ def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_pat
         assert mapping[-1:] == b"x"
         with memory_cluster.pause_nodes(role="chunkserver"):
             program.stdin.close()
-            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            wait_until(lambda: is_waiting_for_page(program))
             growth = executor.submit(os.truncate, other_mount / "file", size + 8)
             cached_sizes = set()
             wait_until(lambda: cached_sizes.add(get_cached_size(descriptor)) or growth.done())
             growth.result()
         assert size + 8 not in cached_sizes
         assert os.lseek(descriptor, 0, os.SEEK_END) == size + 8
+
+
+@pytest.mark.root
+def test_page_read_does_not_queue_behind_asynchronous_writes(memory_cluster, tmp_path):
+    """The kernel has 12 background requests. Reading a hole needs no chunkserver."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    chunkservers = memory_cluster.get_nodes(role="chunkserver")
+    write_flags = os.O_CREAT | os.O_WRONLY | os.O_DIRECT | os.O_SYNC
+    buffer = ctypes.create_string_buffer(1)
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          open_descriptor(mount / "sparse", os.O_CREAT | os.O_RDWR) as sparse,
+          open_descriptor(mount / "file", write_flags) as file,
+          ThreadPoolExecutor(1) as executor):
+        for descriptor in (sparse, file):
+            os.ftruncate(descriptor, MIB)
+        with mmap.mmap(sparse, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            with pause_processes(chunkservers):
+                wait_for_results = native_aio.submit_writes(file, buffer, range(12))
+                assert executor.submit(zlib.crc32, mapping).result(30) == zlib.crc32(bytes(MIB))
+            assert wait_for_results() == 12 * [1]

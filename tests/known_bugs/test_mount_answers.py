@@ -17,7 +17,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import MIB, CommandLine, wait_until
 from mounts import open_descriptor, run_mount
 from test_mount_lapses import CLUSTER_OPTIONS, has_extended_size
-from test_mount_liveness import MAPPING_PROGRAM, count_uninterruptible_threads
+from test_mount_liveness import MAPPING_PROGRAM, is_waiting_for_page
 from test_mount_pages import send_range
 from test_mount_races import repeat_call
 from test_s3_limits import RACE_SECONDS
@@ -139,7 +139,7 @@ def test_sendfile_returns_no_zeros_during_a_lapse(memory_cluster, tmp_path):
         assert mapping[-1:] == b"x"
         with memory_cluster.pause_nodes(role="chunkserver"):
             program.stdin.close()
-            wait_until(lambda: count_uninterruptible_threads(program) > 0)
+            wait_until(lambda: is_waiting_for_page(program))
             with memory_cluster.pause_nodes(role="master"):
                 wait_until(lambda: has_extended_size(descriptor))
                 content = send_range(descriptor, size, 8)
