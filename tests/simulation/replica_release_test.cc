@@ -64,6 +64,22 @@ TEST_F(ReplicaReleaseTest, ReturningReplicaIsDeletedIfTheListedOnesAreIntact) {
   EXPECT_TRUE(ListReplicas({absent_}).empty());
 }
 
+TEST_F(ReplicaReleaseTest, DrainedServerIsRemovedJustAfterAFailover) {
+  options_.master.control.deletion_delay = 15min;
+  StartCluster(1);
+  const ServerNode& node = *SelectRunningHolders().front();
+  ASSERT_OK(Drain(node.GetName()));
+  GetWorld().RunFor(10s);
+  ASSERT_EQ(Drain(node.GetName()).value().remaining_replicas(), 0);
+
+  // The restart makes the new leader verify the other replicas again.
+  CutPower(SelectNodes(node.GetName()));
+  StartNodes(SelectNodes(node.GetName()));
+  GetWorld().RunFor(5s);
+  cluster_->FindLeader()->process->Kill();
+  EXPECT_OK(RemoveServer(node));
+}
+
 TEST_F(ReplicaReleaseTest, DrainAndRemovalWaitForAnUnlistedLastReplica) {
   ReplaceOneReplica();
   SetRepairRate(0);

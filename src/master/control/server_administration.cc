@@ -13,6 +13,11 @@ namespace {
 constexpr size_t kDeletionsPerStep = 1024;
 constexpr uint64_t kMaxMaintenanceMs = uint64_t{366} * 24 * 60 * 60 * 1000;
 
+// A new leader must hear the servers and repeat the verifications that a finished drain relied on.
+// The wait is shorter than the first attempt of a client.
+constexpr Duration kMaxRemovalWait = 1s;
+constexpr Duration kRemovalRetryInterval = 100ms;
+
 // The first chunkserver of a host has the host's name, which selects all servers of that host.
 absl::StatusOr<std::vector<ServerIndex>> ResolveServers(const ServerTable& servers,
                                                         const std::string& target) {
@@ -208,16 +213,21 @@ Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyT
                                        proto::RemoveServer request) {
   // The log refuses an unknown server, and one with listed replicas.
   if (const std::optional<ServerIndex> server = context.GetServers().FindServer(request.name())) {
-    proto::DrainResponse unlisted;
     const std::vector<DiskIndex> disks = context.GetServers().GetServer(*server).disks;
-    for (const DiskIndex disk : disks) {
-      CO_RETURN_IF_ERROR(
-          co_await AddUnlistedReplicas(context, tracker, release_checker, disk, unlisted));
-    }
-    if (unlisted.remaining_replicas() > 0) {
-      co_return absl::FailedPreconditionError(
-          absl::StrFormat("server may hold needed replicas; drain it first: server=%s cause=%s",
-                          request.name(), unlisted.wait_cause()));
+    const TimePoint deadline = context.GetTime() + kMaxRemovalWait;
+    while (true) {
+      proto::DrainResponse unlisted;
+      for (const DiskIndex disk : disks) {
+        CO_RETURN_IF_ERROR(
+            co_await AddUnlistedReplicas(context, tracker, release_checker, disk, unlisted));
+      }
+      if (unlisted.remaining_replicas() == 0) break;
+      if (context.GetTime() >= deadline) {
+        co_return absl::FailedPreconditionError(
+            absl::StrFormat("server may hold needed replicas; drain it first: server=%s cause=%s",
+                            request.name(), unlisted.wait_cause()));
+      }
+      if (!co_await context.Sleep(kRemovalRetryInterval)) co_return context.CheckActive();
     }
   }
   proto::ClusterCommand command;

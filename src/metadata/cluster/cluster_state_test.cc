@@ -136,6 +136,15 @@ TEST_F(ClusterStateTest, CollectsUnreferencedChunkAndNeverReusesItsId) {
   EXPECT_EQ(state_.GetChunks().FindChunk(chunk_id), nullptr);
 }
 
+TEST_F(ClusterStateTest, RemovedServerHasNoUnlistedReplicas) {
+  const ChunkId chunk_id = CreateSealedChunk();
+  FinishRepair(StartRepair(chunk_id, 5), chunk_id);
+  TrimReplica(chunk_id, 1, "2, 3, 5");
+  ASSERT_EQ(state_.FindUnlistedReplicas(chunk_id).size(), 1);
+  ASSERT_OK(Apply("remove_server {name: 's1'}"));
+  EXPECT_THAT(state_.FindUnlistedReplicas(chunk_id), IsEmpty());
+}
+
 TEST_F(ClusterStateTest, TrimsOnlyWhileThreeOtherRacksAreGood) {
   const ChunkId chunk_id = CreateSealedChunk();
   FinishRepair(StartRepair(chunk_id, 5), chunk_id);

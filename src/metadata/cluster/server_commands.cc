@@ -231,10 +231,9 @@ absl::Status ClusterState::RemoveServer(const proto::RemoveServer& command) {
     }
   }
   for (const DiskIndex disk_index : server.disks) {
-    for (const auto& [chunk_id, deletion] : GetPendingDeletions(disk_index)) {
-      deletion_ledger_.RemoveChunk(chunk_id);
+    while (!GetPendingDeletions(disk_index).empty()) {
+      ErasePendingDeletion(GetPendingDeletions(disk_index).begin()->first, disk_index);
     }
-    pending_deletions_.GetMutablePage(disk_index).clear();
   }
   server.is_dead = true;
   server.is_removed = true;

@@ -29,6 +29,11 @@ constexpr Duration kRepairLeadTime = 5s;
 constexpr uint32_t kMinFailureCount = 3;
 constexpr Duration kMinFailureDuration = 5s;
 
+// Heartbeats do not show that a server accepts connections, and an idle one may get no request for
+// hours. Each refresh probes at most one server whose requests have not failed.
+constexpr Duration kProbeInterval = 10s;
+constexpr Duration kFailureProbeInterval = kMinFailureDuration / 2;
+
 std::array<uint64_t, 4> GetByteCounters(const proto::Heartbeat& heartbeat) {
   return {heartbeat.client_read_bytes(), heartbeat.client_write_bytes(), heartbeat.repair_bytes(),
           heartbeat.scrub_bytes()};
@@ -119,6 +124,7 @@ Task<> ServerMonitor::RefreshAllServers() {
   }
   is_ready_ = true;
   UpdateTraffic();
+  ProbeNextServer();
   if (!context_.GetState().GetRepairTasks().empty()) context_.liveness.AnnounceRepair();
 
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
@@ -126,6 +132,19 @@ Task<> ServerMonitor::RefreshAllServers() {
     registrar_.RequestRegistration(*heartbeat);
     if (!co_await PaceRefresh(++count)) co_return;
   }
+}
+
+void ServerMonitor::ProbeNextServer() {
+  if (servers_.empty()) return;
+  probed_index_ = (probed_index_ + 1) % servers_.size();
+  Server& server = servers_[probed_index_];
+  if (server.is_live && context_.GetTime() >= server.probe_time + kProbeInterval)
+    ProbeServer(server);
+}
+
+void ServerMonitor::ProbeServer(Server& server) {
+  server.probe_time = context_.GetTime();
+  registrar_.RequestRegistration(*server.heartbeat);
 }
 
 Task<bool> ServerMonitor::PaceRefresh(size_t refreshed_count) {
@@ -153,8 +172,10 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   server.is_reachable = !record.is_removed && AcceptHeartbeat(server_index);
 
   const bool is_failing = server.is_reachable && IsFailingRequests(server_index);
-  // Fetching the registration also probes a server that receives no other requests.
-  if (is_failing) registrar_.RequestRegistration(*server.heartbeat);
+  if (server.is_reachable && context_.GetRequestFailures(server_index).count > 0 &&
+      (is_failing || context_.GetTime() >= server.probe_time + kFailureProbeInterval)) {
+    ProbeServer(server);
+  }
   server.is_live = server.is_reachable && !is_failing && !server.heartbeat->is_stalled();
 
   const bool is_replaced = !server.is_reachable && !context_.IsFrozen() && IsHeard(server_index);

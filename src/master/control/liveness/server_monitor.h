@@ -60,6 +60,7 @@ class ServerMonitor {
     // Set while heartbeats arrive from a boot that has not been registered.
     std::optional<TimePoint> replaced_since;
     Duration replaced_time{};
+    TimePoint probe_time = TimePoint::min();
   };
 
   struct DiskTimes {
@@ -73,6 +74,9 @@ class ServerMonitor {
 
   Task<> RefreshContinuously();
   Task<> RefreshAllServers();
+  void ProbeNextServer();
+  // Fetches the registration, whose result counts like that of any request.
+  void ProbeServer(Server& server);
   // Ends a step or a slice if one is complete. Returns false if the term has ended meanwhile.
   Task<bool> PaceRefresh(size_t refreshed_count);
   // False if only a new heartbeat, silence or a logged change could alter the views of the server.
@@ -107,6 +111,7 @@ class ServerMonitor {
   absl::btree_set<ServerIndex> changed_servers_;
   absl::btree_set<ServerIndex> dying_servers_;
   std::vector<Server> servers_;
+  size_t probed_index_ = 0;
   std::vector<DiskTimes> disk_times_;
   std::vector<uint32_t> host_server_counts_;
   bool is_ready_ = false;

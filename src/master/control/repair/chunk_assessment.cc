@@ -141,8 +141,10 @@ class Assessor {
       request.failed_source = history_.failed_source;
       request.sources = SelectDisks(
           [](ReplicaState /*state*/, const DiskView& view) { return view.IsReadable(); });
-      std::ranges::copy_if(unlisted_disks_, std::back_inserter(request.sources),
-                           [&](DiskIndex disk) { return disks_[disk].IsReadable(); });
+      std::ranges::copy_if(
+          unlisted_disks_, std::back_inserter(request.sources), [&](DiskIndex disk) {
+            return disks_[disk].IsReadable() && std::ranges::count(request.sources, disk) == 0;
+          });
       if (history_.failure_count % 2 == 1) RemoveFailingSources(request.sources);
     } else if (const auto* source = std::ranges::find(request.sources, history_.failed_source);
                source != request.sources.end() && request.sources.size() > 1) {

@@ -40,6 +40,12 @@ TEST_F(ChunkAssessmentTest, DeadReplicaIsReplacedFromEitherSurvivor) {
   EXPECT_EQ(Assess().request, (RepairRequest{.sources = {0, 2}, .kept_disks = {0, 2}}));
 }
 
+TEST_F(ChunkAssessmentTest, DiskThatIsListedAndUnlistedIsOneSource) {
+  const ChunkAssessment assessment =
+      AssessChunk({{0, kDamaged}, {1, kDamaged}, {2, kDamaged}}, disks_, history_, move_, {1, 3});
+  EXPECT_THAT(assessment.request.value_or(RepairRequest()).sources, ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(ChunkAssessmentTest, LastReplicaIsCopiedBeforeTheOthersAreDead) {
   SetCondition(0, DiskCondition::kOverdue);
   SetCondition(1, DiskCondition::kSuspect);
