@@ -176,7 +176,18 @@ void ClientConnection::Close(const absl::Status& cause) {
 Task<> ClientConnection::RunWriter(std::shared_ptr<ClientConnection> self, RpcClientOptions options,
                                    TimePoint connect_deadline) {
   absl::StatusOr<std::shared_ptr<Stream>> stream = co_await runtime_.GetNetwork().Connect(
-      address_, std::move(options.key), options.require_encryption, connect_deadline);
+      address_, options.key, options.require_encryption, connect_deadline);
+  // A call with a silence timeout is still waiting only if the server answers probes. The handshake
+  // then gets as long as an established connection that has lost segments.
+  if (absl::IsDeadlineExceeded(stream.status()) &&
+      std::ranges::any_of(unsent_calls_, [](const ClientCall& call) {
+        return call.options.silence_timeout > Duration::zero() &&
+               call.options.silence_timeout < kMaxConnectTimeout;
+      })) {
+    stream = co_await runtime_.GetNetwork().Connect(address_, std::move(options.key),
+                                                    options.require_encryption,
+                                                    runtime_.GetTime() + kMaxConnectTimeout);
+  }
   if (!stream.ok()) {
     // The deadline of the connection attempt is not that of the waiting calls.
     const absl::Status& error = stream.status();

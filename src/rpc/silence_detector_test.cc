@@ -85,6 +85,17 @@ TEST_F(SilenceDetectorTest, RetransmittedHandshakeIsNotSilence) {
   EXPECT_GT(call.latency, 2s);
 }
 
+TEST_F(SilenceDetectorTest, RepeatsAHandshakeThatTimesOutWhileItsServerAnswers) {
+  Duration& latency = world_.GetHost("client").GetInterface().extra_latency;
+  latency = 1h;
+  StartCall(client_, {.timeout = 1min, .lane = 1});
+  world_.RunFor(1ms);
+  latency = {};
+  const CallRecord& call = RunMonitoredCall({.lane = 1});
+  EXPECT_OK(call.result);
+  EXPECT_GT(call.latency, 4s);
+}
+
 TEST_F(SilenceDetectorTest, ReplacesAConnectionThatStaysStalledWhileItsServerAnswers) {
   StallConnection(1h);
   const CallRecord& call = RunMonitoredCall();
