@@ -9,5 +9,15 @@ only two chains, which are placed independently and so mostly overlap. With thre
 **Tried.** Its credits waited for about a second each, so a team whose demand was below a half or three quarters of the mean was allowed to
 exceed the server's capacity by an eighth. That gave 47 and 56% over 40 s, and was dropped.
 
+A second attempt changed only the client of that team. These are percentages of an equal share over 10 s, one run each:
+
+| | From 8 s | From 20 s |
+|---|---|---|
+| Unchanged | 42 | 54 |
+| It opens further chains although its servers are congested | 44 | 54 |
+| It also allocates up to 25 chunks for each, and keeps the one that overlaps least | 60 | 71 |
+
+The last still misses the test's 70%, and wastes allocations. Neither was adopted.
+
 **What remains.** A stream would have to spread over disjoint chains on a congested cluster. Allocation can only avoid disks, and the leader
-takes avoided disks for slow ones, so that needs a new placement rule. It was not built.
+takes avoided disks for slow ones, so that needs a new placement rule. It was not built. Three chains use at most nine servers, so on a larger cluster no placement gives one stream an equal share.

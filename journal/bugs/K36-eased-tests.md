@@ -11,4 +11,8 @@ fix, and for none with it. The cost is that more disks use the allowed lag of 7.
 links needs about seven cores. Beside other work, copies without any client took 1.13 times their nominal time at the default priority, and 1.02 times at the testbed's
 (2% and 0% idle CPU). I found no change to the system that removes a wait for the CPU.
 
-**`stat` under overload: not attempted.** It needs an idle machine.
+A later attempt gave the load the nodes' priority, which on an idle machine equals the original test. At a load average of 70 to 170, the repair on saturated FIFO links
+then missed its bound in 3 of 5 runs, by 0.12 to 0.63 s. The unchanged test passed 4 of 4 runs, which alternated with four of those. So the advantage over the load matters on a busy machine,
+and the change was not adopted. Whether it matters on an idle one is not known.
+
+**`stat` under overload: [not restored](K36-stat-overload-test.md).** The [pinned seeds](K36-pinned-seeds.md) are replaced.

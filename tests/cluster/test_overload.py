@@ -159,15 +159,21 @@ def check_overload(cluster, control_groups, operation, generator_cores, referenc
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 
 
+def confine_masters(clusters, control_groups, operation):
+    """Confines the masters of both `clusters` to one core, and returns the other cores."""
+    # The kernel can charge an interrupt to the running process, and so to the masters' quota.
+    master_core, *generator_cores = sorted(os.sched_getaffinity(0), key=count_device_interrupts)
+    for confined_cluster, period in zip(clusters, QUOTA_PERIODS_MICROSECONDS):
+        control_groups.limit_cpu([node.pid for node in confined_cluster.get_nodes(role="master")],
+                                 MASTER_CORE_FRACTIONS[operation], [master_core], period)
+    return generator_cores
+
+
 @pytest.mark.parametrize("operation", MASTER_CORE_FRACTIONS)
 def test_masters_refuse_quickly_and_keep_goodput(cluster, reference_cluster, control_groups,
                                                  operation):
     """The speed of a core drifts, so equal masters on that core measure the capacity meanwhile."""
-    # The kernel can charge an interrupt to the running process, and so to the masters' quota.
-    master_core, *generator_cores = sorted(os.sched_getaffinity(0), key=count_device_interrupts)
-    for confined_cluster, period in zip([cluster, reference_cluster], QUOTA_PERIODS_MICROSECONDS):
-        control_groups.limit_cpu([node.pid for node in confined_cluster.get_nodes(role="master")],
-                                 MASTER_CORE_FRACTIONS[operation], [master_core], period)
+    generator_cores = confine_masters([cluster, reference_cluster], control_groups, operation)
     check_overload(cluster, control_groups, operation, generator_cores, reference_cluster,
                    MASTER_RUN_COUNTS[operation])
 

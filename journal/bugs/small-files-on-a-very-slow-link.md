@@ -1,0 +1,17 @@
+# Concurrent small files fail on a client link of 96 kbit/s (open)
+
+**Found by** the model that fixed [concurrent uploads](repair-1-concurrent-small-uploads.md), in the simulator. That run proves little, because the simulator delivers 128 KiB
+at once, which takes 11 s on such a link. Real processes behind a shaped link with a queue of 1 s show it too (`concurrent_small_files_cross_a_very_slow_link`).
+
+| `put -r` of 16 files, one run each | Result | Sent | With probes at a third of the round-trip time |
+|---|---|---|---|
+| 16 KiB | Succeeded in 43 s | 0.5 MB | Not run |
+| 64 KiB | Failed after 153 s | 1.8 MB in 12,864 packets | Failed after 106 s; 1.3 MB in 3,229 packets |
+| 200 KiB | Failed after 179 s | 2.1 MB | Failed after 285 s; 3.4 MB |
+
+**Cause.** Most chunks were abandoned for a silent server: the probes, 20 a second for each server, overflow the link and are lost. Others had their connection
+reset. By the code, a server does that to a frame that advances by less than 256 KiB in 30 s, as it does when many connections share this link.
+
+**Tried.** Fewer probes, as in the last column. That was not adopted, because the uploads still failed.
+
+**What remains.** The send window would have to include small frames and fall below 1 MiB. One stalled disk could then hold up all small appends of a client.
