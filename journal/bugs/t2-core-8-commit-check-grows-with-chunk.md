@@ -8,4 +8,5 @@
 
 **Fix.** The leader asks only for the added bytes, whose CRC32C it derives from the committed and the new one. The script measured 0.13 and 0.23 ms.
 
-**Test.** None for the cost, because the simulation does not count CPU time. The tests of guards-4 cover the check itself.
+**Test.** None for the cost, because the simulation does not count CPU time. I tried to show the checked range instead, by destroying the committed records, but the
+restart that makes a chunkserver notice that also seals the chunk. The tests of guards-4 cover the check itself.

@@ -20,6 +20,9 @@ constexpr uint64_t kRequestsPerSecond = 4;
 // A request starts only with this fraction of the capacity of its narrowest resource.
 constexpr double kMinRateFraction = 0.25;
 constexpr Duration kBudgetPollInterval = 20ms;
+// A job outlasts a shorter pause. Even repairs without a destination count as waiting while the
+// scheduler examines them, which it does in each second.
+constexpr Duration kMaxPause = 1s;
 
 }  // namespace
 
@@ -88,9 +91,13 @@ Task<absl::Status> ChunkAssembler::VerifyReplica(proto::ChunkSummary chunk) {
 Task<absl::StatusOr<uint64_t>> ChunkAssembler::ReserveRate(const ResourceList& resources) {
   const auto capacity =
       static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
-  while (true) {
+  for (TimePoint pause_start_time = context_.GetTime();;) {
     const double fraction = GetCompactionRateFraction(term_);
-    if (fraction == 0) co_return absl::AbortedError("compaction is paused or yields to repair");
+    if (fraction > 0) {
+      pause_start_time = context_.GetTime();
+    } else if (!context_.IsActive() || context_.GetTime() - pause_start_time >= kMaxPause) {
+      co_return absl::AbortedError("compaction is paused or yields to repair");
+    }
     const uint64_t rate = term_.GetBudget().GetAvailableRate(resources, fraction);
     if (static_cast<double>(rate) > capacity * fraction * kMinRateFraction) {
       term_.GetBudget().ReserveRate(resources, rate);
