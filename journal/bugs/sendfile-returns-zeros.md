@@ -12,6 +12,9 @@ if the kernel can have a newer size. An extension first gives the removal of the
 
 **Cost.** One more probe when a file with a cached last page grows.
 
-**What remains.** The cause of those two was not established. The kernel takes a reference to the page before it reads the size, so no order of the mount's messages protects a thread that is delayed in between.
+**Two appenders.** A page can hold more than the size that the mount knows. The kernel clears that part when it takes a size, so the mount now records the lower of the two ends. With both mounts appending, that gave zeros for 1
+of 3,420 appends instead of 10 of 3,773, and with another mount alone for none of 2,857. Only this load shows it.
+
+**What remains.** The cause of that one was not established. The kernel takes a reference to the page before it reads the size, so no order of the mount's messages protects a thread that is delayed in between.
 During a lapse, the page can stay behind one that is being read, or be read again before the delegation has returned. Failing that read gives `SIGBUS`, and without the extension there is a false end of file.
 `test_sendfile_returns_no_zeros_during_a_lapse` is an expected failure.

@@ -353,6 +353,8 @@ bool KernelSizes::RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end
   if (file->state.version > version && std::min(file->state.size, node.max_size) > end_offset) {
     return false;
   }
+  // When the kernel takes a size, it clears the rest of the last page before it drops the pages.
+  end_offset = std::min(end_offset, file->GetExactSize());
   node.page_end = std::min(node.page_end, end_offset);
   node.recent_page_end = std::min(node.recent_page_end, end_offset);
   return true;
