@@ -21,4 +21,4 @@ without. `test_power_cut_discards_an_unsynced_direct_overwrite` was an expected 
 fourth default seed is now a stream scenario with slow syncs, most of them deferred. Of seeds 1 to 100, 11 failed if the reply to a deferred frame
 counted as durable, 8 if it did so only at the end of a burst, and none without a planted bug.
 
-**What remains.** The audit in `tests/audit/` still uses the shutdown of ext4.
+**The audit** in `tests/audit/` kept using the shutdown of ext4 for a while, and now has the same disk. No bug was planted for it. The disk ignores discards, so its images no longer shrink.

@@ -15,4 +15,5 @@ timeout. It used to halve the rate, which added almost nothing for a small repli
 **Cost.** In a file without an index, a record between two slowly failing regions can be skipped with them. Sectors that fail in under a second are still tested one by one, after the report.
 
 **Tests.** `DiskHealthTest.SlowlyFailingEndOfAReplicaIsReportedAtOnceAndSkipped`, `RecordsAfterASlowlyFailingRegionOfAnOpenReplicaStayReadable` and
-`ScrubDeadlineTest.PassContinuesAfterABatchWhoseReplyIsLate` fail without the fix. The first script finds both replicas after 12 s.
+`ScrubDeadlineTest.PassContinuesAfterABatchWhoseReplyIsLate` fail without the fix. The first script finds both replicas after 12 s, and the second its flip after 265 s. That exceeds its
+default limit of 200 s: 60 replicas of four operations each take at least 150 s on that disk.

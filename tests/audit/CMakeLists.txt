@@ -5,4 +5,4 @@ target_link_libraries(audit_driver PRIVATE rackfs_client nlohmann_json::nlohmann
 
 add_library(audit_clock_shift MODULE clock_shift.cc)
 set_target_properties(audit_clock_shift PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-add_dependencies(audit_driver audit_clock_shift)
+add_dependencies(audit_driver audit_clock_shift volatile_disk_server)

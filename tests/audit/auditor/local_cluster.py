@@ -1,7 +1,6 @@
-"""A cluster whose racks are loop-mounted ext4 images. Needs root, and private namespaces."""
+"""A cluster whose racks are ext4 images with a write cache. Needs root, and private namespaces."""
 
 import dataclasses
-import fcntl
 import json
 import os
 import shutil
@@ -12,11 +11,9 @@ from pathlib import Path
 from .recorder import wait_until
 
 RACKS = tuple(f"rack{number}" for number in range(1, 6))
-# The images are sparse. A run of 30 minutes fills about 2 GiB of each.
+# The images are sparse. After 30 minutes, each holds about 2 GiB of files.
 IMAGE_SIZE = 8 << 30
 DEAD_TIMEOUT_SECONDS = 10
-EXT4_IOC_SHUTDOWN = 0x8004587D
-EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 FIRST_GROUP_ID = 61000
 
 
@@ -51,6 +48,8 @@ class LocalCluster:
         self.nodes = []
         self._log_directory = log_directory
         self._history = history
+        # By rack. The end of one discards the writes that its disk has not flushed.
+        self._disk_servers = {}
 
     def __enter__(self):
         run_program("ip", "link", "set", "lo", "up")
@@ -114,10 +113,7 @@ class LocalCluster:
         nodes = [node for node in self.nodes if node.rack in racks]
         self.record_exits(nodes)
         for rack in racks:
-            descriptor = os.open(self.directory / rack, os.O_RDONLY)
-            fcntl.ioctl(
-                descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-            os.close(descriptor)
+            self._disk_servers[rack].kill()
         self._stop_processes(nodes)
         for rack in racks:
             self._remount_rack(rack)
@@ -142,12 +138,23 @@ class LocalCluster:
             node.process = None
 
     def _mount_rack(self, rack):
-        run_program("mount", "-o", "loop,discard", self.directory / f"{rack}.img",
-                    self.directory / rack)
+        disk_file = self.directory / f"{rack}.disk"
+        disk_file.touch()
+        server = subprocess.Popen(
+            [self.binary.with_name("volatile_disk_server"), self.directory / f"{rack}.img",
+             disk_file], stdout=subprocess.PIPE)
+        self._disk_servers[rack] = server
+        with server.stdout as output:
+            if not output.readline():
+                raise RuntimeError(f"volatile_disk_server cannot mount disk_file={disk_file}")
+        run_program("mount", "-o", "loop,noinit_itable", disk_file, self.directory / rack)
+        # The loop device keeps the file open.
+        run_program("umount", "--lazy", disk_file)
 
     def _remount_rack(self, rack):
         # The kernel releases the files of a killed process's io_uring asynchronously.
         command = ["umount", self.directory / rack]
         if not wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, 60):
             raise RuntimeError(f"rack={rack} stayed busy after its processes ended")
+        self._disk_servers[rack].wait()
         self._mount_rack(rack)
