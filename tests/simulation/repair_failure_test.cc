@@ -129,6 +129,24 @@ TEST_F(RepairFailureTest, StalledSourceDoesNotPreventPartialCopies) {
   ExpectFullRedundancy();
 }
 
+TEST_F(RepairFailureTest, ChunkThatNoFileUsesIsNotReportedAsLost) {
+  options_.master.compaction_interval = 1s;
+  StartCluster(1);
+  ASSERT_OK(SetCompactionRate(0));
+  ASSERT_OK(client_.RunTask(
+      client_.core->Concatenate({{"/data/file", {0, kMiB / 4}}}, {.path = "/data/prefix"})));
+  ASSERT_OK(CreateMasterBackup(*cluster_, "backup"));
+  for (const auto& [disk, path] : FindReplicaFiles(0)) ASSERT_OK(disk->FlipBit(path, kMiB / 2));
+  GetWorld().RunFor(5min);
+  ASSERT_EQ(FetchStatus().chunks().lost(), 1);
+
+  // Compaction moves the prefix out, and the backup holds the damaged chunk.
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  ASSERT_OK(SetCompactionRate(1));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+}
+
 TEST_F(RepairFailureTest, LostChunksDoNotDelayTheRepairOfOthers) {
   constexpr size_t kLostChunkCount = 16;
   options_.bandwidth.disk_bandwidth = 1'000'000;

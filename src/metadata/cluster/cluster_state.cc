@@ -22,8 +22,9 @@ void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms,
 void ClusterState::EndCommand() {
   for (const ChunkId chunk_id : collection_candidates_) {
     const ChunkRecord* record = chunks_.FindChunk(chunk_id);
-    if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0 ||
-        backup_holds_.IsHeld(chunk_id) || member_holds_.IsHeld(chunk_id)) {
+    if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0) continue;
+    if (backup_holds_.IsHeld(chunk_id) || member_holds_.IsHeld(chunk_id)) {
+      NotifyChunkChanged(chunk_id);
       continue;
     }
     const uint32_t length = record->length;

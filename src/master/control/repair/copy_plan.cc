@@ -8,6 +8,7 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 namespace rackfs {
@@ -27,11 +28,12 @@ constexpr double kMinFreeFraction = 0.75;
 // times dominate.
 constexpr double kCostExponent = 8;
 
-// Each round lets every chunk change its source. The first rounds favor a change, since one that
+// Each round lets every chunk change its disk. The first rounds favor a change, since one that
 // gains nothing itself can make room for another chunk.
 constexpr int kSourceRoundCount = 8;
 constexpr int kExploringRoundCount = 6;
-constexpr double kUnchangedSourcePenalty = 1.2;
+constexpr int kDestinationRoundCount = 3;
+constexpr double kUnchangedDiskPenalty = 1.2;
 
 // Among equally loaded destinations, the emptier one is chosen.
 constexpr double kUsedSpaceWeight = 0.1;
@@ -110,7 +112,7 @@ class CopyPlanner {
           const bool is_penalized =
               round > 0 && round < kExploringRoundCount && source == old_source;
           const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
-                              (is_penalized ? kUnchangedSourcePenalty : 1);
+                              (is_penalized ? kUnchangedDiskPenalty : 1);
           if (cost >= min_cost) continue;
           min_cost = cost;
           copy.source = source;
@@ -123,32 +125,43 @@ class CopyPlanner {
 
   // Returns false if a chunk has no destination.
   bool ChooseDestinations() {
-    absl::flat_hash_map<const RepairGroup*, DiskList> new_destinations;
-    for (PlannedCopy& copy : copies_) {
-      loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));
-      DiskList& new_disks = new_destinations[copy.group];
-      const auto is_used = [&](DiskIndex disk) {
-        return absl::c_linear_search(copy.group->used_destinations, disk) ||
-               absl::c_linear_search(new_disks, disk);
-      };
-      const bool has_choice = new_disks.size() < choices_[copy.group].unused_destination_count;
-      std::optional<double> min_cost;
-      for (const DiskIndex disk : copy.group->candidate_destinations) {
-        if (!has_choice && !is_used(disk)) continue;
-        ResourceList resources =
-            budget_.ListResources({copy.source}, disk, copy.group->request->ReplacesFile(disk));
-        const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
-                            (1 + kUsedSpaceWeight * catalog_.GetDisk(disk).GetUsedFraction());
-        if (min_cost && cost >= *min_cost) continue;
-        min_cost = cost;
-        copy.destination = disk;
-        copy.resources = std::move(resources);
+    for (int round = 0; round < kDestinationRoundCount; ++round) {
+      for (PlannedCopy& copy : copies_) {
+        absl::btree_map<DiskIndex, size_t>& new_counts = new_destination_counts_[copy.group];
+        const auto entry = new_counts.find(copy.destination);
+        if (round > 0 && entry != new_counts.end() && --entry->second == 0) new_counts.erase(entry);
+        loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));
+        if (!ChooseDestination(copy, round > 0 && round < kDestinationRoundCount - 1)) return false;
+        loads_.AddBytes(copy.resources, copy.byte_count);
+        if (!absl::c_linear_search(copy.group->used_destinations, copy.destination)) {
+          ++new_counts[copy.destination];
+        }
       }
-      if (!min_cost) return false;
-      if (!is_used(copy.destination)) new_disks.push_back(copy.destination);
-      loads_.AddBytes(copy.resources, copy.byte_count);
     }
     return true;
+  }
+
+  bool ChooseDestination(PlannedCopy& copy, bool favors_change) {
+    const absl::btree_map<DiskIndex, size_t>& new_counts = new_destination_counts_[copy.group];
+    const bool has_choice = new_counts.size() < choices_[copy.group].unused_destination_count;
+    const DiskIndex old_destination = copy.destination;
+    std::optional<double> min_cost;
+    for (const DiskIndex disk : copy.group->candidate_destinations) {
+      if (!has_choice && !new_counts.contains(disk) &&
+          !absl::c_linear_search(copy.group->used_destinations, disk)) {
+        continue;
+      }
+      ResourceList resources =
+          budget_.ListResources({copy.source}, disk, copy.group->request->ReplacesFile(disk));
+      const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
+                          (1 + kUsedSpaceWeight * catalog_.GetDisk(disk).GetUsedFraction()) *
+                          (favors_change && disk == old_destination ? kUnchangedDiskPenalty : 1);
+      if (min_cost && cost >= *min_cost) continue;
+      min_cost = cost;
+      copy.destination = disk;
+      copy.resources = std::move(resources);
+    }
+    return min_cost.has_value();
   }
 
   // Leaves short chunks to later tasks. Returns false if a long one would be too slow.
@@ -191,6 +204,9 @@ class CopyPlanner {
   const DiskCatalog& catalog_;
   const BandwidthBudget& budget_;
   absl::flat_hash_map<const RepairGroup*, CopyChoices> choices_;
+  // For each group, the copies to each destination that it has not used before.
+  absl::flat_hash_map<const RepairGroup*, absl::btree_map<DiskIndex, size_t>>
+      new_destination_counts_;
   // The longest first.
   std::vector<PlannedCopy> copies_;
   ResourceLoads loads_;

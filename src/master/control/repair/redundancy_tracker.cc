@@ -334,6 +334,11 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   if (!busy_chunk_ids_.contains(chunk_id)) ReviseBackoff(chunk_id, std::nullopt);
   const auto backoff = backoffs_.find(chunk_id);
   ChunkAssessment assessment = ComputeAssessment(chunk_id);
+  // Such a chunk is only held for an older state of the masters, and no file has lost data.
+  if (assessment.redundancy == Redundancy::kLost && record->is_sealed &&
+      record->referenced_bytes == 0) {
+    assessment.redundancy = Redundancy::kFull;
+  }
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
   if (!record->is_sealed) assessment.request.reset();
   if (assessment.request && IsSlowInPlace(*assessment.request)) {

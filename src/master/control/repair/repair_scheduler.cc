@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxExaminedGroupCount = 16;
 constexpr size_t kMaxTaskChunkCount = 256;
-// Bounds the CPU time of a plan to a few milliseconds.
+// Bounds the time for which a plan occupies the event loop of the leader.
 constexpr size_t kMaxPlannedChunkCount = 512;
 constexpr Duration kPostponement = 1s;
 constexpr uint32_t kMaxRateHalvingCount = 6;
