@@ -34,4 +34,5 @@ KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.
 **Tests.** `ReplicaContentTest.RangeReadFailsIfEveryReplicaHasOtherContent` and `RangeReadsUseTheCorrectReplica` failed before the
 fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix,
 and its variant at level 2 before the third. `SalvageTest.NeverServesShortListedReplicasWithOtherContent`, `PartialCopyAtLevelTest` and
-`PartialCopyTest.CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks` cover the third too.
+`PartialCopyTest.CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks` fail without a part of the third too. On real processes at level 2, both this
+release and 0.2.0 served the intact blocks from the new partial copies alone, and refused the lost one.

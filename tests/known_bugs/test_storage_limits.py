@@ -1,4 +1,4 @@
-"""Replicas below feature level 3."""
+"""Replicas and scrubbing below feature level 3."""
 
 import os
 import time
@@ -6,7 +6,7 @@ import time
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import KIB, MIB
+from local_cluster import BINARY, KIB, MIB, wait_until
 from test_replica_origin import CONTENT, write_sealed_file
 from test_upgrade import get_release_binary
 
@@ -14,6 +14,7 @@ from test_upgrade import get_release_binary
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
 
 SALVAGE_TIMEOUT_SECONDS = 20
+SCRUB_PERIOD_SECONDS = 20
 
 
 def test_truncated_replica_at_level_2_is_salvaged(cluster):
@@ -30,3 +31,26 @@ def test_truncated_replica_at_level_2_is_salvaged(cluster):
                               "--timeout=3s").stdout != CONTENT[:512 * KIB]:
         check_promise(time.monotonic() < deadline, "the intact prefix is not readable")
         time.sleep(1)
+
+
+def test_upgrade_reports_no_overdue_scrub(cluster):
+    cluster.program = [get_release_binary("0.2.0")]
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"scrub.period": f"{SCRUB_PERIOD_SECONDS}s",
+                                  "disk.bandwidth": "20MB/s", "paxos.snapshot_log_size": "1KiB"})
+    start_time = time.monotonic()
+    cluster.write_file("/file", 8 * CONTENT)
+    # The middle of the second pass. Each takes 80% of the period.
+    time.sleep(max(0, start_time + 1.3 * SCRUB_PERIOD_SECONDS - time.monotonic()))
+    # Otherwise the new masters would take the times from the log.
+    cluster.run_command("background", "--set", "scrub=0%")
+    for index in range(20):
+        cluster.run_command("mkdir", f"/{index:0250}")
+
+    cluster.stop_nodes()
+    cluster.program = [BINARY]
+    cluster.start_nodes()
+
+    age = wait_until(lambda: (cluster.get_report("status").get("scrub") or {}).get(
+        "oldest_unverified_age_seconds"))
+    check_promise(age <= SCRUB_PERIOD_SECONDS, f"oldest_unverified_age_seconds={age}")
