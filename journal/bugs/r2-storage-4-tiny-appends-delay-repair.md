@@ -24,6 +24,9 @@ Each figure is one run on a loaded machine. The three sources need 26 s for thes
 **Failed attempts.** Not counting the timeout of a task that has completed a chunk took 133 s, because the timeout then never doubles. A longer timeout alone
 let the fetches expire in the queue of the source. Larger read-ahead for every request slowed the jobs that name no sizes.
 
+**A regression of the second fix,** which I found by reading it again: after a restore, the bytes of a replica beyond its committed length counted as padding, and a repair in place
+that copied them was paced far too slowly to end. See `ExpectedFileSizeTest`.
+
 **Cost.** Such a chunk needs one more logged task, again after a failover. A file of under four times its length still reserves its whole rate on the destination. Leader, source and destination must all run 0.3.0.
 
 **Tests.** `PacingTest.ChunksOfTinyAppendsCompleteInTurn` for the first fix, and `TinyAppendRepairTest` for the second. It replaces an expected failure with the same assertion.

@@ -128,6 +128,11 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
     CO_ASSIGN_OR_RETURN(content, co_await AddLaterBytes(*replica, committed, IoPriority::kRepair));
   }
+  if (const auto ratio = file_size_ratios_.find(name.chunk_id); ratio != file_size_ratios_.end()) {
+    // The later bytes are a part of the file that is copied, so they are not padding.
+    ratio->second = std::max(1.0, ratio->second * (static_cast<double>(committed.length()) /
+                                                   static_cast<double>(content.length())));
+  }
   ReplicaName complete_name = name;
   complete_name.length = static_cast<uint32_t>(content.length());
 
