@@ -6,4 +6,5 @@
 
 **Fix.** The mount extends a size with two notifications, which wait for no request, as its watchdog does.
 
-**Test.** The tester's script now gives no false end. `test_lapse_drops_pages_and_hides_the_end_of_the_file` covers the notifications, but no test bounds their time.
+**Test.** The tester's script now gives no false end. `test_lapse_extends_sizes_without_a_request_for_each` counts the mount's `read` calls during a lapse with 200
+open files: 3,286 in the build that the tester had, and none now. No test bounds the time of the notifications.
