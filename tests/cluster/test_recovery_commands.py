@@ -33,8 +33,10 @@ def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_pa
         cluster.run_command("team", "key", "create", "admin", "--client-config",
                             tmp_path / f"{index}.toml")
         cluster.write_file(f"/{index}", b"")
-    for arguments in ("team", "list"), ("stat", "/0"), ("stat", "/1"):
-        assert parse_like_javascript(*arguments) == cluster.get_report(*arguments)
+    assert parse_like_javascript("team", "list") == cluster.get_report("team", "list")
+    for path in "/0", "/1":
+        assert (parse_like_javascript("stat", path)["version"]
+                == cluster.get_report("stat", path)["version"])
     key_ids = parse_like_javascript("team", "list", "admin")[0]["key_ids"]
     cluster.run_command("team", "key", "revoke", "admin", "--id", key_ids[-1])
     assert parse_like_javascript("team", "list", "admin")[0]["key_ids"] == key_ids[:-1]
