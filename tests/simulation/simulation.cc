@@ -126,6 +126,12 @@ class Simulation {
       RETURN_IF_ERROR(CloseClient(client));
     }
     if (team_client_.core != nullptr) RETURN_IF_ERROR(CloseClient(team_client_));
+    // Beside a lost rack and a damaged one, the last replica can be on a server whose start still
+    // waits for a slowed operation.
+    if (!fault_record_.lost_servers.empty()) {
+      const TimePoint end_time = GetSlowdownEndTime();
+      if (end_time > world_.GetTime()) world_.RunFor(end_time - world_.GetTime());
+    }
     const ClientNode client = cluster_.StartClient("verifier");
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(RunStep(client, workload->VerifyFiles(*client.core), "verification failed"));
@@ -245,18 +251,25 @@ class Simulation {
     }
   }
 
-  // A cluster without a spare disk must refuse writes while one disk is in a slowed operation, and
-  // until the masters have heard of its end.
-  TimePoint GetRequiredSyncEndTime() {
+  // Returns when the masters have heard of the end of the chunkservers' last slowed operation.
+  TimePoint GetSlowdownEndTime() {
     constexpr Duration kHealthReportDelay = 5s;
-    std::vector<TimePoint> end_times;
+    TimePoint end_time;
     for (const ServerNode& node : cluster_.GetNodes()) {
       if (node.is_master) continue;
       for (const SimulatedDisk* disk : node.disks)
-        end_times.push_back(disk->GetSlowedOperationEndTime());
+        end_time = std::max(end_time, disk->GetSlowedOperationEndTime());
     }
-    if (end_times.size() != kReplicaCount) return TimePoint::min();
-    return std::ranges::max(end_times) + kHealthReportDelay;
+    return end_time + kHealthReportDelay;
+  }
+
+  // A cluster without a spare disk must refuse writes while one disk is in a slowed operation.
+  TimePoint GetRequiredSyncEndTime() {
+    size_t disk_count = 0;
+    for (const ServerNode& node : cluster_.GetNodes()) {
+      if (!node.is_master) disk_count += node.disks.size();
+    }
+    return disk_count == kReplicaCount ? GetSlowdownEndTime() : TimePoint::min();
   }
 
   // The directory of a team cannot be removed.
