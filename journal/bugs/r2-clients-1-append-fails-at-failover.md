@@ -11,8 +11,7 @@ appenders got `ESTALE` each time. It was a regression of that fix.
 **Test.** `test_appends_after_an_open_or_a_truncation_survive_a_failover` and `test_write_beyond_the_end_succeeds_during_an_extension`. The tester's script had no error in 7,698 appends and 10 failovers.
 
 **Limits.** Each file that is open for reading and appending takes two threads during a lapse. Beyond about 700 such files the others are extended without their lock, and their appends fail.
-With the fix below, five failovers on a loaded machine gave no error with 100 files in two runs, but 7 in 10,275 appends with 300 files and 1 in 12,600 with 600. That cause was not established,
-and only the tester's script shows it.
+With the fix below, five failovers on a loaded machine gave no error with 100 files in two runs, but 7 in 10,275 appends with 300 files and 1 in 12,600 with 600. Only the tester's script shows it.
 
 **Failed attempts.** The first version gave up the lock whenever probes were queued, and its waiting tasks delayed the recalls that would end their wait. The same tester saw errors with 100 files
 (r2-clients-7). Those tasks now get threads of their own, and a probe must have been queued for 300 ms. `LongTasksLeaveThreadsForOtherTasks` shows the former.
@@ -23,3 +22,8 @@ and only the tester's script shows it.
 With that offset the kernel would keep the extended size as the position, and the next `write` would go there. So the error stays for it, for asynchronous calls and without ptrace permission, and
 `test_append_flag_succeeds_during_an_outage` is an expected failure. Holding the inode's lock for every writable file would make those calls wait. It was not built: it would stop all buffered writes to such files in
 each failover, and use up the threads that protect `O_APPEND`.
+
+**Hundreds of files.** A log of the extensions showed two causes. With 300 files on a loaded machine, delegations lapse again about a second after their return. The lock was then released although that second extension had only just
+ended, and the kernel still had its size. The mount now synchronizes again in that case. It also checks for a lapse after a write's wait for the size, and counts every locking probe of such a file as a long task; those two alone
+left 2 of 4 runs failing. With all three, 2 of 6 runs of `many_files_fail_appends.py` had errors (12 in 36,924 appends), against 6 of 6 (32 in 39,082). No test shows these changes. The other cause remains: when probes
+queue for 300 ms, the size is extended without the lock, because waiting longer would give a false end of file.

@@ -198,9 +198,10 @@ void FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> m
       return;
     }
     if (must_wait()) continue;
+    const uint64_t extension_sequence = sizes_.GetExtensionSequence(file_id);
     sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
-    // The delegation can have lapsed again.
-    if (!must_wait()) return;
+    // The delegation can have lapsed again, and even have returned.
+    if (!must_wait() && sizes_.GetExtensionSequence(file_id) == extension_sequence) return;
   } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
 }
 
@@ -210,6 +211,23 @@ void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply
     WaitForDelegation(file_id, [&] { return sizes_.ShouldBlockAppends(file_id); });
     send_reply();
   });
+}
+
+void FileSystem::ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends,
+                                      std::function<void()> send_reply, TimePoint deadline) {
+  const uint64_t file_id = nodes_.GetFileId(inode);
+  const auto try_blocking = [=, this] {
+    if (!blocks_appends || !sizes_.ShouldBlockAppends(file_id)) return false;
+    BlockAppends(inode, send_reply);
+    return true;
+  };
+  if (try_blocking()) return;
+  SynchronizeSize(
+      file_id,
+      [=](const absl::Status& /*status*/) {
+        if (!try_blocking()) send_reply();
+      },
+      /*skipped_inode=*/0, deadline);
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

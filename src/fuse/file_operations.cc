@@ -405,16 +405,9 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
       fuse_reply_write(request, size);
       return;
     }
-    if (is_append && sizes_.ShouldBlockAppends(file_id)) {
-      BlockAppends(inode, [request, size] { fuse_reply_write(request, size); });
-      return;
-    }
-    SynchronizeSize(
-        file_id,
-        [request, size, locked_request](const absl::Status& /*status*/) {
-          fuse_reply_write(request, size);
-        },
-        /*skipped_inode=*/0, TimePoint::clock::now() + kWriteSizeTimeout);
+    ReplyToLockedRequest(
+        inode, is_append, [request, size, locked_request] { fuse_reply_write(request, size); },
+        TimePoint::clock::now() + kWriteSizeTimeout);
   };
   // The kernel drops only the pages of `inode`, not those of the file's other names, and older
   // versions do so only before the write.
@@ -459,13 +452,8 @@ absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is
     const BlockingLock lock(descriptor.write_order_mutex);
     RETURN_IF_ERROR(FlushWrites(descriptor));
   }
-  if (sizes_.ShouldBlockAppends(descriptor.file->file_id)) {
-    BlockAppends(inode, [request] { fuse_reply_err(request, 0); });
-    return absl::OkStatus();
-  }
-  SynchronizeSize(
-      descriptor.file->file_id,
-      [request, locked_request](const absl::Status& /*status*/) { fuse_reply_err(request, 0); });
+  ReplyToLockedRequest(inode, /*blocks_appends=*/true,
+                       [request, locked_request] { fuse_reply_err(request, 0); });
   return absl::OkStatus();
 }
 

@@ -207,6 +207,11 @@ class FileSystem {
   // and the kernel has the exact size, or until the timeout.
   void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
 
+  // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if a lapse has begun
+  // before or during that.
+  void ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends, std::function<void()> send_reply,
+                            TimePoint deadline = kNoDeadline);
+
   // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
                        fuse_ino_t skipped_inode = 0, TimePoint deadline = kNoDeadline);

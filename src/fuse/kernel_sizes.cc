@@ -439,6 +439,12 @@ bool KernelSizes::MayBeAtEnd(uint64_t node_id, uint64_t offset) {
   return offset >= nodes_[node_id].min_size;
 }
 
+uint64_t KernelSizes::GetExtensionSequence(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const File* const file = FindFile(file_id);
+  return file == nullptr ? 0 : file->extension_sequence;
+}
+
 bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
   const MutexLock lock(mutex_);
   const File* const file = FindFile(file_id);
@@ -459,7 +465,8 @@ absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id
       if (node.failure_sequence > start_sequence) return last_failure_;
       StartProbe(file_id, node_id, ProbeCall::kLockInode);
       // The reply to a truncation will have the current size.
-      if (node.verified_sequence > start_sequence || node.truncation_count > 0) continue;
+      if (node.truncation_count > 0) continue;
+      if (node.verified_sequence > std::max(start_sequence, file->extension_sequence)) continue;
       is_complete = false;
       // The holder of the lock can wait for another mount that waits for this one. It also proves
       // that the kernel has completed the earlier holders.
@@ -611,6 +618,8 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
   if (locks_inode) {
     if (std::exchange(node.has_locking_probe, true)) return;
     node.locking_probe_time = TimePoint::clock::now();
+    // In a lapse, this probe keeps the lock or waits for a write that does.
+    if (files_.at(file_id).appender_count > 0) call = ProbeCall::kHoldInode;
   } else {
     const TimePoint now = TimePoint::clock::now();
     if (node.lockless_probe_count == kMaxLocklessProbeCount ||

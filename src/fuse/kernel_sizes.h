@@ -157,6 +157,9 @@ class KernelSizes {
   // it.
   bool MayBeAtEnd(uint64_t node_id, uint64_t offset);
 
+  // Returns a value that changes when an extension begins or ends.
+  uint64_t GetExtensionSequence(uint64_t file_id);
+
   bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
   // Waits until each open node of the file has had a size that was current after the call began.
   absl::Status Synchronize(uint64_t file_id, uint64_t skipped_node_id = 0,
