@@ -4,11 +4,11 @@
 
 **Cause.** The log fenced a write only if the session of its lock had ended, and a revocation leaves the session alive. The mount checked its locks only for reads.
 
-**Fix.** From level 3, a revocation leaves a record in the session, and requests that name this session and file fail until its next lock request for the file. That request tells the mount of the loss,
-and the mount then fences its writes itself, at every level.
+**Fix.** From level 3, a revocation leaves a record in the session, and requests that name this session and file fail until it locks the file again. Once a lock request has told the mount of the loss,
+the mount also fences its writes itself, at every level.
 
-**Test.** `RevocationFencesTheHolderUntilItsNextLockRequest` and `test_mount_with_a_revoked_lock_cannot_write`. `revoked_lock_does_not_fence_writes.py` gets `EIO`.
+**Test.** `RevocationFencesTheHolderUntilItsNextLock` and `test_mount_with_a_revoked_lock_cannot_write`. `revoked_lock_does_not_fence_writes.py` gets `EIO`.
 
-**Cost and limits.** The record counts as one lock of the team. At level 2, writes succeed until the mount reads the file or changes a lock on it.
+**Cost and limits.** The record counts as one lock of the team until then, or until the session ends. At level 2, writes succeed until the mount reads the file or changes a lock on it.
 
 **Rejected.** Requiring a lock on the written file would break programs that lock another file, and would fail a write that overlaps an unlock.

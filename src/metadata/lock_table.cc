@@ -93,6 +93,9 @@ void LockTable::RecordRevocation(SessionId session_id, FileId file_id) {
 
 absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock,
                                 bool has_write_access) {
+  // A write that was sent before the reply to a release must still be refused.
+  if (lock.mode() == Lock::MODE_UNLOCKED && HasRevocation(session_id, file_id))
+    return absl::OkStatus();
   Session& session = sessions_.GetMutable(session_id);
   std::span<const Lock> old_locks;
   if (const auto entry = session.locks.find(file_id); entry != session.locks.end()) {

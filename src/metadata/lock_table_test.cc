@@ -82,7 +82,7 @@ TEST_F(LockTableTest, ReaderCannotExcludeAWriter) {
   EXPECT_FALSE(SetLock("UNLOCKED", 0, 0).value().had_locks());
 }
 
-TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLockRequest) {
+TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLock) {
   ApplyText("cluster {raise_feature_level {feature_level: 3}}");
   AddTeam("owner");
   AddTeam("guest");
@@ -105,6 +105,8 @@ TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLockRequest) {
   EXPECT_TRUE(TryLock("EXCLUSIVE", 0, 9));
 
   SelectClient("guest");
+  EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
+  EXPECT_FALSE(SetLock("UNLOCKED", 0, 4).value().has_locks());
   EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
   EXPECT_FALSE(SetLock("SHARED", 20, 20).value().had_locks());
   EXPECT_OK(Mutate(truncation));
