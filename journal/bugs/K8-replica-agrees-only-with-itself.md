@@ -26,7 +26,12 @@ would give wrong CRCs for ranges within the gaps.
 The price is that a file of such a chunk that has lost checksums is not served, even if it is the cluster's own. It is still kept, copied to three racks and used
 for a complete copy. [No rule can serve it](K5-salvage-ignores-sources.md) and refuse the foreign file. Its lost blocks now also take space in a partial copy.
 
-**What remains.** At level 3, a foreign file of the same slot has the same id with a probability of 2^-23. Masters or chunkservers of earlier releases check nothing.
+**A regression of the third fix.** A model that tested it found that the partial copies of 0.2.0 served nothing after an upgrade, once their original was gone
+(`upgrade_makes_partial_copies_unreadable.py`). I had foreseen that and accepted it, wrongly: that is stored data of a release, and it is the likelier case. Such a copy is
+recognizable, because its records are adjacent and a hole of one byte follows them, which damage does not produce. It is served again. A new copy without the checksums gets that hole only if all its
+sources were verified or were such copies, and never replaces a served file otherwise. See `PartialCopyTest.CopyOfAnEarlierReleaseIsServedAndSoIsItsCopy`.
+
+**What remains.** Another cluster's partial copy with gaps is therefore served too, if it is put in place of a replica; nothing distinguishes the two. At level 3, a foreign file of the same slot has the same id with a probability of 2^-23. Masters or chunkservers of earlier releases check nothing.
 
 **Cost.** A token grows by about 20 bytes, and the first read of a replica after it is opened combines one checksum for each 64
 KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.

@@ -26,12 +26,15 @@ Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& d
                                           {IoPriority::kRepair, deadline});
 }
 
+const proto::ChunkSummary& GetCommittedChunk(const proto::FetchReplicaRequest& request) {
+  return request.has_required_chunk() ? request.required_chunk() : request.committed_chunk();
+}
+
 // Returns the files that may serve `request`, in order of preference. The result is not empty. The
 // arguments must outlive the task.
 Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
                                                       const proto::FetchReplicaRequest& request) {
-  const proto::ChunkSummary& committed =
-      request.has_required_chunk() ? request.required_chunk() : request.committed_chunk();
+  const proto::ChunkSummary& committed = GetCommittedChunk(request);
   DuplicateSet::Files files;
   if (committed.length() > 0) {
     CO_ASSIGN_OR_RETURN(const DuplicateSet::Files duplicates,
@@ -129,8 +132,10 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     co_return reply;
   }
   absl::StatusOr<BlockRange> range;
+  bool is_verified = false;
   for (const std::shared_ptr<ReplicaFile>& file : *files) {
     range = co_await ReadPrefix(server_.read_ahead_cache, *disk, file, header, context.deadline);
+    is_verified = IsVerified(*file, GetCommittedChunk(header));
     if (!absl::IsDataLoss(range.status())) break;
   }
   if (absl::IsDataLoss(range.status()) && header.reports_unreadable_end()) {
@@ -146,6 +151,7 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   CO_RETURN_IF_ERROR(egress_permit.status());
   Message<proto::ReadChunkResponse> reply =
       MakeReadReply(*disk, header.chunk_id(), header.offset(), *std::move(range));
+  reply.header.set_is_unverified(!is_verified);
   reply.header.set_retransmitted_bytes(retransmitted_bytes);
   co_return reply;
 }

@@ -53,9 +53,15 @@ Task<absl::Status> PartialCopy::WriteFile(std::string path) {
                         "chunk_id=%016x readable_bytes=%d",
                         committed_.chunk_id(), copied_bytes_));
   }
-  CO_RETURN_IF_ERROR(co_await disk_.device.Run(file->Truncate(file_end_ + kOmittedIndexBytes)));
+  CO_RETURN_IF_ERROR(
+      co_await disk_.device.Run(file->Truncate(file_end_ + (IsServed() ? kOmittedIndexBytes : 0))));
   CO_RETURN_IF_ERROR(co_await disk_.device.SyncFile(*file));
   co_return disk_.device.CheckFlushesSince(failed_flush_count);
+}
+
+bool PartialCopy::IsServed() const {
+  return IsClusterSpecific(committed_.chunk_id()) || has_all_checksums_ ||
+         !sources_.HasUnverifiedBytes();
 }
 
 Task<absl::StatusOr<std::vector<ChunkFragment>>> PartialCopy::FetchFragments(uint64_t offset,

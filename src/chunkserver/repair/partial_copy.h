@@ -15,9 +15,10 @@ namespace rackfs {
 // Writes the intact blocks of a chunk that has a lost block. The file has no index, and its records
 // leave gaps, so every reader finds the lost blocks damaged.
 //
-// Unless its chunk id is cluster-specific, a file is served only if its checksums yield the
-// committed CRC. Such a copy therefore has damaged records with the original checksums in place of
-// gaps.
+// Unless its chunk id is cluster-specific, a source can be another cluster's file. Such a copy has
+// damaged records with the original checksums in place of gaps, so that it yields the committed
+// CRC. If those are lost and a source is unverified, it is stored like a truncated file, and not
+// served.
 //
 // Lifetime: the referents of the arguments must outlive the copy, and it must outlive its call.
 class PartialCopy {
@@ -43,6 +44,9 @@ class PartialCopy {
 
   // True if the stored checksums of the written file yield the committed CRC.
   bool HasAllChecksums() const { return has_all_checksums_; }
+
+  // True if clients can read the written file.
+  bool IsServed() const;
 
  private:
   Task<absl::StatusOr<std::vector<ChunkFragment>>> FetchFragments(uint64_t offset, uint64_t end);

@@ -182,7 +182,10 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFil
     CO_ASSIGN_OR_RETURN(
         range, co_await ReadBlocks(*file, offset, length, {IoPriority::kRepair, deadline_}));
   }
-  if (!range.data.empty()) co_return std::move(range.data);
+  if (!range.data.empty()) {
+    has_unverified_bytes_ |= !IsVerified(*file, committed_);
+    co_return std::move(range.data);
+  }
   unreadable_end = std::min(unreadable_end, file->index.FindNextBlockBoundary(offset));
   co_return absl::DataLossError("local replica is damaged or short");
 }
@@ -235,6 +238,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     co_return absl::DataLossError(
         absl::StrFormat("replica is damaged or short: disk_id=%016x", source.location.disk_id()));
   }
+  has_unverified_bytes_ |= reply->header.is_unverified();
   VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id_, offset, length);
   // The source has verified what it sent, so its replica is not at fault.
   if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");

@@ -74,7 +74,11 @@ class RepairSources {
   void RequireCommittedChecksums(const proto::ChunkSummary& committed) {
     committed_ = committed;
     requires_committed_checksums_ = true;
+    has_unverified_bytes_ = false;
   }
+
+  // True if a read since that call has used a file for which IsVerified() is false.
+  bool HasUnverifiedBytes() const { return has_unverified_bytes_; }
 
   // Removes the local files whose stored checksums do not yield the committed CRC. If
   // `is_replica_listed`, the replica is removed only if they contradict it. No read may be running.
@@ -127,6 +131,7 @@ class RepairSources {
   uint64_t unreadable_offset_ = 0;
   uint64_t unreadable_end_ = 0;
   bool has_skipped_source_ = false;
+  bool has_unverified_bytes_ = false;
   std::optional<uint64_t> max_file_bytes_;
   uint64_t exceeding_file_bytes_ = 0;
 };

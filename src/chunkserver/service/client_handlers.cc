@@ -49,7 +49,8 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
 Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
   CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
   // Masters before 0.3.0 name no committed CRC.
-  const bool needs_match = read.grant.has_committed_chunk() && !IsClusterSpecific(replica.chunk_id);
+  const bool needs_match = read.grant.has_committed_chunk() &&
+                           !IsClusterSpecific(replica.chunk_id) && !replica.is_partial_copy;
   if (match == ContentMatch::kEqual || (match == ContentMatch::kUnknown && !needs_match)) {
     co_return absl::OkStatus();
   }
