@@ -42,8 +42,10 @@ The testbed ran on eight cores of their own, with 3 to 7% idle. The later rows i
 | Before | **-0.20**, 0.22, 0.63, 0.75, 0.93, 0.03, 0.23, 0.06, 0.21, 0.63, 0.48 | 23.4 to 24.1 |
 | The plan | 0.42 to 0.88 in 15 runs, median 0.66 | 22.7 to 23.2 |
 | The plan, and late copies raised | 0.94, 0.81, 0.82, 1.07, 0.76, 0.28, 0.74, 0.63, 0.72, 0.75 | 22.7 to 22.9 |
+| The same, with three passes over the destinations; 5 to 13% idle | 0.75, 0.77, 0.63, 0.45, 0.72, 0.77, 0.72, 0.75, 0.70, 0.72 | 22.8 to 23.9 |
 
-In the run with 0.28 s, all copies from one rack lost packets, so no rate was free for them. The script took 15.6 and 14.5 s against bounds of 15.7 and 15.2 s, at 4 and 30% idle CPU.
+In the run with 0.28 s, all copies from one rack lost packets, so no rate was free for them. The script took 14.7, 14.5, 15.6 and **16.5** s against bounds of 15.7, 15.2, 15.7 and 15.2 s,
+at 60, 30, 4 and 1% idle CPU. Its 100 servers ran at the default priority.
 With the simulated spinning disks of `reference-disks`, at a sixteenth of the sizes and with 20 chunks, the median margin of five seeds rose from -1.1 to 10.2 s.
 
 **Cost.** The chunks of a short repair complete together, so most wait longer than before, while the last waits less. A chunk that is lost during the plan, even a last replica, gets only the

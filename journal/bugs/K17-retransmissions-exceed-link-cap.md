@@ -42,7 +42,7 @@ values before this was written. With a whole second outstanding, or 3/4 s, `Paci
 9 MB/s from a slower disk reached 76% of that disk's cap instead of 80%. The cause was not found.
 
 **Restored.** Traces showed that those misses had other causes: [a sixth round of copies](K16-repair-exceeds-bound.md) and [a lost SYN](lost-syn-delays-repair.md). With both removed, the chosen values are back,
-and the FIFO case met its bound in 25 of 25 runs. The script's peaks were 23.06 and 22.95%, at 1 and 9% idle CPU.
+and the FIFO case met its bound in 25 of 25 runs. The script's peaks were 23.06, 22.95 and 22.83%, at 0 to 9% idle CPU, and 24.02% with 200 files, which is too long a repair for concurrent copies.
 
 **Test.** `RackRepairTest.StaysInsideTheCapOfUplinksDespiteRetransmissions`. The simulation has no stalls from loss, so only the script covers the
 bound on outstanding bytes.

@@ -24,8 +24,19 @@ The nodes ran at niceness -15, with 0 to 14% idle CPU. At the default priority t
 **Failed attempts.** Four or eight connections for each copy, to get several flows' shares, showed no gain, but were measured only at the default priority.
 Limiting all clients during every repair gave 1.06 for 4 MiB. I rejected it, because that limit [raised the p99](../oversubscribed-uplinks.md) of the main job by 70%.
 
-**Remains.** The limits start only after loss, and a window that is already open cannot be withdrawn. So a short repair still misses its bound by up
-to 10%. The script allowed one more copy than the bound, and passed in all six runs. The project's version now allows none.
+**Concurrent copies.** Since a short repair is [planned as a whole](K16-repair-exceeds-bound.md), its copies are slower, and in a trace they took 1.07 to 1.14 times their nominal duration beside the uploads.
+On eight cores of their own, at 20 to 76% idle, the script's ten survivors then needed:
+
+| Lost chunks | Before, s | Planned, s | Bound for an even spread, s |
+|---|---|---|---|
+| 28 to 30 | 26.3, 25.8 | 22.4, 22.5, 22.6 | 25.1 to 25.9 |
+| 31 | 27.0 | 26.6, 27.0 | 26.4 |
+
+With 31 chunks, some link must carry four, where the script's bound counts 3.1. A first version of the plan, with one pass over the destinations, also took 27 s for 28 and 30 chunks.
+On shared cores at 7 to 20% idle, four runs took 23.2 to 31.3 s, and three of them missed the bound, by up to 17%.
+
+**Remains.** The limits start only after loss, and a window that is already open cannot be withdrawn. A copy has one source and one destination, so a short repair
+can still miss the bound for an even spread. The script allowed one more copy than the bound, and passed in all six runs. The project's version now allows none.
 
 **Tests.** `ClientTrafficLimiterTest`: `RenewsTheLimitOfTheReceiveWindowDuringALongRead`, `RepeatedIncomingLossLimitsOnlyTheReceiveWindows` and
 `LightLossOfAnAssuredStreamActivatesItBehindAnyUplink`. The simulated network has no queues that drop packets.
