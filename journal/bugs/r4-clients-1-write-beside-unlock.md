@@ -4,8 +4,8 @@
 
 **Cause.** Any lock request removed the record of the revocation. The mount's own fence began only with the reply, and did not reach a write that had already begun.
 
-**Fix.** A release keeps the record. Only a new lock removes it, which the mount cannot acquire while it has a lost one.
+**Fix.** A release that carries `lock_session_id` keeps the record. The mount leaves that field out only when it releases its last range.
 
-**Test.** `RevocationFencesTheHolderUntilItsNextLock`, and `write_beside_unlock_escapes_fence.py`.
+**Test.** `RevocationFencesTheHolderUntilItsLastRelease`, and `write_beside_unlock_escapes_fence.py`.
 
-**Cost.** The record of a file that is never locked again stays until the session ends.
+**Failed attempts.** The first version kept the record across every release. The same tester then exhausted a team's 16,384 locks with records of closed files (r4-clients-3, `revocations_exhaust_lock_limit.py`).

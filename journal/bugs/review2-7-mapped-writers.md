@@ -24,7 +24,7 @@ completes the earlier writes, when no page is cached yet, and only then does the
 `test_sendfile_returns_no_old_page_while_two_mounts_write_and_map` was an expected failure, and passes.
 
 **Cost of the second fix.** On a loaded machine, in two runs each, 200 writes of 4 KiB to a mapped file and an `fsync` took 0.9 to 1.3 s instead of 0.02 s, and 1.7 s instead of 0.06 to 0.3 s
-beside a process that scanned it. Files without a mapping on the writer's mount are not affected.
+beside a process that scanned it. FUSE does not report `munmap`, so this lasts until the mapped descriptor is closed. A model that tested the fix measured 11.7 s instead of 0.09 s for 1,000 writes after a `munmap`. Other files are not affected.
 
 **A regression of that fix.** Asynchronous writes now kept the kernel's 12 background requests while they waited for pages, whose reads were queued behind them. With two mounts that scanned and wrote one file,
 32 such writes took a median of 5.8 s instead of 1.3 s. With 48 background requests, 100 writes still took 14.6 s instead of 3.9 s. Without `FUSE_ASYNC_READ` the two loads take 0.6 and 1.8 s, and

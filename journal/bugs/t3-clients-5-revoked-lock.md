@@ -4,10 +4,10 @@
 
 **Cause.** The log fenced a write only if the session of its lock had ended, and a revocation leaves the session alive. The mount checked its locks only for reads.
 
-**Fix.** From level 3, a revocation leaves a record in the session, and requests that name this session and file fail until it locks the file again. Once a lock request has told the mount of the loss,
+**Fix.** From level 3, a revocation leaves a record in the session, and requests that name this session and file fail until a lock request without that name, which is the mount's last release. Once a lock request has told the mount of the loss,
 the mount also fences its writes itself, at every level.
 
-**Test.** `RevocationFencesTheHolderUntilItsNextLock` and `test_mount_with_a_revoked_lock_cannot_write`. `revoked_lock_does_not_fence_writes.py` gets `EIO`.
+**Test.** `RevocationFencesTheHolderUntilItsLastRelease` and `test_mount_with_a_revoked_lock_cannot_write`. `revoked_lock_does_not_fence_writes.py` gets `EIO`.
 
 **Cost and limits.** The record counts as one lock of the team until then, or until the session ends. At level 2, writes succeed until the mount reads the file or changes a lock on it.
 

@@ -66,12 +66,25 @@ absl::StatusOr<LockResult> AdvisoryLocks::SendRequest(const FileLock& lock, Lock
   if (timeout_time_ > start_time) {
     return absl::UnavailableError("the preceding lock request for the file has timed out");
   }
-  auto result = WaitForResult(client_.SetLock(writes_.GetReference(), lock, options));
+  FileReference file = writes_.GetReference();
+  // Only such a release frees the masters' record of a revocation.
+  if (!options.is_test && IsLastRelease(lock)) file.lock_session_id = 0;
+  auto result = WaitForResult(client_.SetLock(std::move(file), lock, options));
   if (absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status()) ||
       GetReason(result.status()) == ErrorReason::kOutcomeUnknown) {
     timeout_time_ = TimePoint::clock::now();
   }
   return result;
+}
+
+bool AdvisoryLocks::IsLastRelease(const FileLock& lock) const {
+  if (lock.mode != LockMode::kUnlocked) return false;
+  return std::ranges::all_of(owners_, [&](const auto& entry) {
+    const std::map<uint64_t, uint64_t>& ranges = entry.second.ranges;
+    return ranges.empty() ||
+           (entry.first == std::pair(lock.owner, lock.is_flock) &&
+            lock.first_byte <= ranges.begin()->first && ranges.rbegin()->second <= lock.last_byte);
+  });
 }
 
 void AdvisoryLocks::RecordResult(const LockResult& result) {

@@ -52,6 +52,8 @@ class AdvisoryLocks {
   absl::StatusOr<LockResult> SendRequest(const FileLock& lock, LockOptions options,
                                          TimePoint start_time)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns true if no owner has a range after `lock`.
+  bool IsLastRelease(const FileLock& lock) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Client& client_;

@@ -93,9 +93,6 @@ void LockTable::RecordRevocation(SessionId session_id, FileId file_id) {
 
 absl::Status LockTable::SetLock(SessionId session_id, FileId file_id, const Lock& lock,
                                 bool has_write_access) {
-  // A write that was sent before the reply to a release must still be refused.
-  if (lock.mode() == Lock::MODE_UNLOCKED && HasRevocation(session_id, file_id))
-    return absl::OkStatus();
   Session& session = sessions_.GetMutable(session_id);
   std::span<const Lock> old_locks;
   if (const auto entry = session.locks.find(file_id); entry != session.locks.end()) {
@@ -190,7 +187,11 @@ absl::Status Mutation::SetLock(const proto::SetLock& request) {
     *response_.mutable_conflicting_lock() = lock;
     break;
   }
-  if (!response_.has_conflicting_lock() && !request.is_test()) {
+  // A holder that names its session in a release still relies on the fence for other ranges.
+  const bool keeps_revocation = request.lock().mode() == Lock::MODE_UNLOCKED &&
+                                request.file().lock_session_id() != 0 &&
+                                locks.HasRevocation(session_id_, file_id);
+  if (!response_.has_conflicting_lock() && !request.is_test() && !keeps_revocation) {
     RETURN_IF_ERROR(
         locks.SetLock(session_id_, file_id, request.lock(), has_write_access(session_id_)));
     for (const auto& [holder_id, lock] : conflicts) {

@@ -28,7 +28,7 @@ class LockTable {
     return locking_sessions_.contains({file_id, session_id});
   }
 
-  // Returns true from RecordRevocation() until the session acquires a lock on that file.
+  // Returns true from RecordRevocation() until the next SetLock() of the session on that file.
   bool HasRevocation(SessionId session_id, FileId file_id) const;
   // Releases the session's locks on the file. The record is one lock with MODE_UNLOCKED.
   void RecordRevocation(SessionId session_id, FileId file_id);

@@ -82,7 +82,7 @@ TEST_F(LockTableTest, ReaderCannotExcludeAWriter) {
   EXPECT_FALSE(SetLock("UNLOCKED", 0, 0).value().had_locks());
 }
 
-TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLock) {
+TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsLastRelease) {
   ApplyText("cluster {raise_feature_level {feature_level: 3}}");
   AddTeam("owner");
   AddTeam("guest");
@@ -93,9 +93,9 @@ TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLock) {
   set_grant("ACCESS_LEVEL_WRITE");
   file_id_ = PutFile("/owner/file", 1).value().file_id();
   SelectClient("guest");
-  const std::string truncation =
-      StrFormat("truncate {file {file_id: %d lock_session_id: %d}}", file_id_,
-                SetLock("EXCLUSIVE", 0, 9).value().session_id());
+  const std::string file = StrFormat("file {file_id: %d lock_session_id: %d}", file_id_,
+                                     SetLock("EXCLUSIVE", 0, 9).value().session_id());
+  const std::string truncation = "truncate {" + file + "}";
   set_grant("ACCESS_LEVEL_READ");
   ASSERT_OK(Mutate(
       StrFormat("set_lock {file {file_id: %d} revokes_readers: true lock {mode: MODE_EXCLUSIVE}}",
@@ -106,9 +106,9 @@ TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsNextLock) {
 
   SelectClient("guest");
   EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
-  EXPECT_FALSE(SetLock("UNLOCKED", 0, 4).value().has_locks());
+  EXPECT_FALSE(Mutate("set_lock {" + file + " lock {last_byte: 4}}").value().has_locks());
   EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
-  EXPECT_FALSE(SetLock("SHARED", 20, 20).value().had_locks());
+  EXPECT_FALSE(SetLock("UNLOCKED", 5, 9).value().had_locks());
   EXPECT_OK(Mutate(truncation));
 }
 
