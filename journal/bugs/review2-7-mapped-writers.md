@@ -29,7 +29,7 @@ beside a process that scanned it. FUSE does not report `munmap`, so this lasts u
 **A regression of that fix.** Asynchronous writes now kept the kernel's 12 background requests while they waited for pages, whose reads were queued behind them. With two mounts that scanned and wrote one file,
 32 such writes took a median of 5.8 s instead of 1.3 s. With 48 background requests, 100 writes still took 14.6 s instead of 3.9 s. Without `FUSE_ASYNC_READ` the two loads take 0.6 and 1.8 s, and
 `test_page_read_does_not_queue_behind_asynchronous_writes` passes. On a loaded machine, scanning a mapping of 128 MiB then took a median of 0.25 s instead of 0.22 s. Like any other call, a page fault whose request the
-mount has received now ends only with its reply, even after `SIGKILL`.
+mount has received now ends only with its reply, even after `SIGKILL`. A model that tested the fix saw that take one timeout during an outage, and saw `MADV_WILLNEED` block as long.
 
 **Rejected.** Failing the blocked read can give `SIGBUS`. `POSIX_FADV_DONTNEED` skips mapped pages, a smaller size discards the private copies of mappings, and a notification for the other
 pages can block while it holds the device.
