@@ -35,5 +35,28 @@ TEST_F(TinyAppendRepairTest, NoCopyExpiresAndTheBoundHoldsForTheSectors) {
   EXPECT_EQ(failures.Value(), initial_failure_count);
 }
 
+TEST_F(TinyAppendRepairTest, NarrowLinksDoNotPaceThePadding) {
+  constexpr int kAppendCount = 1500;
+  options_ = {.rack_count = 4, .chunkservers_per_rack = 1};
+  options_.bandwidth.rack_bandwidth = 1'000'000;
+  StartCluster(0);
+  for (int count = 0; count < kAppendCount; ++count) {
+    ASSERT_OK(
+        client_.RunTask(client_.core->AppendRecord("/data/file", Buffer::AllocateZeroed(100))));
+  }
+  GetWorld().RunFor(1min);
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
+  ObserveLinks();
+
+  CutPower({holders.front()});
+  const TimePoint start_time = GetWorld().GetTime();
+  ASSERT_TRUE(WaitForRepair(1));
+
+  // The sectors would take 24 s at a quarter of the uplink.
+  EXPECT_LT(GetWorld().GetTime() - start_time, options_.master.control.dead_timeout + 6s);
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
+}
+
 }  // namespace
 }  // namespace rackfs

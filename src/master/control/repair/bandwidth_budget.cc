@@ -5,6 +5,14 @@
 #include <limits>
 
 namespace rackfs {
+namespace {
+
+uint64_t GetWeightedRate(const Resource& resource, uint64_t bytes_per_second) {
+  return (resource.weight * bytes_per_second + resource.weight_divisor - 1) /
+         resource.weight_divisor;
+}
+
+}  // namespace
 
 double GetMinCapacity(const ResourceList& resources) {
   return static_cast<double>(RateLedger().GetAvailableRate(resources, 1));
@@ -16,8 +24,8 @@ uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double frac
     const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
     const uint64_t reserved_rate =
         resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
-    available_rate =
-        std::min(available_rate, (limit - std::min(limit, reserved_rate)) / resource.weight);
+    available_rate = std::min(available_rate, (limit - std::min(limit, reserved_rate)) *
+                                                  resource.weight_divisor / resource.weight);
   }
   return available_rate;
 }
@@ -26,14 +34,14 @@ void RateLedger::ReserveRate(const ResourceList& resources, uint64_t bytes_per_s
   ++reservation_count_;
   for (const Resource& resource : resources) {
     if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
-    reserved_rates_[resource.id] += resource.weight * bytes_per_second;
+    reserved_rates_[resource.id] += GetWeightedRate(resource, bytes_per_second);
   }
 }
 
 void RateLedger::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
   --reservation_count_;
   for (const Resource& resource : resources) {
-    reserved_rates_[resource.id] -= resource.weight * bytes_per_second;
+    reserved_rates_[resource.id] -= GetWeightedRate(resource, bytes_per_second);
   }
 }
 
@@ -64,6 +72,16 @@ ResourceList BandwidthBudget::ListResources(const DiskList& sources,
 ResourceList BandwidthBudget::ListOutgoingResources(DiskIndex source) const {
   return {GetResource(Kind::kDisk, source), GetResource(Kind::kHostOut, source),
           GetResource(Kind::kRackOut, source)};
+}
+
+void BandwidthBudget::SetLinkWeights(ResourceList& resources, uint32_t weight,
+                                     uint32_t weight_divisor) {
+  for (Resource& resource : resources) {
+    if (static_cast<Kind>(resource.id % static_cast<uint32_t>(Kind::kCount)) == Kind::kDisk)
+      continue;
+    resource.weight = weight;
+    resource.weight_divisor = weight_divisor;
+  }
 }
 
 ResourceList BandwidthBudget::SelectSameTier(const ResourceList& resources,

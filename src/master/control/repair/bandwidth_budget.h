@@ -16,8 +16,9 @@ struct Resource {
   uint32_t id = 0;
   // The bytes per second that background tasks may use.
   uint64_t capacity = 0;
-  // How many times each byte of a task crosses it.
+  // Each byte of a task puts `weight / weight_divisor` bytes on it.
   uint32_t weight = 1;
+  uint32_t weight_divisor = 1;
 
   bool operator==(const Resource&) const = default;
 };
@@ -66,6 +67,9 @@ class BandwidthBudget {
 
   // The disk, the outgoing host link and the outgoing rack uplink of `source`.
   ResourceList ListOutgoingResources(DiskIndex source) const;
+
+  // Lets each byte of a task put only `weight / weight_divisor` bytes on the links of `resources`.
+  static void SetLinkWeights(ResourceList& resources, uint32_t weight, uint32_t weight_divisor);
 
   // Returns the `resources` in the tier of `reference`: disks, host links or rack uplinks.
   static ResourceList SelectSameTier(const ResourceList& resources, const Resource& reference);

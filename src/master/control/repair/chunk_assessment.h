@@ -56,6 +56,8 @@ struct RepairRequest {
   DiskList trimmed_disks;
   // The sources read several times the bytes that the destination writes.
   bool is_mostly_padding = false;
+  // The rate counts the padding, which crosses no link. This percentage of it does.
+  uint32_t link_percent = 100;
 
   bool ReplacesFile(std::optional<DiskIndex> destination) const {
     return has_in_place_file && destination == in_place_destination;

@@ -30,6 +30,16 @@ constexpr Duration kMaxBackoff = 30s;
 // Another attempt reads all replicas again, and succeeds only if the fault was transient.
 constexpr Duration kMaxUnreadableBackoff = 1h;
 
+// Returns an upper estimate of the share of a file's bytes that its copy sends over a link.
+uint32_t EstimateLinkPercent(uint32_t chunk_length, uint32_t file_bytes) {
+  // For retransmissions, which a job charges to its rate as if they were bytes of the file.
+  constexpr uint64_t kDataPercent = 112;
+  // A fetch covers 16 KiB of the file or more, however little data that is.
+  constexpr uint64_t kFetchOverheadPercent = 4;
+  return static_cast<uint32_t>(std::min<uint64_t>(
+      kDataPercent * chunk_length / file_bytes + 1 + kFetchOverheadPercent, 100));
+}
+
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
@@ -363,8 +373,12 @@ ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
     assessment.request = PlanVerification(replicas, assessed_disks_, history);
   }
   if (assessment.request && history.file_bytes > 0) {
-    assessment.request->is_mostly_padding = history.file_bytes / kMostlyPaddingRatio >=
-                                            context_.GetChunks().FindChunk(chunk_id)->length;
+    const uint32_t length = context_.GetChunks().FindChunk(chunk_id)->length;
+    assessment.request->is_mostly_padding = history.file_bytes / kMostlyPaddingRatio >= length;
+    // A destination of an earlier release would fetch data at the whole rate.
+    if (context_.GetState().HasFeatureLevel(kFeatureLevel3)) {
+      assessment.request->link_percent = EstimateLinkPercent(length, history.file_bytes);
+    }
   }
   return assessment;
 }

@@ -45,6 +45,9 @@ ResourceList ListTaskResources(const BandwidthBudget& budget, const RepairReques
                                const DiskList& sources, std::optional<DiskIndex> destination) {
   const bool replaces_file = request.ReplacesFile(destination);
   ResourceList resources = budget.ListResources(sources, destination, replaces_file);
+  if (request.link_percent < 100) {
+    BandwidthBudget::SetLinkWeights(resources, request.link_percent, 100);
+  }
   // The rate counts the sectors of the source. Reserving it on the destination's disk, which is the
   // first resource and enforces its own cap, would keep that disk from being a source meanwhile.
   if (destination && request.is_mostly_padding && !replaces_file &&
@@ -119,7 +122,8 @@ std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
   std::vector<CopyChoices> choices;
   for (const auto& [id, group] : groups) {
     const RepairRequest& request = *group->request;
-    if (request.needs_all_sources || request.is_mostly_padding || !RefreshDestinations(*group)) {
+    if (request.needs_all_sources || request.is_mostly_padding || request.link_percent < 100 ||
+        !RefreshDestinations(*group)) {
       continue;
     }
     DiskList sources;

@@ -81,6 +81,17 @@ TEST_F(RepairSchedulerTest, LastReplicaAndOccupiedLinkPreventConcurrentTasks) {
   EXPECT_THAT(scheduler_.CreateConcurrentTasks(), IsEmpty());
 }
 
+TEST_F(RepairSchedulerTest, ReservesNoLinkBandwidthForPadding) {
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}, .link_percent = 10});
+  const std::vector<RepairTask> tasks = RunPass();
+  ASSERT_THAT(tasks, SizeIs(1));
+  EXPECT_NEAR(tasks[0].bytes_per_second, 10 * BandwidthBudget::kLinkFraction * 40e6, 10);
+  const ResourceList resources = budget_.ListOutgoingResources(0);
+  EXPECT_EQ(budget_.GetAvailableRate(resources, 1), 0);
+  budget_.GetPlannedRates().ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  EXPECT_EQ(budget_.GetAvailableRate(resources, 1), GetMinCapacity(resources));
+}
+
 TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
   DiskView view = catalog_.GetDisk(0);
   view.transfer_bandwidth = 10'000'000;
