@@ -10,6 +10,9 @@ of the later backup were deleted with it.
 **Fix.** For a freed chunk, the limit is the length that the pending deletion records. The manual had also promised a later backup without a time
 limit, which 0.2.0 never did; it now ends with the next backup, which frees what compaction has rewritten.
 
-**Cost.** Such a replica stays on its disk, like the chunks that were written after the restored state.
+**Regression.** A model that tested the fix showed that such a chunk was never freed, even after a new backup (`purge_after_restore_frees_no_space.py`).
+The limit now applies only until that backup (`PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes`). The original script takes one, so it fails again, as the manual says.
 
-**Test.** `RestoreDataTest.PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` failed before the fix. The script passes.
+**Cost.** A replica that is freed before then stays on its disk, like the chunks that were written after the restored state.
+
+**Test.** `RestoreDataTest.PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` failed before the fix.

@@ -50,11 +50,13 @@ bool CommandLog::HasClientState() const {
 
 bool CommandLog::MayRestoreOtherBackup() const {
   const ClusterState& state = GetClusterState();
-  // The restore epoch is the second of the restore. Only level 3 records the time of the
-  // acceptance.
-  const int64_t rollback_unix_ms = state.GetEpochStartUnixMs() != 0
-                                       ? state.GetEpochStartUnixMs()
-                                       : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
+  // Only level 3 records the time of the acceptance. The restore epoch is the second of the
+  // restore.
+  int64_t rollback_unix_ms = state.GetEpochStartUnixMs();
+  if (rollback_unix_ms == 0) {
+    rollback_unix_ms = std::max(static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000,
+                                pending_rollback_unix_ms_);
+  }
   return state.GetBackupHolds().GetLastBackupUnixMs() < rollback_unix_ms &&
          GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);
 }

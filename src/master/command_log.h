@@ -34,6 +34,9 @@ class CommandLog : public MasterContext {
   // True from the start of restored masters, or the detection of a rollback, until its acceptance.
   bool IsRollbackPending() const;
 
+  // Called periodically while IsRollbackPending().
+  void NotePendingRollback() { pending_rollback_unix_ms_ = GetCommandTimeMs(); }
+
   // See BatchResponse.history_version.
   uint64_t GetHistoryVersion() const;
 
@@ -83,6 +86,7 @@ class CommandLog : public MasterContext {
   const LivenessMonitor& liveness_;
   const Duration trash_lifetime_;
 
+  int64_t pending_rollback_unix_ms_ = 0;
   mutable uint64_t client_request_count_ = 0;
   uint64_t waiting_request_count_ = 0;
 };

@@ -153,8 +153,9 @@ uint64_t Compactor::ComputeCopyLimit(const LeaderContext& context) {
     copied_bytes_ = 0;
   }
   const bool holds_sources =
-      backup.start_log_index() != 0 &&
-      log_.GetCommandTimeMs() - backup.start_unix_ms() < ToMilliseconds(settings_.trash_lifetime);
+      log_.MayRestoreOtherBackup() ||
+      (backup.start_log_index() != 0 &&
+       log_.GetCommandTimeMs() - backup.start_unix_ms() < ToMilliseconds(settings_.trash_lifetime));
   if (!holds_sources || IsClusterFull(context.GetCatalog())) return UINT64_MAX;
   // The copies reduce the writable bytes, so they stop at a third of the initial ones.
   const uint64_t max_bytes = ComputeWritableBytes(context) / 2;

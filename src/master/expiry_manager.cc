@@ -142,7 +142,10 @@ Task<> ExpiryManager::MaintainNamespace() {
     if (log_.GetLog().GetLeadership() && !log_.GetClusterState().CheckNotFrozen().ok()) {
       co_await ExpireSessions(log_.GetState().ListSessionIds(), /*keeps_renewed=*/false);
     }
-    if (log_.IsRollbackPending()) rollback_time_ = runtime_.GetTime();
+    if (log_.IsRollbackPending()) {
+      rollback_time_ = runtime_.GetTime();
+      log_.NotePendingRollback();
+    }
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
     LogIndex replicated_index = log_.GetLog().GetAppliedIndex();

@@ -63,15 +63,38 @@ class RestoreDataTest : public RestoreTest {
   }
 
   // Leaves the holds of the last good backup to an acceptance that follows a failed backup.
-  void RecoverAfterFailedBackup() {
+  void StartWithFailedBackup() {
     StartWithFragmentedLog();
     CreateBackup();
     CompactLog();
     ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
     GetWorld().RunFor(1s);
+  }
+
+  void RecoverAfterFailedBackup() {
+    StartWithFailedBackup();
     RecoverFrom(*cluster_->FindLeader());
     ASSERT_OK(AcceptRestore());
     GetWorld().RunFor(30s);
+  }
+
+  // The chunk of "/first" is longer in the backup "latest", where it also holds "/second".
+  void AcceptOlderOfTwoBackups() {
+    StartCluster(1);
+    ASSERT_OK(WriteText("/first", "first"));
+    CreateBackup("older");
+    ASSERT_OK(WriteText("/second", "second"));
+    CreateBackup("latest");
+    RestoreBackup("older");
+    ASSERT_OK(AcceptRestore());
+  }
+
+  void PurgeAcceptedFiles() {
+    GetWorld().RunFor(30s);
+    for (const char* path : {"/first", "/data/file"}) {
+      ASSERT_OK(client_.RunTask(client_.core->Remove(path, {.purge = true})));
+    }
+    GetWorld().RunFor(1min);
   }
 
   // Stops the cluster, rolls all masters back to `images`, and accepts the resulting freeze.
@@ -153,6 +176,39 @@ TEST_F(RestoreDataTest, RecoveryAtLevel2KeepsTheReplicasOfTheLastGoodBackup) {
   RecoverAfterFailedBackup();
   RestoreBackup();
   EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, RaisingTheLevelKeepsTheReplicasOfTheLastGoodBackup) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecoverAfterFailedBackup();
+  ASSERT_OK(Administer([](auto& request) {
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+  }));
+  GetWorld().RunFor(30s);
+  RestoreBackup();
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, RollbackAtLevel2KeepsTheReplicasOfTheLastGoodBackup) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartWithFailedBackup();
+  RollBackMasters(SaveMasterImages());
+  GetWorld().RunFor(30s);
+  RestoreBackup();
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, KeptReplicasOfFreedChunksDoNotBlockTheDrainOfADeadServer) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecoverAfterFailedBackup();
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [&](ServerNode* node) { return ListReplicas({node}).size() < 2; });
+  CutPower({holders.front()});
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(Drain(holders.front()->GetName()));
+    GetWorld().RunFor(1min);
+  }
+  EXPECT_EQ(Drain(holders.front()->GetName()).value().wait_cause(), "");
 }
 
 TEST_F(RestoreDataTest, NewBackupAtLevel2FreesTheReplicasThatARecoveryKept) {
@@ -421,13 +477,7 @@ TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
 }
 
 TEST_F(RestoreDataTest, MoveAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
-  StartCluster(1);
-  ASSERT_OK(WriteText("/first", "first"));
-  CreateBackup("older");
-  ASSERT_OK(WriteText("/second", "second"));
-  CreateBackup("latest");
-  RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
+  AcceptOlderOfTwoBackups();
   const FileLayout layout = client_.RunTask(client_.core->LocateFile("/first")).value();
   for (const ReplicaInfo& replica : layout.extents.front().replicas) {
     ASSERT_OK(Drain(replica.server_name));
@@ -462,20 +512,18 @@ TEST_F(RestoreDataTest, DrainWaitsForALaterBackupOnlyForTheLifetimeOfTheTrash) {
 }
 
 TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
-  StartCluster(1);
-  ASSERT_OK(WriteText("/first", "first"));
-  CreateBackup("older");
-  ASSERT_OK(WriteText("/second", "second"));
-  CreateBackup("latest");
-  RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
-  GetWorld().RunFor(30s);
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/first", {.purge = true})));
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
-  GetWorld().RunFor(1min);
+  AcceptOlderOfTwoBackups();
+  PurgeAcceptedFiles();
 
   RestoreBackup("latest");
   EXPECT_EQ(ReadText("/second"), "second");
+}
+
+TEST_F(RestoreDataTest, PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes) {
+  AcceptOlderOfTwoBackups();
+  CreateBackup("new");
+  PurgeAcceptedFiles();
+  EXPECT_THAT(ListReplicas(SelectNodes()), testing::IsEmpty());
 }
 
 TEST_F(RestoreDataTest, DeadServerIsNotRemovableWhileARestoredChunkIsLost) {

@@ -134,7 +134,8 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     auto entry = deletions.lower_bound(next_chunk_id);
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
-      if (!release_checker.CheckReleasable(disk, entry->first, entry->second))
+      if (context.GetChunks().FindChunk(entry->first) != nullptr &&
+          !release_checker.CheckReleasable(disk, entry->first, entry->second))
         kept_chunk_ids.push_back(entry->first);
     }
     if (entry == deletions.end()) break;

@@ -16,8 +16,9 @@ bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                      const PendingDeletion& deletion) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
     // Below level 3, an acceptance finishes a failed backup and ends the holds of the one before.
+    // It also records no time.
     const ClusterState& state = context_.GetState();
-    return state.HasFeatureLevel(kFeatureLevel3) ||
+    return state.GetEpochStartUnixMs() != 0 ||
            state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
            !context_.master.MayRestoreOtherBackup();
   }

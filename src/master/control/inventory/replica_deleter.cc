@@ -95,7 +95,8 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     deletion.set_chunk_id(entry->first);
     deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
     const ChunkRecord* record = context_.GetChunks().FindChunk(entry->first);
-    const uint32_t length = record != nullptr ? record->length : entry->second.length;
+    uint32_t length = context_.master.MayRestoreOtherBackup() ? entry->second.length : 0;
+    if (record != nullptr) length = record->length;
     if (length != 0 &&
         !context_.GetChunks().WasIssued(entry->first, context_.GetState().GetEpoch())) {
       deletion.set_max_length(length);
