@@ -8,6 +8,7 @@
 **Cause.** The restore epoch is the time of the restore, and chunkservers had seen a greater one.
 
 **Fix.** A group whose own restore is pending can always be accepted. It still refuses reads until then, because an abandoned restore looks the same
-and would serve overwritten data. The manual asks for a correct clock, and the script still fails for the reads.
+and would serve overwritten data. The manual asks for a correct clock, and the script still fails for the reads. For the same reason an
+abandoned restore can be accepted again, as a model that tested this fix showed.
 
 **Test.** `RestoreDataTest.RestoreOnAHostWithASlowClockCanBeAccepted` failed before the fix.
