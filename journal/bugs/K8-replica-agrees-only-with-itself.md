@@ -16,28 +16,20 @@ partial copies of a chunk with a lost block look the same. A cluster id in each 
 header already has the chunk id, whose generation always started at 1. At feature level 3 it starts at one of 2^23 values, derived from the
 history id and the time of the command, and is drawn again in each epoch. Another cluster's file then has another name, and no valid header.
 
-**A third fix.** Chunks that were allocated below level 3 keep their ids, so a chunkserver now serves their files only after a match with the CRC
-of the chunk or of the extent. A partial copy had gaps and could never match. For such a chunk it now stores each lost block as a damaged record with the
-checksum that a source still has, which 0.2.0 reads as ordinary damage. A further repair attempt rewrites a copy with gaps that way.
+**A third fix, withdrawn.** Chunks that were allocated below level 3 keep their ids. I served their files only after a match with the CRC of the chunk or of the extent, and
+gave their partial copies the checksums of the lost blocks, so that those could match. A model that tested this found three ways in which ordinary faults then made intact data unreadable for good:
+the partial copies of 0.2.0 (`upgrade_makes_partial_copies_unreadable.py`), a repair that replaced the only matching file (`copy_loses_checksums_of_replica.py`), and one zeroed
+sector in the last replica of an open chunk (`bad_sector_hides_open_chunk.py`). I had foreseen the first, and accepted it wrongly. Recognizing partial copies by their layout fixed that one,
+but the third has no fix: [no rule](K5-salvage-ignores-sources.md) can serve the cluster's own damaged file and refuse the same file of another. Those faults are far likelier than an
+operator's copy of a damaged file from another cluster.
 
-I rejected two other proofs of origin without building them. A mark in the file changes the format. Checksums computed so that they yield the committed CRC
-would give wrong CRCs for ranges within the gaps.
+**What stays of it.** A read token of such a chunk lists the reachable disks with a good replica, and a file that cannot be compared is refused while another disk is listed. That loses no data.
 
-The price is that a file of such a chunk that has lost checksums is not served, even if it is the cluster's own. It is still kept, copied to three racks and used
-for a complete copy. [No rule can serve it](K5-salvage-ignores-sources.md) and refuse the foreign file. Its lost blocks now also take space in a partial copy.
-
-**A regression of the third fix.** A model that tested it found that the partial copies of 0.2.0 served nothing after an upgrade, once their original was gone
-(`upgrade_makes_partial_copies_unreadable.py`). I had foreseen that and accepted it, wrongly: that is stored data of a release, and it is the likelier case. Such a copy is
-recognizable, because its records are adjacent and a hole of one byte follows them, which damage does not produce. It is served again. A new copy without the checksums gets that hole only if all its
-sources were verified or were such copies, and never replaces a served file otherwise. See `PartialCopyTest.CopyOfAnEarlierReleaseIsServedAndSoIsItsCopy`.
-
-**What remains.** Another cluster's partial copy with gaps is therefore served too, if it is put in place of a replica; nothing distinguishes the two. At level 3, a foreign file of the same slot has the same id with a probability of 2^-23. Masters or chunkservers of earlier releases check nothing.
+**What remains.** While no other replica is good, such a file is served on trust. At level 3, a foreign file of the same slot has the same id with a probability of 2^-23.
 
 **Cost.** A token grows by about 20 bytes, and the first read of a replica after it is opened combines one checksum for each 64
 KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.
 
 **Tests.** `ReplicaContentTest.RangeReadFailsIfEveryReplicaHasOtherContent` and `RangeReadsUseTheCorrectReplica` failed before the
-fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix,
-and its variant at level 2 before the third. `SalvageTest.NeverServesShortListedReplicasWithOtherContent`, `PartialCopyAtLevelTest` and
-`PartialCopyTest.CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks` fail without a part of the third too. On real processes at level 2, both this
-release and 0.2.0 served the intact blocks from the new partial copies alone, and refused the lost one.
+fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix, and its variant at level 2 still is.
+`SalvageTest.ShortReplicaWithOtherContentIsNotServedBesideAGoodOne` and `ServesThePrefixOfATruncatedLastReplicaAtLevel2` cover both sides of the last rule.

@@ -54,6 +54,7 @@ absl::Status ChunkLocator::CheckCanSignTokens() const {
 void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details) const {
   const ChunkId chunk_id = extent.extent().chunk_id();
   if (chunk_id == 0) return;
+  proto::ChunkGrant grant;
   for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
     proto::ReplicaLocation& location = *extent.add_replicas();
     FillLocation(replica.disk_index, location);
@@ -64,6 +65,11 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
                                   location.disk_id());
     location.set_is_suspect(state != kGoodState || is_disk_unhealthy);
     location.set_is_dead(!GetServers().IsDiskAvailable(replica.disk_index));
+    if (!IsClusterSpecific(chunk_id) && replica.state == ReplicaState::kGood &&
+        !location.is_dead() &&
+        !IsServerSilent(GetServers().GetDisk(replica.disk_index).server_index)) {
+      grant.add_good_disk_ids(location.disk_id());
+    }
     if (!include_details) continue;
     location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
     location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
@@ -73,7 +79,6 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
     if (log_.IsRollbackPending()) location.set_is_suspect(true);
   }
 
-  proto::ChunkGrant grant;
   grant.set_chunk_id(chunk_id);
   grant.set_operation(proto::ChunkGrant::OPERATION_READ);
   grant.set_offset(extent.extent().chunk_offset());

@@ -1,10 +1,7 @@
 """Damaged replica files that cannot be compared with the committed checksum of their chunk."""
 
-import pytest
-
 from local_cluster import BINARY, MIB, generate_bytes
 from replica_damage import SECTOR_BYTES
-from test_upgrade import get_release_binary
 
 CONTENT = generate_bytes(4 * MIB, seed=1)
 
@@ -35,9 +32,3 @@ def read_from_damaged_foreign_files(cluster, second_cluster, binary):
 
 def test_range_read_refuses_a_damaged_file_of_another_cluster(cluster, second_cluster):
     assert read_from_damaged_foreign_files(cluster, second_cluster, BINARY) == b""
-
-
-@pytest.mark.upgrade
-def test_range_read_at_level_2_refuses_a_damaged_file_of_another_cluster(cluster, second_cluster):
-    binary = get_release_binary("0.2.0")
-    assert read_from_damaged_foreign_files(cluster, second_cluster, binary) == b""

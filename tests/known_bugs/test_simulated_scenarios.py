@@ -62,9 +62,3 @@ def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario)
 def test_audit_at_level_2_reports_a_zeroed_end(measure_scenario):
     damaged_count = measure_scenario("AuditOfAZeroedEndOfAnOldOpenReplica", "damaged_count")
     check_promise(damaged_count == 1, "audit accepts a replica whose last record is zeroed")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_range_read_at_level_2_refuses_a_partial_copy_of_another_cluster(measure_scenario):
-    byte_count = measure_scenario("ReadOfAPartialCopyOfAnotherCluster", "byte_count")
-    check_promise(byte_count == 0, f"a read returned {byte_count} bytes of another cluster")

@@ -335,9 +335,11 @@ TEST_F(SalvageTest, NeverServesAShortFoundReplicaWithOtherContent) {
   EXPECT_FALSE(IsReadable(0, 100));
 }
 
-TEST_F(SalvageTest, NeverServesShortListedReplicasWithOtherContent) {
+TEST_F(SalvageTest, ShortReplicaWithOtherContentIsNotServedBesideAGoodOne) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartSevenRacks();
+  ASSERT_OK(Administer(
+      [](auto& request) { request.mutable_update_background_policy()->set_repair_rate(0); }));
   const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
   const auto files = FindReplicaFiles(0);
   const Nodes holders = SelectHolders();
@@ -346,18 +348,31 @@ TEST_F(SalvageTest, NeverServesShortListedReplicasWithOtherContent) {
   const Buffer record =
       Buffer::Concatenate(EncodeRecord(layout.extents[0].chunk_id, {.length = kBlockBytes},
                                        ComputeBlockChecksums(0, data.GetView()), data));
-  for (const auto& [disk, path] : files) {
+  for (const auto& [disk, path] : std::span(files).subspan(1)) {
     ASSERT_OK(disk->OverwriteBytes(path, 0, record.GetView()));
     ASSERT_OK(disk->TruncateFile(path, record.size()));
   }
   StartNodes(holders);
-  EXPECT_FALSE(IsReadable(0, 100));
+  GetWorld().RunFor(5s);
 
-  // The partial copy that replaces a lost server must not be served either.
-  CutPower({holders.front()});
-  GetWorld().RunFor(2min);
-  EXPECT_EQ(SelectHolders().size(), kReplicaCount);
-  EXPECT_FALSE(IsReadable(0, 100));
+  // A read then prefers the damaged replicas.
+  files.front().first->GetConditions().access_latency = 2s;
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(IsReadable(0, 100));
+}
+
+TEST_F(SalvageTest, ServesThePrefixOfATruncatedLastReplicaAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartSevenRacks();
+  ServerNode& survivor = *SelectHolders().front();
+  CutPower(SelectHolders());
+  ASSERT_OK(survivor.disks.front()->TruncateFile(GetReplicaPath(survivor), 200'000));
+  StartNodes({&survivor});
+  GetWorld().RunFor(5s);
+  EXPECT_TRUE(IsReadable(0, 2 * kBlockBytes));
+
+  GetWorld().RunFor(1min);
+  CutPower({&survivor});
+  EXPECT_TRUE(IsReadable(0, 2 * kBlockBytes));
 }
 
 TEST_F(SalvageTest, FullClusterAcceptsWritesAfterAPurgeThatLeavesEveryChunkInUse) {

@@ -26,15 +26,12 @@ Task<absl::StatusOr<BlockRange>> ReadPrefix(ReadAheadCache& cache, ServedDisk& d
                                           {IoPriority::kRepair, deadline});
 }
 
-const proto::ChunkSummary& GetCommittedChunk(const proto::FetchReplicaRequest& request) {
-  return request.has_required_chunk() ? request.required_chunk() : request.committed_chunk();
-}
-
 // Returns the files that may serve `request`, in order of preference. The result is not empty. The
 // arguments must outlive the task.
 Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
                                                       const proto::FetchReplicaRequest& request) {
-  const proto::ChunkSummary& committed = GetCommittedChunk(request);
+  const proto::ChunkSummary& committed =
+      request.has_required_chunk() ? request.required_chunk() : request.committed_chunk();
   DuplicateSet::Files files;
   if (committed.length() > 0) {
     CO_ASSIGN_OR_RETURN(const DuplicateSet::Files duplicates,
@@ -75,20 +72,6 @@ uint64_t FindUnreadableEnd(const DuplicateSet::Files& files, uint64_t offset) {
   return end;
 }
 
-// The arguments must outlive the task.
-Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadStoredChecksum(
-    const DuplicateSet::Files& files, const proto::FetchReplicaRequest& request) {
-  absl::StatusOr<uint32_t> crc32c;
-  for (const std::shared_ptr<ReplicaFile>& file : files) {
-    crc32c = co_await CombineStoredChecksums(*file, request.offset(), request.length());
-    if (!absl::IsDataLoss(crc32c.status())) break;
-  }
-  CO_RETURN_IF_ERROR(crc32c.status());
-  Message<proto::ReadChunkResponse> reply;
-  reply.header.add_block_crc32cs(*crc32c);
-  co_return reply;
-}
-
 // A repair must not wait for a failed disk to recover.
 absl::Status ConvertReadError(const ServedDisk& disk, absl::Status error) {
   if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
@@ -124,7 +107,6 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     if (!absl::IsDataLoss(error) || !header.has_required_chunk()) co_return error;
     co_return absl::NotFoundError(error.message());
   }
-  if (header.omits_data()) co_return co_await ReadStoredChecksum(*files, header);
   const uint64_t file_bytes = files->front()->index.GetFileEnd();
   if (header.has_max_file_bytes() && file_bytes > header.max_file_bytes()) {
     Message<proto::ReadChunkResponse> reply;
@@ -132,10 +114,8 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
     co_return reply;
   }
   absl::StatusOr<BlockRange> range;
-  bool is_verified = false;
   for (const std::shared_ptr<ReplicaFile>& file : *files) {
     range = co_await ReadPrefix(server_.read_ahead_cache, *disk, file, header, context.deadline);
-    is_verified = IsVerified(*file, GetCommittedChunk(header));
     if (!absl::IsDataLoss(range.status())) break;
   }
   if (absl::IsDataLoss(range.status()) && header.reports_unreadable_end()) {
@@ -151,7 +131,6 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> FetchService::FetchRepli
   CO_RETURN_IF_ERROR(egress_permit.status());
   Message<proto::ReadChunkResponse> reply =
       MakeReadReply(*disk, header.chunk_id(), header.offset(), *std::move(range));
-  reply.header.set_is_unverified(!is_verified);
   reply.header.set_retransmitted_bytes(retransmitted_bytes);
   co_return reply;
 }

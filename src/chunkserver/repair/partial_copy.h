@@ -7,18 +7,12 @@
 
 #include <absl/status/statusor.h>
 
-#include "chunkserver/repair/record_batch.h"
 #include "chunkserver/repair/repair_sources.h"
 
 namespace rackfs {
 
 // Writes the intact blocks of a chunk that has a lost block. The file has no index, and its records
 // leave gaps, so every reader finds the lost blocks damaged.
-//
-// Unless its chunk id is cluster-specific, a source can be another cluster's file. Such a copy has
-// damaged records with the original checksums in place of gaps, so that it yields the committed
-// CRC. If those are lost and a source is unverified, it is stored like a truncated file, and not
-// served.
 //
 // Lifetime: the referents of the arguments must outlive the copy, and it must outlive its call.
 class PartialCopy {
@@ -42,21 +36,11 @@ class PartialCopy {
 
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
-  // True if the stored checksums of the written file yield the committed CRC.
-  bool HasAllChecksums() const { return has_all_checksums_; }
-
-  // True if clients can read the written file.
-  bool IsServed() const;
-
  private:
   Task<absl::StatusOr<std::vector<ChunkFragment>>> FetchFragments(uint64_t offset, uint64_t end);
 
-  // Joins adjacent fragments into records, and writes them in one batch that extends to `end`.
-  Task<absl::Status> WriteFragments(File& file, std::vector<ChunkFragment> fragments, uint64_t end);
-
-  // Adds a record for each block from the last record up to `end`, while sources have checksums.
-  Task<absl::Status> AddLostRecords(RecordBatch& batch, uint64_t end);
-  void AdvancePastRecord(const Record& record, uint32_t crc32c);
+  // Joins adjacent fragments into records, and writes them in one batch.
+  Task<absl::Status> WriteFragments(File& file, std::vector<ChunkFragment> fragments);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -64,11 +48,7 @@ class PartialCopy {
   const proto::ChunkSummary committed_;
   const Options options_;
   uint64_t file_end_ = 0;
-  uint64_t chunk_end_ = 0;
   uint64_t copied_bytes_ = 0;
-  bool has_all_checksums_;
-  // Of the bytes before `chunk_end_`, if `has_all_checksums_`.
-  uint32_t crc32c_ = 0;
 };
 
 }  // namespace rackfs

@@ -1,4 +1,3 @@
-#include "chunkserver/replica/replica_format.h"
 #include "chunkserver/testing.h"
 
 namespace rackfs {
@@ -38,52 +37,6 @@ TEST_F(PartialCopyTest, IsStoredBesideATruncatedFile) {
   CyclePower(first_);
   EXPECT_TRUE(HasContent(first_, chunk.GetPrefix(kMiB - kBlockBytes)));
   EXPECT_OK(first_.disk->ReadFile(truncated_path));
-}
-
-TEST_F(PartialCopyTest, CopyWithAGapIsServedOnceItHasTheChecksumsOfTheLostBlocks) {
-  const TestChunk chunk = WriteSealedChunk({&second_, &third_}, kMiB);
-  ASSERT_OK(second_.disk->TruncateFile(second_.FindReplicaPath(chunk), kMiB / 2));
-  ASSERT_OK(third_.disk->FlipBit(third_.FindReplicaPath(chunk), kMiB));
-  RestartNode(second_);
-  const auto copy_and_read = [&](const TestNode& source, LogIndex placement_index) {
-    auto request = MakeRepairRequest(first_, {chunk}, {&source}, 20 * kMiB);
-    request.set_placement_log_index(placement_index);
-    request.set_allows_partial_copy(true);
-    request.set_has_listed_replicas(true);
-    EXPECT_EQ(Await(Call(kRepairReplicasMethod, first_, request))->header.outcomes(0),
-              proto::REPLICA_OUTCOME_PARTIAL);
-    RestartNode(first_);
-    proto::ChunkGrant grant = MakeGrant(chunk.id);
-    *grant.mutable_committed_chunk() = chunk.GetSummary();
-    auto read = MakeReadRequest<proto::ReadChunkRequest>(first_, chunk.id, 0, kMiB);
-    read.set_read_token(SignGrant(grant));
-    return Await(Call(kReadChunkMethod, first_, read));
-  };
-
-  EXPECT_TRUE(absl::IsDataLoss(copy_and_read(second_, 12).status()));
-  ASSERT_OK_AND_ASSIGN(const auto reply, copy_and_read(third_, 13));
-  EXPECT_TRUE(reply.payload.GetView() == chunk.data.substr(0, kMiB - kBlockBytes));
-}
-
-TEST_F(PartialCopyTest, CopyOfAnEarlierReleaseIsServedAndSoIsItsCopy) {
-  const TestChunk chunk = WriteSealedChunk({&second_}, 4 * kBlockBytes, kBlockBytes);
-  // Release 0.2.0 stores this if the last block is lost.
-  ASSERT_OK(second_.disk->TruncateFile(second_.FindReplicaPath(chunk),
-                                       3 * (kSectorBytes + kBlockBytes) + kOmittedIndexBytes));
-  RestartNode(second_);
-  auto request = MakeRepairRequest(first_, {chunk}, {&second_}, 20 * kMiB);
-  request.set_allows_partial_copy(true);
-  ASSERT_EQ(Await(Call(kRepairReplicasMethod, first_, request))->header.outcomes(0),
-            proto::REPLICA_OUTCOME_PARTIAL);
-
-  proto::ChunkGrant grant = MakeGrant(chunk.id);
-  *grant.mutable_committed_chunk() = chunk.GetSummary();
-  for (const TestNode* node : {&second_, &first_}) {
-    auto read = MakeReadRequest<proto::ReadChunkRequest>(*node, chunk.id, 0, 4 * kBlockBytes);
-    read.set_read_token(SignGrant(grant));
-    ASSERT_OK_AND_ASSIGN(const auto reply, Await(Call(kReadChunkMethod, *node, read)));
-    EXPECT_TRUE(reply.payload.GetView() == chunk.data.substr(0, 3 * kBlockBytes));
-  }
 }
 
 TEST_F(PartialCopyTest, DoesNotPaceRangesThatNoSourceHas) {

@@ -6,29 +6,17 @@
 #include <utility>
 
 #include "common/buffer_sequence.h"
-#include "common/crc32c.h"
 #include "protocol/block_checksums.h"
 
 namespace rackfs {
 
 std::vector<uint32_t> RecordBatch::AddRecord(const Record& record, const Buffer& data) {
-  std::vector<uint32_t> checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
-  AddParts(record, checksums, data);
-  return checksums;
-}
-
-void RecordBatch::AddLostRecord(const Record& record, uint32_t crc32c) {
-  const Buffer data = Buffer::AllocateZeroed(record.length);
-  if (ComputeCrc32c(data.GetView()) == crc32c) data.data()[0] = 1;
-  AddParts(record, {&crc32c, 1}, data);
-}
-
-void RecordBatch::AddParts(const Record& record, std::span<const uint32_t> checksums,
-                           const Buffer& data) {
   if (parts_.empty()) file_offset_ = record.file_offset;
   file_end_ = record.GetFileEnd();
   payload_bytes_ += data.size();
+  std::vector<uint32_t> checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
   std::ranges::move(EncodeRecord(chunk_id_, record, checksums, data), std::back_inserter(parts_));
+  return checksums;
 }
 
 Task<absl::Status> RecordBatch::WriteRecords(ServerContext& server, ServedDisk& disk, File& file,

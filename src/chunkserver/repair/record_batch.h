@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "chunkserver/replica/replica_format.h"
@@ -17,17 +16,12 @@ class RecordBatch {
   // `record` must start at the file end of the previous one. Returns the checksums of its blocks.
   std::vector<uint32_t> AddRecord(const Record& record, const Buffer& data);
 
-  // Like AddRecord(), for one block whose bytes are lost. They are stored as damaged.
-  void AddLostRecord(const Record& record, uint32_t crc32c);
-
   // Writes the records, if any, within the repair share of `disk`, and does not sync them. The
   // batch and the referents of the arguments must outlive the call.
   Task<absl::Status> WriteRecords(ServerContext& server, ServedDisk& disk, File& file,
                                   TimePoint deadline);
 
  private:
-  void AddParts(const Record& record, std::span<const uint32_t> checksums, const Buffer& data);
-
   ChunkId chunk_id_;
   uint64_t file_offset_ = 0;
   uint64_t file_end_ = 0;

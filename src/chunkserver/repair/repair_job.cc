@@ -6,7 +6,6 @@
 #include <functional>
 
 #include "chunkserver/repair/partial_copy.h"
-#include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_sealer.h"
 
 namespace rackfs {
@@ -221,12 +220,9 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
   CO_RETURN_IF_ERROR(co_await copy.WriteFile(path));
   const uint64_t lost_bytes = committed.length() - copy.GetCopiedBytes();
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
-    if (!copy.IsServed() && IsVerified(*replica, committed)) co_return absl::OkStatus();
     CO_ASSIGN_OR_RETURN(const Inspection inspection,
                         co_await InspectFile(*replica, committed.length()));
-    const bool adds_checksums =
-        copy.HasAllChecksums() && replica->matched_length < committed.length();
-    if (inspection.CountDamagedBytes() <= lost_bytes && !adds_checksums) co_return absl::OkStatus();
+    if (inspection.CountDamagedBytes() <= lost_bytes) co_return absl::OkStatus();
   }
   if (installation.expected_generation) {
     CO_ASSIGN_OR_RETURN(const Inspection inspection,

@@ -96,44 +96,6 @@ Task<std::vector<ChunkFragment>> RepairSources::ReadIntactFragments(uint64_t off
   co_return fragments;
 }
 
-Task<std::optional<uint32_t>> RepairSources::FindStoredChecksum(uint64_t offset, uint64_t length) {
-  bool has_transient_error = false;
-  for (const Source& source : sources_) {
-    if (source.is_absent) continue;
-    const absl::StatusOr<uint32_t> crc32c = co_await ReadStoredChecksum(source, offset, length);
-    if (crc32c.ok()) co_return *crc32c;
-    has_transient_error |= IsTransient(crc32c.status());
-  }
-  has_skipped_source_ |= has_transient_error;
-  co_return std::nullopt;
-}
-
-Task<absl::StatusOr<uint32_t>> RepairSources::ReadStoredChecksum(const Source& source,
-                                                                 uint64_t offset, uint64_t length) {
-  if (source.local_file) {
-    CO_ASSIGN_OR_RETURN(const ContentMatch match,
-                        co_await MatchCommittedChunk(*source.local_file, committed_));
-    if (match != ContentMatch::kEqual) co_return absl::NotFoundError("local replica is unverified");
-    co_return co_await CombineStoredChecksums(*source.local_file, offset, length);
-  }
-  proto::FetchReplicaRequest request;
-  request.set_chunk_id(chunk_id_);
-  request.set_disk_id(source.remote->location.disk_id());
-  request.set_offset(offset);
-  request.set_length(length);
-  *request.mutable_required_chunk() = committed_;
-  request.set_omits_data(true);
-  const TimePoint deadline = server_.runtime.GetTime() + server_.options.settings.stall_timeout;
-  CO_ASSIGN_OR_RETURN(const Message<proto::ReadChunkResponse> reply,
-                      co_await server_.rpc_client.Call(
-                          kFetchReplicaMethod, source.remote->location.address(), request,
-                          {.deadline = std::min(deadline, deadline_), .lane = kFetchLane}));
-  if (reply.payload.empty() && reply.header.block_crc32cs_size() == 1) {
-    co_return reply.header.block_crc32cs(0);
-  }
-  co_return absl::NotFoundError("the source has ignored omits_data");
-}
-
 void RepairSources::RotateSources() { std::ranges::rotate(sources_, sources_.begin() + 1); }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
@@ -182,10 +144,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFil
     CO_ASSIGN_OR_RETURN(
         range, co_await ReadBlocks(*file, offset, length, {IoPriority::kRepair, deadline_}));
   }
-  if (!range.data.empty()) {
-    has_unverified_bytes_ |= !IsVerified(*file, committed_);
-    co_return std::move(range.data);
-  }
+  if (!range.data.empty()) co_return std::move(range.data);
   unreadable_end = std::min(unreadable_end, file->index.FindNextBlockBoundary(offset));
   co_return absl::DataLossError("local replica is damaged or short");
 }
@@ -238,7 +197,6 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     co_return absl::DataLossError(
         absl::StrFormat("replica is damaged or short: disk_id=%016x", source.location.disk_id()));
   }
-  has_unverified_bytes_ |= reply->header.is_unverified();
   VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id_, offset, length);
   // The source has verified what it sent, so its replica is not at fault.
   if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");

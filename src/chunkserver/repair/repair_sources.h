@@ -60,10 +60,6 @@ class RepairSources {
   // Like ReadRange(), but omits the blocks that no source can supply.
   Task<std::vector<ChunkFragment>> ReadIntactFragments(uint64_t offset, uint64_t length);
 
-  // Returns the CRC32C that a source stores for the range, whose bytes can be damaged, or nullopt
-  // if none does. Consults only files whose stored checksums yield the committed CRC.
-  Task<std::optional<uint32_t>> FindStoredChecksum(uint64_t offset, uint64_t length);
-
   // True if ReadIntactFragments() has found that no source has a block of the range.
   bool IsKnownUnreadable(uint64_t offset, uint64_t length) const {
     return offset >= unreadable_offset_ && offset + length <= unreadable_end_;
@@ -74,11 +70,7 @@ class RepairSources {
   void RequireCommittedChecksums(const proto::ChunkSummary& committed) {
     committed_ = committed;
     requires_committed_checksums_ = true;
-    has_unverified_bytes_ = false;
   }
-
-  // True if a read since that call has used a file for which IsVerified() is false.
-  bool HasUnverifiedBytes() const { return has_unverified_bytes_; }
 
   // Removes the local files whose stored checksums do not yield the committed CRC. If
   // `is_replica_listed`, the replica is removed only if they contradict it. No read may be running.
@@ -112,8 +104,6 @@ class RepairSources {
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
-  Task<absl::StatusOr<uint32_t>> ReadStoredChecksum(const Source& source, uint64_t offset,
-                                                    uint64_t length);
   absl::Status RefuseFile(uint64_t file_bytes);
 
   ServerContext& server_;
@@ -131,7 +121,6 @@ class RepairSources {
   uint64_t unreadable_offset_ = 0;
   uint64_t unreadable_end_ = 0;
   bool has_skipped_source_ = false;
-  bool has_unverified_bytes_ = false;
   std::optional<uint64_t> max_file_bytes_;
   uint64_t exceeding_file_bytes_ = 0;
 };

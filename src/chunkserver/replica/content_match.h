@@ -23,12 +23,6 @@ enum class ContentMatch {
 Task<absl::StatusOr<ContentMatch>> MatchCommittedChunk(ReplicaFile& replica,
                                                        const proto::ChunkSummary& committed);
 
-// True if `replica` has matched `committed` in MatchCommittedChunk(), or if a repair has copied it
-// from such files. A partial copy of release 0.2.0 counts too, although it has no such proof.
-inline bool IsVerified(const ReplicaFile& replica, const proto::ChunkSummary& committed) {
-  return replica.matched_length >= committed.length() || replica.is_partial_copy;
-}
-
 // Compares the range of a read token. Returns kUnknown if `grant` names no committed CRC.
 Task<absl::StatusOr<ContentMatch>> MatchGrantedRange(ReplicaFile& replica,
                                                      const proto::ChunkGrant& grant);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "chunkserver/replica/replica_format.h"
 
@@ -83,13 +82,6 @@ Task<absl::StatusOr<ReplicaIndex>> ScanRecords(ReplicaFile& replica, uint64_t fi
   co_return index;
 }
 
-bool HasAdjacentRecords(const ReplicaIndex& index) {
-  uint64_t file_offset = 0;
-  return std::ranges::all_of(index.GetRecords(), [&](const Record& record) {
-    return std::exchange(file_offset, record.GetFileEnd()) == record.file_offset;
-  });
-}
-
 }  // namespace
 
 Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplica(
@@ -123,9 +115,8 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
     if (on_damage && file_size % kSectorBytes != kOmittedIndexBytes) on_damage(*replica);
     CO_ASSIGN_OR_RETURN(replica->index,
                         co_await ScanRecords(*replica, file_size, name.length, on_damage));
-    const bool omits_index = file_size == replica->index.GetFileEnd() + kOmittedIndexBytes;
-    replica->has_damaged_index = replica->index.GetChunkEnd() < name.length || !omits_index;
-    replica->is_partial_copy = omits_index && HasAdjacentRecords(replica->index);
+    replica->has_damaged_index = replica->index.GetChunkEnd() < name.length ||
+                                 file_size != replica->index.GetFileEnd() + kOmittedIndexBytes;
   }
   co_return replica;
 }

@@ -34,9 +34,6 @@ struct ReplicaFile {
   // The file offset up to which a writer has preallocated space, or zero.
   uint64_t preallocated_end = 0;
   bool has_damaged_index = false;
-  // True if the file consists of intact headers, their data and the hole of an omitted index, so
-  // that any gap in `index` was left by a repair and not by damage.
-  bool is_partial_copy = false;
   // True if the file was opened under a sealed name.
   bool has_sealed_name = false;
   // The longest committed prefix that the stored checksums are known to yield, and its CRC32C.

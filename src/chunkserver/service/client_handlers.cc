@@ -7,7 +7,6 @@
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
-#include "common/chunk_generation.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -44,13 +43,12 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
   co_return AdmittedRead{disk, std::move(grant), std::move(ticket)};
 }
 
-// Returns DataLoss if `replica` contradicts the token of `read`, or if nothing shows that it is not
-// another cluster's file. The arguments must outlive the task.
+// Returns DataLoss if `replica` contradicts the token of `read`, or if it could be another
+// cluster's file and another disk has a good replica. The arguments must outlive the task.
 Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
   CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
-  // Masters before 0.3.0 name no committed CRC.
-  const bool needs_match = read.grant.has_committed_chunk() &&
-                           !IsClusterSpecific(replica.chunk_id) && !replica.is_partial_copy;
+  const bool needs_match = std::ranges::any_of(read.grant.good_disk_ids(),
+                                               [&](DiskId id) { return id != read.disk->id; });
   if (match == ContentMatch::kEqual || (match == ContentMatch::kUnknown && !needs_match)) {
     co_return absl::OkStatus();
   }
