@@ -17,4 +17,17 @@ full link of another replica, behind the read-ahead of this and other streams. W
 The second would slow a stream that resumes after an idle period. The third changed reads of 2, 10 and 50 streams from one simulated
 spinning disk by -3, +2 and -2 points of its rate. None meets the bound in every run, so none was adopted.
 
+**Tried later.** Traces showed three causes: a piece of 4 MiB needs up to 10 s on a link with 30 connections, a redirected piece waits behind its own stream's
+read-ahead, and the calls to a silent server fail in any order. The client was changed for each: pieces of 1 MiB for a stream below 20 MB/s unless its disk is busy, a
+separate connection for redirected pieces, and failures in the order of the calls. The four variants with only one or two of these changes each exceeded 5 s in the simulator.
+
+| | Unchanged | All three changes |
+|---|---|---|
+| Simulated: longest pause of eight start times | 3.7 to 5.2 s | 1.9 to 2.9 s; at most 3.9 s with eight more |
+| Real processes, seven alternating runs on a busy machine: longest pause | 3.7 to 7.0 s, three above 5 s | 3.5 to 6.9 s, three above 5 s |
+| The same: throughput until the last reader ends, as a share of all links | 37 to 43% | 31 to 43% |
+
+The change passed the simulated test, but did nothing for the real runs (`streams_on_busy_links.py`), and three of those were slower than any without it. It was withdrawn. The simulator
+has no TCP congestion control or packet loss, which is an untested guess at the difference.
+
 **What remains.** A server could send the oldest piece of each stream first, so that a redirected piece does not wait behind read-ahead.
