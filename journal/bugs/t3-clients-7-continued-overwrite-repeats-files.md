@@ -9,3 +9,6 @@
 **Test.** `test_overwriting_tree_copy_skips_complete_copies`.
 
 **Cost.** One more query for each file of an overwriting copy. A file with equal size, time and mode is read until its first difference.
+
+**Regression.** A model that tested this fix killed a `get -r --overwrite` just after its exchange. The repetition skipped the file, and so left the displaced one behind
+(`continued_tree_keeps_partial_files.py`). A local file with a second name is no longer skipped (`test_repetition_removes_the_file_that_a_killed_download_displaced`).

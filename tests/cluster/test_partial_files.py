@@ -166,7 +166,14 @@ def test_download_overwrites_without_rename_flags(downloads):
         assert downloads.read_files() == {"file": CONTENT}
 
 
-def test_repetition_removes_the_file_that_a_killed_download_displaced(downloads):
+@pytest.mark.parametrize("is_tree", [False, True])
+def test_repetition_removes_the_file_that_a_killed_download_displaced(shared_cluster, directory,
+                                                                      downloads, tmp_path, is_tree):
+    if is_tree:
+        (tmp_path / "source").write_bytes(CONTENT)
+        (tmp_path / "source").chmod(0o644)
+        shared_cluster.run_command("put", "--overwrite", tmp_path / "source", downloads.source)
+        downloads.arguments = ["get", "-r", f"{directory}/.", downloads.output_directory]
     (downloads.output_directory / "file").write_bytes(b"original")
     with downloads.suspend_download("unlink,unlinkat", 1, [], "--overwrite") as process:
         process.kill()

@@ -256,7 +256,10 @@ class TreeCopier {
     const DownloadOptions options = {.overwrite = transfer_.overwrite,
                                      .transfer = MakeTransferOptions(),
                                      .sync_directory = false};
-    if (transfer_.overwrite && IsCompleteCopy(path))
+    // A second name may be that of a killed download, whose files only another download removes.
+    std::error_code error;
+    if (transfer_.overwrite && fs::hard_link_count(GetLocalPath(path), error) == 1 &&
+        IsCompleteCopy(path))
       return SyncLocalEntry(GetLocalPath(path), std::nullopt);
     const absl::Status status =
         DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status();
