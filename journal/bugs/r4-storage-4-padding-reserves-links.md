@@ -10,5 +10,8 @@
 
 **Tests.** `TinyAppendRepairTest.NarrowLinksDoNotPaceThePadding` and `RepairSchedulerTest.ReservesNoLinkBandwidthForPadding`.
 
-**Not covered.** The fix applies from feature level 3, because a destination of an earlier release would fetch data at the whole rate and exceed the cap of an uplink. The overhead keeps the reservation at 5% of
+A destination of an earlier release fetches data at the whole rate, so its links are still reserved for all of it. I first tied that to the feature level, and the tester showed that
+the slowdown then remained in an upgraded cluster. The release of the destination now decides.
+
+**Not covered.** The overhead keeps the reservation at 5% of
 the file or more, so the very smallest appends can still miss the bound of a narrow link. With more than about 12% of retransmissions, such a copy can exceed its reservation on an uplink.

@@ -39,6 +39,7 @@ TEST_F(TinyAppendRepairTest, NarrowLinksDoNotPaceThePadding) {
   constexpr int kAppendCount = 1500;
   options_ = {.rack_count = 4, .chunkservers_per_rack = 1};
   options_.bandwidth.rack_bandwidth = 1'000'000;
+  options_.master.control.initial_feature_level = kFeatureLevel2;
   StartCluster(0);
   for (int count = 0; count < kAppendCount; ++count) {
     ASSERT_OK(

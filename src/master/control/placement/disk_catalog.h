@@ -45,6 +45,8 @@ struct DiskView {
   // As of the latest heartbeat.
   bool is_full = false;
   bool is_unhealthy = false;
+  // False for releases before 0.3.0, which fetch data at the whole rate of a copy.
+  bool paces_by_file_size = true;
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;

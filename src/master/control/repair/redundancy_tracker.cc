@@ -375,10 +375,7 @@ ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
   if (assessment.request && history.file_bytes > 0) {
     const uint32_t length = context_.GetChunks().FindChunk(chunk_id)->length;
     assessment.request->is_mostly_padding = history.file_bytes / kMostlyPaddingRatio >= length;
-    // A destination of an earlier release would fetch data at the whole rate.
-    if (context_.GetState().HasFeatureLevel(kFeatureLevel3)) {
-      assessment.request->link_percent = EstimateLinkPercent(length, history.file_bytes);
-    }
+    assessment.request->link_percent = EstimateLinkPercent(length, history.file_bytes);
   }
   return assessment;
 }
