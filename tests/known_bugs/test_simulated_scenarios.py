@@ -53,6 +53,12 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_repair_ends_over_connections_that_keep_pausing(measure_scenario):
+    chunk_count = measure_scenario("RepairOverConnectionsThatKeepPausing", "chunk_count")
+    check_promise(chunk_count == 0, f"{chunk_count} chunks still lack a rack")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
