@@ -18,6 +18,10 @@ filled the freed quota, and the completion was refused (`failed_part_loses_quota
 A model that compared the manual with the promises of 0.2.0 noted that a larger repetition, or one without a declared size, still needed room beside its predecessor. Every repetition
 is now charged as trash, and the handover checks the growth (`test_larger_repetition_of_a_part_needs_only_the_quota_of_its_growth`).
 
+That skipped the check if a simultaneous repetition had taken over the quota, as a model that tested the change showed (`overlapping_parts_exceed_quota.py`). A growing attempt now also
+discards those that have finished since its start (`test_simultaneous_repetitions_of_a_part_do_not_exceed_the_quota`). If the other one finishes and takes over between that listing
+and the discard, the part still stays charged as trash, within twice the quota, and the completion checks it.
+
 One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
 charges the excess as trash first. `test_upload_of_10000_parts_needs_only_the_quota_of_its_object` checks that with part copies, and fails with 0.2.0.
 

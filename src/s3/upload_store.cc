@@ -188,18 +188,32 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   StagingOptions options{.key = key_prefix + GenerateIdentifier(), .is_part = true};
   // The listing precedes the creation, so that two attempts cannot supersede each other.
   std::vector<uint64_t> superseded_ids;
+  uint64_t previous_size = 0;
   RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& attempt) {
     superseded_ids.push_back(attempt.file_id);
     // A finished attempt keeps its quota, and passes it on only after this one has succeeded.
-    options.is_duplicate |= !attempt.attributes.empty() && attempt.size > 0;
+    if (!attempt.attributes.empty()) previous_size = std::max(previous_size, attempt.size);
     return true;
   }));
+  options.is_duplicate = previous_size > 0;
   const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, options);
   Part part{.file_id = file.ok() ? file->file_id : 0};
   absl::Status status = file.ok() ? write_content(part) : file.status();
   if (status.ok()) status = FindUpload(context).status();
   if (status.ok()) status = CheckClientConnected(context);
   if (status.ok()) status = FinishPart(client, part);
+  if (status.ok() && options.is_duplicate && part.size > previous_size) {
+    // The growth is checked only against a discard that frees quota, and a concurrent attempt can
+    // have taken that over. Of two attempts that list each other, the first discard prevails.
+    const auto add_finished_attempt = [&](const FileInfo& attempt) {
+      if (attempt.file_id != part.file_id && !attempt.attributes.empty()) {
+        superseded_ids.push_back(attempt.file_id);
+      }
+      return true;
+    };
+    RETURN_IF_ERROR(MarkPartiallyApplied(
+        VisitStagingFiles(client, {.prefix = key_prefix}, add_finished_attempt)));
+  }
   if (status.ok()) {
     status = DiscardFiles(client, superseded_ids, options.is_duplicate ? part.file_id : 0);
     // The quota has no room for the growth of the part, so its predecessor must count again.

@@ -355,6 +355,24 @@ def test_larger_repetition_of_a_part_needs_only_the_quota_of_its_growth(shared_c
         "Parts": [{"PartNumber": 1, "ETag": etag}]})
 
 
+def test_simultaneous_repetitions_of_a_part_do_not_exceed_the_quota(shared_cluster, gateway,
+                                                                    add_team):
+    name, team = add_team()
+    shared_cluster.run_command("team", "quota", name, "--bytes=100")
+    s3, upload = gateway.create_client(team), {"Bucket": name, "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    target = f"/{name}/key?partNumber=1&uploadId={upload['UploadId']}"
+    with Gateway(team) as team_gateway:
+        for _ in range(40):
+            s3.upload_part(**upload, PartNumber=1, Body=bytes(10))
+            # In some rounds, neither attempt lists the other at its start.
+            connection = team_gateway.start_request("PUT", target, None, {"Content-Length": "101"})
+            assert team_gateway.send_request("PUT", target, bytes(10))[0] == 200
+            connection.send(bytes(101))
+            assert read_response(connection)[0] in (403, 409)
+            assert [part["Size"] for part in s3.list_parts(**upload)["Parts"]] == [10]
+
+
 def test_overloaded_batch_deletes_leave_no_directory_below_level_3(stored_cluster):  # noqa: F811
     batch_count, names = 12, [f"{index // 50}/{index % 50}" for index in range(1000)]
     stored_cluster.start_nodes()
