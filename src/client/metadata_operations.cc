@@ -229,6 +229,8 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   proto::SetLock& operation = *request.mutable_set_lock();
   *operation.mutable_file() = EncodeFileReference(file);
   operation.set_is_test(options.is_test);
+  // A holder that names its session in a release still relies on the fence for other ranges.
+  operation.set_keeps_revocation(lock.mode == LockMode::kUnlocked && file.lock_session_id != 0);
   const bool is_exclusive = lock.mode == LockMode::kExclusive && !options.is_test;
   proto::FileLock& encoded = *operation.mutable_lock();
   encoded.set_mode(static_cast<proto::FileLock::Mode>(lock.mode));

@@ -12,6 +12,7 @@ namespace rackfs {
 void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
   if (level >= kFeatureLevel3) return;
   if (mutation.has_rename()) mutation.mutable_rename()->clear_expected_destination_id();
+  if (mutation.has_set_lock()) mutation.mutable_set_lock()->clear_keeps_revocation();
   if (mutation.has_discard_staging_files()) {
     mutation.mutable_discard_staging_files()->clear_required_file_id();
   }

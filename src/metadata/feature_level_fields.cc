@@ -50,6 +50,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.Remove.removes_empty_parents",
     "rackfs.proto.Remove.unchanged_since_version",
     "rackfs.proto.Rename.expected_destination_id",
+    "rackfs.proto.SetLock.keeps_revocation",
     "rackfs.proto.UpdateFile.unchanged_since_version",
 };
 

@@ -187,9 +187,8 @@ absl::Status Mutation::SetLock(const proto::SetLock& request) {
     *response_.mutable_conflicting_lock() = lock;
     break;
   }
-  // A holder that names its session in a release still relies on the fence for other ranges.
   const bool keeps_revocation = request.lock().mode() == Lock::MODE_UNLOCKED &&
-                                request.file().lock_session_id() != 0 &&
+                                request.keeps_revocation() &&
                                 locks.HasRevocation(session_id_, file_id);
   if (!response_.has_conflicting_lock() && !request.is_test() && !keeps_revocation) {
     RETURN_IF_ERROR(

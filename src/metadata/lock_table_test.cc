@@ -106,9 +106,13 @@ TEST_F(LockTableTest, RevocationFencesTheHolderUntilItsLastRelease) {
 
   SelectClient("guest");
   EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
-  EXPECT_FALSE(Mutate("set_lock {" + file + " lock {last_byte: 4}}").value().has_locks());
+  EXPECT_FALSE(Mutate("set_lock {" + file + " keeps_revocation: true lock {last_byte: 4}}")
+                   .value()
+                   .has_locks());
   EXPECT_THAT(Mutate(truncation), HasCode(StatusCode::kAborted));
-  EXPECT_FALSE(SetLock("UNLOCKED", 5, 9).value().had_locks());
+  // A mount of release 0.2.0 names its session in the last release too.
+  EXPECT_FALSE(
+      Mutate("set_lock {" + file + " lock {first_byte: 5 last_byte: 9}}").value().had_locks());
   EXPECT_OK(Mutate(truncation));
 }
 
