@@ -1,6 +1,7 @@
 #include "metadata/emptied_directories.h"
 
 #include <optional>
+#include <utility>
 
 namespace rackfs::metadata {
 
@@ -8,7 +9,10 @@ void EmptiedDirectories::AddDirectory(InodeSlot slot) {
   if (!IsImplicitDirectory(slot) || inodes_[slot].GetUsage().GetEntryCount() > 1) return;
   stamps_[inodes_.GetFileId(slot)] = GetStamp(slot);
   if (stamps_.size() < cleanup_size_) return;
-  absl::erase_if(stamps_, [this](const auto& entry) { return !IsMember(entry.first); });
+  // IsMember() searches `stamps_`, which absl::erase_if() leaves inconsistent until it returns.
+  absl::btree_map<FileId, Stamp> member_stamps;
+  for (const FileId file_id : ListMembers()) member_stamps.emplace(file_id, stamps_.at(file_id));
+  stamps_ = std::move(member_stamps);
   cleanup_size_ = 2 * stamps_.size();
 }
 
