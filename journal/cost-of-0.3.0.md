@@ -23,3 +23,25 @@ machines is as large as these differences. Nothing was profiled, and the main jo
 
 Puts of 4 KiB through the gateway fell from 1,574 to 961 a second, as the median of nine runs on a machine with a load above 100. That predates
 the fencing of absent keys.
+
+## A later comparison
+
+The same method, with commit cc707c7 and seven runs each:
+
+| Operation | 0.2.0 | cc707c7 |
+|---|---|---|
+| One writer, MB/s | 857 (688–1,161) | 756 (716–1,243) |
+| 16 writers, MB/s | 1,122 (1,025–1,380) | 1,154 (1,043–1,320) |
+| One reader, MB/s | 2,812 (2,613–3,104) | 2,765 (2,530–3,106) |
+| 16 readers, MB/s | 3,004 (2,613–3,556) | 3,238 (2,893–3,441) |
+| Appends of 64 KiB a second | 582 (505–619) | 559 (474–632) |
+| Range reads of 4 KiB a second | 1,793 (1,542–1,945) | 1,619 (1,263–1,887) |
+| Small writes a second | 5,170 (4,998–6,054) | 4,842 (3,648–5,573) |
+| Small reads a second | 32,407 (31,130–39,572) | 34,401 (21,704–38,711) |
+| Creates a second | 16,704 (16,173–17,001) | 16,097 (15,570–16,877) |
+| `stat` calls a second | 141,948 (132,560–147,898) | 126,268 (112,831–160,588) |
+| 90% `stat`, 10% create, a second | 73,027 (62,481–84,235) | 70,560 (47,626–81,313) |
+
+All ranges overlap. The medians of small writes, one writer and `stat` are 6%, 12% and 11% lower. Both versions became slower from run to run, and
+the third run of cc707c7 waited 12 s for its host's CPUs. In three earlier runs of cc707c7 on a noisier machine, one had 29 small writes a second,
+with a median latency of 1.08 s. These seven did not repeat that.
