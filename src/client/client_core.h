@@ -191,8 +191,8 @@ class ClientCore {
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
   std::unique_ptr<DelegationHolder> delegation_holder_;
-  // By path, file id and offset.
-  std::map<std::tuple<std::string, uint64_t, uint64_t>, RefusedLock> refused_locks_;
+  // By path, file id, offset and mode.
+  std::map<std::tuple<std::string, uint64_t, uint64_t, LockMode>, RefusedLock> refused_locks_;
 };
 
 }  // namespace rackfs

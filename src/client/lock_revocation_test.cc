@@ -36,6 +36,25 @@ TEST_F(LockRevocationTest, RetryAfterTheTimeoutRevokesTheSameLock) {
   EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
 }
 
+TEST_F(LockRevocationTest, SharedLockRevokesTheExclusiveLockOfAFormerWriter) {
+  ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kWrite)));
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kExclusive));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kShared));
+  world_.RunFor(kWriterTimeout);
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kShared));
+
+  ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kNone)));
+  EXPECT_TRUE(TryLocking(writer_, LockMode::kShared));
+}
+
+TEST_F(LockRevocationTest, SharedLockDoesNotRestartTheWaitOfAnExclusiveLock) {
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  world_.RunFor(kWriterTimeout);
+  ASSERT_TRUE(TryLocking(writer_, LockMode::kShared));
+  EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
+}
+
 TEST_F(LockRevocationTest, OldRefusalDoesNotRevokeANewLock) {
   ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
   EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));

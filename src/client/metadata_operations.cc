@@ -210,7 +210,7 @@ bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
                                uint64_t conflicting_owner) {
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
   const auto [entry, is_new] =
-      refused_locks_.try_emplace({file.path, file.file_id, lock.first_byte});
+      refused_locks_.try_emplace({file.path, file.file_id, lock.first_byte, lock.mode});
   RefusedLock& refused = entry->second;
   const TimePoint now = context_->runtime.GetTime();
   const Duration interval = now - std::exchange(refused.refusal_time, now);
@@ -231,7 +231,6 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   operation.set_is_test(options.is_test);
   // A holder that names its session in a release still relies on the fence for other ranges.
   operation.set_keeps_revocation(lock.mode == LockMode::kUnlocked && file.lock_session_id != 0);
-  const bool is_exclusive = lock.mode == LockMode::kExclusive && !options.is_test;
   proto::FileLock& encoded = *operation.mutable_lock();
   encoded.set_mode(static_cast<proto::FileLock::Mode>(lock.mode));
   encoded.set_owner(lock.owner);
@@ -239,13 +238,13 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   encoded.set_first_byte(lock.first_byte);
   encoded.set_last_byte(lock.last_byte);
   CO_ASSIGN_OR_RETURN(auto response, co_await context_->session.ApplyMutation(request));
-  if (is_exclusive && response.has_conflicting_lock() &&
+  if (!options.is_test && response.has_conflicting_lock() &&
       RecordRefusal(file, lock, response.conflicting_lock().owner())) {
     operation.set_revokes_readers(true);
     CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
   }
-  if (is_exclusive && !response.has_conflicting_lock()) {
-    refused_locks_.erase({file.path, file.file_id, lock.first_byte});
+  if (!options.is_test && !response.has_conflicting_lock()) {
+    refused_locks_.erase({file.path, file.file_id, lock.first_byte, lock.mode});
   }
   LockResult result = {.session_id = response.session_id(),
                        .had_locks = response.had_locks(),
@@ -489,7 +488,19 @@ std::vector<std::string> ClientCore::GetMasterAddresses() const {
 
 Task<absl::StatusOr<proto::ClusterStatus>> ClientCore::GetClusterStatus(
     proto::GetClusterStatusRequest request) {
-  return context_->masters.CallLeader(kGetClusterStatusMethod, std::move(request));
+  if (request.include_servers()) request.set_first_server_index(0);
+  CO_ASSIGN_OR_RETURN(proto::ClusterStatus status,
+                      co_await context_->masters.CallLeader(kGetClusterStatusMethod, request));
+  while (status.next_server_index() > request.first_server_index()) {
+    request.set_first_server_index(status.next_server_index());
+    CO_ASSIGN_OR_RETURN(const proto::ClusterStatus page,
+                        co_await context_->masters.CallLeader(kGetClusterStatusMethod, request));
+    status.mutable_servers()->MergeFrom(page.servers());
+    status.set_next_server_index(page.next_server_index());
+  }
+  std::sort(status.mutable_servers()->pointer_begin(), status.mutable_servers()->pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  co_return status;
 }
 
 Task<absl::StatusOr<proto::DrainResponse>> ClientCore::DrainTarget(proto::DrainRequest request) {

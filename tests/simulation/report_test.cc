@@ -62,6 +62,38 @@ TEST_F(ReportTest, ObservationAgeRevealsAStoppedServerThatStillCountsAsLive) {
   EXPECT_GE(status.observation_age_ms(), 2000);
 }
 
+TEST_F(ReportTest, ServerListCanExceedTheMessageLimit) {
+  constexpr int kServerCount = 30;
+  constexpr int kDisksPerServer = 100;
+  StartCluster(1);
+  const ServerNode& leader = *cluster_->FindLeader();
+  auto& log = const_cast<ReplicatedLog&>(*leader.master->GetLog());
+  for (int server_index = 0; server_index < kServerCount; ++server_index) {
+    proto::Command command;
+    proto::RegisterServer& server = *command.mutable_cluster()->mutable_register_server();
+    server.set_name(absl::StrFormat("server%d", server_index));
+    server.set_rack("rack0");
+    for (int disk_index = 0; disk_index < kDisksPerServer; ++disk_index) {
+      proto::RegisterServer::Disk& disk = *server.add_disks();
+      disk.set_disk_id(1 + (server_index * kDisksPerServer) + disk_index);
+      disk.set_path(absl::StrFormat("/%03000d", disk_index));
+    }
+    ASSERT_OK(GetWorld().RunTask(
+        *leader.process, log.Propose(command.SerializeAsString(), GetWorld().GetTime() + 10s),
+        1min));
+  }
+
+  proto::GetClusterStatusRequest request;
+  request.set_include_servers(true);
+  ASSERT_OK_AND_ASSIGN(const proto::ClusterStatus status,
+                       client_.RunTask(client_.core->GetClusterStatus(request)));
+
+  ASSERT_EQ(status.servers_size(), kServerCount + SelectNodes().size());
+  for (int index = 1; index < status.servers_size(); ++index) {
+    EXPECT_LT(status.servers(index - 1).name(), status.servers(index).name());
+  }
+}
+
 TEST_F(ReportTest, RepairOfOneRackNeverLooksLikeTheLossOfTwo) {
   StartCluster(32);
   CutPower(SelectNodes("chunkserver0-"));

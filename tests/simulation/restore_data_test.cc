@@ -549,6 +549,28 @@ TEST_F(RestoreDataTest, DeadServerIsNotRemovableWhileARestoredChunkIsLost) {
   EXPECT_EQ(Drain(name).value().remaining_replicas(), 0);
 }
 
+TEST_F(RestoreDataTest, ReplacedDiskDoesNotBlockADrainWhileAChunkIsLost) {
+  StartCluster(1);
+  GetWorld().RunFor(30s);
+  CreateBackup();
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  CutPower(SelectNodes());
+  for (const ServerNode* node : SelectNodes()) node->disks.front()->Wipe();
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(1min);
+  ASSERT_EQ(FetchStatus().chunks().unavailable(), 1);
+
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/data/file")).value();
+  const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
+  Nodes nodes = SelectNodes();
+  for (const Replica& replica : state.GetChunks().GetReplicas(layout.extents.front().chunk_id)) {
+    std::erase(nodes,
+               &cluster_->GetNode(state.GetServers().GetServerOfDisk(replica.disk_index).name));
+  }
+  EXPECT_EQ(Drain(nodes.front()->GetName()).value().wait_cause(), "");
+}
+
 TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {
   StartCluster(1);
   ASSERT_OK(WriteText("/before", "before"));

@@ -34,7 +34,7 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> ClusterController::ChoosePlace
 absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest& request,
                                            proto::ClusterStatus& status) {
   ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  term->FillStatus(request.include_servers(), status);
+  term->FillStatus(request, status);
   return absl::OkStatus();
 }
 
@@ -42,8 +42,10 @@ std::optional<proto::ClusterStatus> ClusterController::PeekStatus() const {
   if (term_ == nullptr || !term_->GetContext().IsActive() || !term_->CheckReady().ok()) {
     return std::nullopt;
   }
+  proto::GetClusterStatusRequest request;
+  request.set_include_servers(true);
   proto::ClusterStatus status;
-  term_->FillStatus(/*includes_servers=*/true, status);
+  term_->FillStatus(request, status);
   return status;
 }
 

@@ -101,8 +101,9 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
   return disk_ids;
 }
 
-void LeaderTerm::FillStatus(bool includes_servers, proto::ClusterStatus& status) const {
-  FillServerStatus(context_, monitor_, includes_servers, status);
+void LeaderTerm::FillStatus(const proto::GetClusterStatusRequest& request,
+                            proto::ClusterStatus& status) const {
+  FillServerStatus(context_, monitor_, request, status);
   FillRedundancyStatus(status);
   FillActivityStatus(status);
 }
@@ -152,7 +153,7 @@ Task<> LeaderTerm::Run() {
 Task<> LeaderTerm::PublishMetrics() {
   proto::ClusterStatus status;
   const std::array<std::function<void()>, 4> scans = {
-      [&] { FillServerStatus(context_, monitor_, /*includes_servers=*/false, status); },
+      [&] { FillServerStatus(context_, monitor_, /*request=*/{}, status); },
       [&] { FillActivityStatus(status); }, [&] { FillRedundancyStatus(status); },
       [&] { PublishStatusMetrics(status); }};
   for (const auto& run_scan : scans) {

@@ -36,7 +36,8 @@ class LeaderTerm final : public ClusterObserver {
   // See ClusterController. Both require CheckReady().
   absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
       std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack = "");
-  void FillStatus(bool includes_servers, proto::ClusterStatus& status) const;
+  void FillStatus(const proto::GetClusterStatusRequest& request,
+                  proto::ClusterStatus& status) const;
 
   void OnChunkChanged(ChunkId chunk_id) override { tracker_.NoteChunkChange(chunk_id); }
   void OnServerChanged(ServerIndex server_index) override {

@@ -115,7 +115,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
             **chunk_id);
       });
     }
-  } else if (context.GetState().GetEpoch() > 0) {
+  } else if (context.GetState().GetEpoch() > 0 && !servers.IsDiskReplaced(disk)) {
     // The lost history may have moved replicas to this disk, which no listing has found since.
     proto::ClusterStatus::Chunks counts;
     tracker.FillCounts(counts);

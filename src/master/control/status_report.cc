@@ -16,6 +16,9 @@ constexpr const char* kReleaseWithoutVersionReport = "0.1.0";
 
 constexpr size_t kMaxFaultsPerState = 1000;
 
+// A page ends with the server that reaches this size, well below kMaxFrameHeaderBytes.
+constexpr size_t kServerPageBytes = kMiB;
+
 void CountServer(bool is_dead, bool is_live, proto::ServerCounts& counts) {
   if (is_dead) {
     counts.set_dead(counts.dead() + 1);
@@ -38,13 +41,6 @@ DiskView GetDiskView(const LeaderContext& context, DiskIndex disk) {
                                                     : DiskView();
 }
 
-// The record of a failed disk remains after the server has registered a new disk at its path.
-bool IsDiskReplaced(const ServerTable& servers, const DiskRecord& disk) {
-  return std::ranges::any_of(servers.GetServer(disk.server_index).disks, [&](DiskIndex index) {
-    return !servers.GetDisk(index).is_failed && servers.GetDisk(index).path == disk.path;
-  });
-}
-
 // The disks of an unreliable server are evacuated even while they work.
 bool IsHealthy(const DiskView& view) {
   return view.condition == DiskCondition::kHealthy && !view.is_evacuated;
@@ -53,7 +49,7 @@ bool IsHealthy(const DiskView& view) {
 bool IsDiskFaulty(const ServerTable& servers, DiskIndex index, const DiskView& view) {
   const DiskRecord& disk = servers.GetDisk(index);
   // Draining a failed disk acknowledges its removal.
-  if (disk.is_failed) return !disk.is_draining && !IsDiskReplaced(servers, disk);
+  if (disk.is_failed) return !disk.is_draining && !servers.IsDiskReplaced(index);
   return (disk.is_reconciled || view.is_unhealthy) && !IsHealthy(view);
 }
 
@@ -97,6 +93,23 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
     entry.set_host_bandwidth(bandwidths.host_bandwidth);
     entry.set_rack_bandwidth(bandwidths.rack_bandwidth);
     disk_entry.set_bandwidth(bandwidths.disk_bandwidth);
+  }
+}
+
+void ListServers(const LeaderContext& context, const ServerMonitor& monitor,
+                 const proto::GetClusterStatusRequest& request, proto::ClusterStatus& status) {
+  const ServerTable& servers = context.GetServers();
+  size_t page_bytes = 0;
+  for (ServerIndex index = request.first_server_index(); index < servers.GetServerCount();
+       ++index) {
+    if (servers.GetServer(index).is_removed) continue;
+    if (request.has_first_server_index() && page_bytes >= kServerPageBytes) {
+      status.set_next_server_index(index);
+      return;
+    }
+    proto::ClusterStatus::Server& entry = *status.add_servers();
+    DescribeServer(context, monitor, index, entry);
+    page_bytes += entry.ByteSizeLong();
   }
 }
 
@@ -159,7 +172,7 @@ void PublishFaultMetrics(const proto::ClusterStatus& status) {
 }  // namespace
 
 void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
-                      bool includes_servers, proto::ClusterStatus& status) {
+                      const proto::GetClusterStatusRequest& request, proto::ClusterStatus& status) {
   const ServerTable& servers = context.GetServers();
   std::vector<proto::ClusterStatus::Rack*> racks(servers.GetRackCount());
   uint64_t pending_deletion_count = 0;
@@ -187,8 +200,8 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
       AddSpace(view, *rack);
       if (view.IsWritable() && view.capacity_bytes > 0) rack->set_is_writable(true);
     }
-    if (includes_servers) DescribeServer(context, monitor, index, *status.add_servers());
   }
+  if (request.include_servers()) ListServers(context, monitor, request, status);
   const auto has_lower_name = [](const auto* left, const auto* right) {
     return left->name() < right->name();
   };

@@ -6,9 +6,9 @@
 namespace rackfs {
 
 // Sets the server counts, racks, faults, capacities and pending deletions of `status`, and lists
-// the servers if `includes_servers` is set.
+// the servers that `request` selects.
 void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
-                      bool includes_servers, proto::ClusterStatus& status);
+                      const proto::GetClusterStatusRequest& request, proto::ClusterStatus& status);
 
 // Sets the gauges that only the leader exports. An empty `status` resets them.
 void PublishStatusMetrics(const proto::ClusterStatus& status);

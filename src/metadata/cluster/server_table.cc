@@ -23,6 +23,13 @@ bool ServerTable::IsDiskAvailable(DiskIndex index) const {
   return !disks_[index].is_failed && !GetServerOfDisk(index).is_dead;
 }
 
+bool ServerTable::IsDiskReplaced(DiskIndex index) const {
+  return disks_[index].is_failed &&
+         std::ranges::any_of(GetServerOfDisk(index).disks, [&](DiskIndex other_index) {
+           return !disks_[other_index].is_failed && disks_[other_index].path == disks_[index].path;
+         });
+}
+
 void ServerTable::PutServer(ServerIndex index, ServerRecord server) {
   if (index == servers_.GetSize()) servers_.AddElement();
   if (!server.is_removed) {

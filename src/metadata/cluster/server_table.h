@@ -99,6 +99,8 @@ class ServerTable {
 
   // True if the disk has not failed and its server is not dead.
   bool IsDiskAvailable(DiskIndex index) const;
+  // True if the disk has failed and its server has registered a working disk at the same path.
+  bool IsDiskReplaced(DiskIndex index) const;
 
   // Stores `server` at `index`, which may equal GetServerCount(), and sets its derived fields.
   void PutServer(ServerIndex index, ServerRecord server);
