@@ -306,24 +306,28 @@ void FileSystem::CacheProbeNames(const SharedFile& file) {
 bool FileSystem::VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id) {
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
-  if (descriptor.is_mapped) return true;
-  if (!IsReadingMapping(thread_id, descriptor.identity)) return false;
+  const bool was_mapped = descriptor.is_mapped;
+  if (!was_mapped && !IsReadingMapping(thread_id, descriptor.identity)) return false;
   SharedFile& file = *descriptor.file;
   descriptor.is_mapped = file.has_cached_pages = true;
+  const bool may_have_buffered_writes = file.write_through.RecordPageRead();
+  if (was_mapped && !may_have_buffered_writes) return true;
   CacheProbeNames(file);
   // The locked page blocks a probe as the lock of the inode does.
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
-  file.writes.AddMapping();
+  file.write_through.EnableMode([&] { file.writes.Drain(); });
   return true;
 }
 
-void FileSystem::EndMapping(const std::shared_ptr<SharedFile>& file, fuse_ino_t inode) {
-  if (file == nullptr) return;
-  // Without a remaining descriptor, the next open() drops the pages.
-  if (std::ranges::count(sizes_.ListOpenNodes(file->file_id), inode) > 0) {
-    pages_.DropPages(inode, /*ends_wait=*/[] { return false; }).IgnoreError();
-  }
-  file->writes.RemoveMapping();
+void FileSystem::StartDisablingWriteThrough(std::weak_ptr<SharedFile> file) {
+  tasks_.StartTask([this, file = std::move(file)] {
+    const std::shared_ptr<SharedFile> open_file = file.lock();
+    if (open_file == nullptr) return;
+    open_file->write_through.TryDisableMode([&] {
+      return open_files_->DropPages(*open_file, /*skipped_node_id=*/0,
+                                    /*ends_wait=*/[] { return false; });
+    });
+  });
 }
 
 // A request has the flags of the descriptor, but not RWF_APPEND and RWF_NOAPPEND. For an append the
@@ -395,7 +399,11 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
                                  placement.options, {data, size}));
   }
-  if (is_synchronous) RETURN_IF_ERROR(FlushWrites(descriptor));
+  if (is_synchronous) {
+    RETURN_IF_ERROR(FlushWrites(descriptor));
+  } else if (descriptor.file->write_through.RecordWrite()) {
+    StartDisablingWriteThrough(descriptor.file);
+  }
   static prometheus::Counter& written_bytes = GetByteCounter("write");
   written_bytes.Increment(static_cast<double>(size));
 
@@ -475,9 +483,7 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   const auto send_reply = [=, this, file = *file, is_mapped = descriptor.is_mapped.load(),
                            shared_file = std::weak_ptr(descriptor.file)] {
     DetachDescriptor(inode, file);
-    if (is_mapped && !shared_file.expired()) {
-      tasks_.StartTask([=, this] { EndMapping(shared_file.lock(), inode); });
-    }
+    if (is_mapped && !shared_file.expired()) StartDisablingWriteThrough(shared_file);
     fuse_reply_err(request, 0);
   };
   if (has_released_locks) {

@@ -228,10 +228,11 @@ class FileSystem {
   // Calls TruncationGuard::TakeRemoval() if the file is open.
   bool TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id);
 
-  // Returns true if `descriptor` is mapped, which a page cache read of `thread_id` can establish.
+  // Precedes each page cache read. Returns true if `descriptor` is mapped, which that read of
+  // `thread_id` can establish. The file has no buffered write then.
   bool VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id);
-  // Follows the release of a mapped descriptor, and blocks. `file` is null if it has been closed.
-  void EndMapping(const std::shared_ptr<SharedFile>& file, fuse_ino_t inode);
+  // Starts a task that drops the pages of `file`, so that its writes are buffered again.
+  void StartDisablingWriteThrough(std::weak_ptr<SharedFile> file);
   void CacheProbeNames(const SharedFile& file);
 
   void SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,

@@ -157,7 +157,7 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
   // The first page can wait for a write, and that for another mount, whose recall waits likewise.
   const TimePoint end_time = TimePoint::clock::now() + kBlockedPageTimeout;
   absl::Status status = DropPages(file, /*skipped_node_id=*/0, [&] {
-    return file.writes.IsBlockingFirstPage() && TimePoint::clock::now() >= end_time;
+    return file.write_through.IsBlockingFirstPage() && TimePoint::clock::now() >= end_time;
   });
   if (status.ok() || absl::IsDeadlineExceeded(status)) status = sizes_.Synchronize(file.file_id);
   if (status.ok()) {

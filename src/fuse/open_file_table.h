@@ -28,12 +28,13 @@ struct SharedFile {
              std::shared_ptr<ReadDelegation> read_delegation, KernelSizes& sizes)
       : file_id(file.file_id),
         delegation(std::move(read_delegation)),
-        writes(client, file, delegation.get(), sizes),
+        writes(client, file, delegation.get(), sizes, write_through),
         locks(client, writes) {}
 
   const uint64_t file_id;
   // Null at feature level 1.
   const std::shared_ptr<ReadDelegation> delegation;
+  WriteThroughMode write_through;
   WriteQueue writes;
   AdvisoryLocks locks;
   TruncationGuard truncations;

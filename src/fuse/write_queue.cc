@@ -51,23 +51,10 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
   const BlockingLock lock(mutex_);
   RETURN_IF_ERROR(GetFailureSince(failure_count));
   may_have_runs_ = true;
-  const bool is_mapped = mapping_count_ > 0;
+  const bool is_mapped = write_through_.IsEnabled();
   RecordResult(AddWrite(offset, options, bytes, is_mapped));
   if (is_mapped) DrainLocked();
   return GetFailureSince(failure_count);
-}
-
-void WriteQueue::AddMapping() {
-  const BlockingLock lock(mapping_mutex_);
-  if (mapping_count_++ > 0) return;
-  is_blocking_first_page_ = true;
-  Drain();
-  is_blocking_first_page_ = false;
-}
-
-void WriteQueue::RemoveMapping() {
-  const BlockingLock lock(mapping_mutex_);
-  --mapping_count_;
 }
 
 absl::Status WriteQueue::Flush(uint64_t failure_count) {

@@ -11,6 +11,7 @@
 
 #include "fuse/kernel_sizes.h"
 #include "fuse/request_loop.h"
+#include "fuse/write_through_mode.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
@@ -27,8 +28,12 @@ class WriteQueue {
  public:
   // `delegation` is null at feature level 1.
   WriteQueue(Client& client, FileReference file, const ReadDelegation* delegation,
-             KernelSizes& sizes)
-      : client_(client), file_(std::move(file)), delegation_(delegation), sizes_(sizes) {}
+             KernelSizes& sizes, const WriteThroughMode& write_through)
+      : client_(client),
+        file_(std::move(file)),
+        delegation_(delegation),
+        sizes_(sizes),
+        write_through_(write_through) {}
 
   // These six do not block.
   // Reports a write that has failed before it reached the queue.
@@ -49,14 +54,6 @@ class WriteQueue {
 
   // Completes the pending writes, so that a read or stat sees them. Only records a failure.
   void Drain();
-
-  // While the file has a mapping, Write() completes each write, so that a read of pages need not.
-  // The locked pages would block a recall, for which the writes of another mount wait. AddMapping()
-  // completes the earlier writes. Call RemoveMapping() after the mapping's pages have been dropped.
-  void AddMapping();
-  void RemoveMapping();
-  // Returns true while AddMapping() waits for writes. No page is cached then. Does not block.
-  bool IsBlockingFirstPage() const { return is_blocking_first_page_; }
 
   // Call this periodically. Sends the buffered bytes, and ends each run without a write since the
   // last call.
@@ -108,13 +105,9 @@ class WriteQueue {
   const FileReference file_;
   const ReadDelegation* const delegation_;
   KernelSizes& sizes_;
+  const WriteThroughMode& write_through_;
   std::atomic<uint64_t> lock_session_id_ = 0;
   std::atomic<bool> may_have_runs_ = false;
-
-  // These two change only under `mapping_mutex_`.
-  std::atomic<int> mapping_count_ = 0;
-  std::atomic<bool> is_blocking_first_page_ = false;
-  FifoMutex mapping_mutex_;
 
   FifoMutex mutex_;
   // In the order of their latest writes. A run of O_APPEND writes is the only one.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import mmap
 import os
 import subprocess
@@ -54,6 +55,27 @@ def test_pages_have_the_writes_before_and_after_the_mapping(mount):
             assert mapping[:] == b"one,old"
             os.pwrite(descriptor, b"two,end", 4)
             assert send_range(descriptor, 0, 100) == b"one,two,end"
+
+
+@pytest.mark.parametrize("keeps_mapping", [False, True], ids=["unmapped", "idle"])
+def test_writes_are_buffered_again_after_a_mapping(mount, other_mount, keeps_mapping):
+    (mount / "file").write_bytes(bytes(8))
+    values = (index.to_bytes(8) for index in itertools.count(1))
+
+    def is_write_buffered():
+        value = next(values)
+        os.pwrite(descriptor, value, 0)
+        return (other_mount / "file").read_bytes() != value
+
+    with (open_descriptor(mount / "file", os.O_RDWR) as descriptor,
+          mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping):
+        assert mapping[:] == bytes(8)
+        if not keeps_mapping:
+            mapping.close()
+        for content in (b"previous", b"the last"):
+            wait_until(is_write_buffered)
+            os.pwrite(descriptor, content, 0)
+            assert (mapping[:] if keeps_mapping else send_range(descriptor, 0, 8)) == content
 
 
 def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_path):
