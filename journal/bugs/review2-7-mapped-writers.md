@@ -24,12 +24,12 @@ completes the earlier writes, when no page is cached yet, and only then does the
 `test_sendfile_returns_no_old_page_while_two_mounts_write_and_map` was an expected failure, and passes.
 
 **Cost of the second fix.** On a loaded machine, in two runs each, 200 writes of 4 KiB to a mapped file and an `fsync` took 0.9 to 1.3 s instead of 0.02 s, and 1.7 s instead of 0.06 to 0.3 s
-beside a process that scanned it. FUSE does not report `munmap`, so this lasts until the mapped descriptor is closed. A model that tested the fix measured 11.7 s instead of 0.09 s for 1,000 writes after a `munmap`. Other files are not affected.
+beside a process that scanned it. FUSE does not report `munmap`, so this lasts until the mapped descriptor is closed. A model that tested the fix measured 11.7 s instead of 0.09 s for 1,000 writes after a `munmap`. Other files are not affected. [That has been fixed](slow-writes-after-munmap.md).
 
 **A regression of that fix.** Asynchronous writes now kept the kernel's 12 background requests while they waited for pages, whose reads were queued behind them. With two mounts that scanned and wrote one file,
 32 such writes took a median of 5.8 s instead of 1.3 s. With 48 background requests, 100 writes still took 14.6 s instead of 3.9 s. Without `FUSE_ASYNC_READ` the two loads take 0.6 and 1.8 s, and
 `test_page_read_does_not_queue_behind_asynchronous_writes` passes. On a loaded machine, scanning a mapping of 128 MiB then took a median of 0.25 s instead of 0.22 s. Like any other call, a page fault whose request the
-mount has received now ends only with its reply, even after `SIGKILL`. A model that tested the fix saw that take one timeout during an outage, and saw `MADV_WILLNEED` block as long.
+mount has received now ends only with its reply, even after `SIGKILL`. A model that tested the fix saw that take one timeout during an outage, and saw `MADV_WILLNEED` block as long. [The former has been fixed](page-fault-ignores-sigkill.md).
 
 **Rejected.** Failing the blocked read can give `SIGBUS`. `POSIX_FADV_DONTNEED` skips mapped pages, a smaller size discards the private copies of mappings, and a notification for the other
 pages can block while it holds the device.

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <filesystem>
 #include <future>
 #include <initializer_list>
@@ -140,14 +141,18 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-SystemCall GetSystemCall(pid_t thread_id) {
-  // Thread ids are valid in /proc only if that belongs to the PID namespace of the mount.
+// Thread ids are valid in /proc only if that belongs to the PID namespace of the mount.
+bool HasMatchingThreadIds() {
   static const bool has_matching_ids = [] {
     std::error_code error;
     return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
   }();
+  return has_matching_ids;
+}
+
+SystemCall GetSystemCall(pid_t thread_id) {
   SystemCall call;
-  if (!has_matching_ids) return call;
+  if (!HasMatchingThreadIds()) return call;
   std::istringstream fields(ReadThreadFile(thread_id, "syscall"));
   fields >> call.state >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
@@ -250,6 +255,19 @@ std::optional<SystemCall> FindCall(pid_t thread_id, FileIdentity file,
 
 // The flags in `stat` would need the lock of execve(); the name needs none.
 bool IsIoWorker(pid_t thread_id) { return ReadThreadFile(thread_id, "comm").starts_with("iou-"); }
+
+// The kernel converts a fatal signal to a pending SIGKILL of each thread.
+bool HasFatalSignal(pid_t thread_id) {
+  if (!HasMatchingThreadIds()) return false;
+  std::istringstream lines(ReadThreadFile(thread_id, "status"));
+  for (std::string line; std::getline(lines, line);) {
+    std::string key;
+    uint64_t signal_mask = 0;
+    std::istringstream(line) >> key >> std::hex >> signal_mask;
+    if (key == "SigPnd:") return ((signal_mask >> (SIGKILL - 1)) & 1) != 0;
+  }
+  return false;
+}
 
 bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
   const auto inspect = [=] {

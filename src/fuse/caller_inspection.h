@@ -11,7 +11,7 @@
 //
 // Most files of /proc need a lock that the inspected process can hold while it waits for a FUSE
 // request: that of its address space in mmap(), of its credentials in execve(), or of an epoll
-// instance. All functions but IsIoWorker() therefore release the receiver role, read on another
+// instance. All functions but the first two therefore release the receiver role, read on another
 // thread, and stop waiting for that thread after a timeout.
 
 namespace rackfs {
@@ -26,6 +26,9 @@ struct FileIdentity {
 
 // Returns true for a worker or polling thread of io_uring. Does not block.
 bool IsIoWorker(pid_t thread_id);
+
+// Returns true if the thread will exit once its call returns. Does not block.
+bool HasFatalSignal(pid_t thread_id);
 
 // Returns true if the thread has a memory mapping of `file` and is not blocked in sendfile(),
 // splice() or copy_file_range(), or if it is blocked in a page fault, in execve() or in a call that

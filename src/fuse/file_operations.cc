@@ -23,6 +23,7 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
+constexpr Duration kPageReadPollInterval = 10ms;
 // Like kKernelUpdateTimeout, for the size after an extending write, which load alone must not
 // reach.
 constexpr Duration kWriteSizeTimeout = 10s;
@@ -202,6 +203,10 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                                   fuse_file_info* file) {
   Descriptor& descriptor = descriptors_.GetHandle(*file);
+  const auto pending_read =
+      file->lock_owner == 0
+          ? pending_page_reads_.AddRead(GetRequestId(), file->fh, fuse_req_ctx(request)->pid)
+          : nullptr;
   // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
   // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !VerifyMapping(descriptor, inode, fuse_req_ctx(request)->pid)) {
@@ -227,7 +232,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   std::optional<PageRead> page_read;
   if (file->lock_owner == 0) {
     page_read = {inode, static_cast<uint64_t>(offset), size,
-                 state ? state->version : sizes_.GetVersion(descriptor.file->file_id)};
+                 state ? state->version : sizes_.GetVersion(descriptor.file->file_id),
+                 pending_read};
   }
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
@@ -486,12 +492,14 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
     if (is_mapped && !shared_file.expired()) StartDisablingWriteThrough(shared_file);
     fuse_reply_err(request, 0);
   };
-  if (has_released_locks) {
+  if (has_released_locks && !pending_page_reads_.HasRead(file->fh)) {
     send_reply();
     return absl::OkStatus();
   }
-  tasks_.StartTask([=, this] {
-    while (tasks_.Sleep(kLockReleaseRetryDelay) && !release_locks()) {
+  tasks_.StartTask([=, this, handle_id = file->fh] {
+    while (!has_released_locks && tasks_.Sleep(kLockReleaseRetryDelay) && !release_locks()) {
+    }
+    while (pending_page_reads_.HasRead(handle_id) && tasks_.Sleep(kPageReadPollInterval)) {
     }
     send_reply();
   });
@@ -561,6 +569,8 @@ absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_
   }
   crash_handler_.emplace(std::array{fuse_session_fd(session), watchdog_.GetLifetimeDescriptor()});
   open_files_->Start(session);
+  tasks_.StartTask(
+      [this, session] { pending_page_reads_.RunKillChecks(tasks_, fuse_session_fd(session)); });
   probe_.KeepClone(tasks_, [this] { return !open_files_->IsEmpty(); });
   return absl::OkStatus();
 }

@@ -17,6 +17,7 @@
 #include "fuse/kernel_pages.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
+#include "fuse/pending_page_reads.h"
 #include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
@@ -168,6 +169,7 @@ class FileSystem {
     size_t size = 0;
     // The result has at least this version.
     uint64_t version = 0;
+    std::shared_ptr<const PendingPageReads::Read> pending_read;
   };
   void ReplyToPageRead(fuse_req_t request, PageRead read, std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
@@ -270,6 +272,7 @@ class FileSystem {
   NodeTable nodes_;
   RecentLookups lookups_;
   PendingReplies replies_;
+  PendingPageReads pending_page_reads_;
   BackgroundTasks tasks_;
   KernelProbe probe_;
   StopWatchdog watchdog_;

@@ -20,6 +20,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/caller_inspection.h"
 #include "fuse/kernel_messages.h"
 #include "runtime/linux/adaptive_polling.h"
 #include "runtime/linux/system_call.h"
@@ -154,6 +155,10 @@ class RequestLoop {
       ProcessRequest(buffer);
       return;
     }
+    if (header.opcode == FUSE_INTERRUPT &&
+        FailKilledRead(reinterpret_cast<const fuse_interrupt_in*>(&header + 1)->unique)) {
+      return;
+    }
     if (deferred_bytes_ >= kMaxDeferredBytes && header.opcode == FUSE_WRITE) {
       FailRequest(header, "too many writes are waiting");
       return;
@@ -161,6 +166,20 @@ class RequestLoop {
     const char* bytes = static_cast<const char*>(buffer.mem);
     deferred_requests_.push_back({{bytes, bytes + buffer.size}, TimePoint::clock::now()});
     deferred_bytes_ += buffer.size;
+  }
+
+  // Returns false unless `request_id` is a deferred read whose sender has been killed.
+  bool FailKilledRead(uint64_t request_id) {
+    const auto request = std::ranges::find(
+        deferred_requests_, request_id,
+        [](const DeferredRequest& entry) { return GetHeader(entry.bytes.data()).unique; });
+    if (request == deferred_requests_.end()) return false;
+    const fuse_in_header& header = GetHeader(request->bytes.data());
+    if (header.opcode != FUSE_READ || !HasFatalSignal(static_cast<pid_t>(header.pid))) return false;
+    SendErrorReply(fuse_session_fd(session_), request_id, EINTR);
+    deferred_bytes_ -= request->bytes.size();
+    deferred_requests_.erase(request);
+    return true;
   }
 
   void FailExpiredRequests() {

@@ -15,7 +15,8 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
-from mounts import open_descriptor, pause_process, run_abortable_mount, start_blocking_call
+from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount,
+                    start_blocking_call)
 from test_mount_coherence import get_kernel_size
 from test_mount_races import repeat_call
 
@@ -92,6 +93,52 @@ def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
             process.kill()
             assert process.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
         program.wait(PROGRAM_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("role", ["chunkserver", "master"])
+def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path, role):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    handler = "import signal; signal.signal(signal.SIGUSR1, lambda *_: None)"
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
+          contextlib.ExitStack() as stack):
+        def start_program(name):
+            memory_cluster.write_file(f"/{name}", b"content")
+            program = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", handler + MAPPING_PROGRAM, mount / name],
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            program.stdout.readline()
+            return program
+
+        interrupted, killed = start_program("interrupted"), start_program("killed")
+        with memory_cluster.pause_nodes(role=role):
+            for program in (interrupted, killed):
+                program.stdin.close()
+                wait_until(lambda: is_waiting_for_page(program))
+                program.send_signal(signal.SIGUSR1)
+            killed.kill()
+            assert killed.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
+        assert interrupted.wait(PROGRAM_TIMEOUT_SECONDS) == 0
+        assert (mount / "killed").read_bytes() == b"content"
+
+
+def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_path):
+    call_count = 80
+    # The exit would close the descriptor that mmap() has duplicated, and so wait in the queue too.
+    source = MAPPING_PROGRAM.replace("print(", "import os; os.closerange(3, 64); print(")
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    memory_cluster.write_file("/file", b"content")
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
+          subprocess.Popen([sys.executable, "-c", source, mount / "file"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          ThreadPoolExecutor(call_count) as executor):
+        program.stdout.readline()
+        with memory_cluster.pause_nodes(role="master"):
+            for _ in range(call_count):
+                start_blocking_call(executor, os.stat, mount)
+            program.stdin.close()
+            wait_until(lambda: is_waiting_for_page(program))
+            program.kill()
+            assert program.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
 
 
 def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, directory, mount,

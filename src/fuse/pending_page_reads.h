@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/mutex.h"
+#include "fuse/background_tasks.h"
+
+namespace rackfs {
+
+// The reads into the page cache that are in progress. The kernel waits for their replies even after
+// SIGKILL, so those of killed threads fail early. Their operations continue, and the kernel ignores
+// the second reply.
+//
+// Thread ownership: thread-safe; only RunKillChecks() blocks.
+class PendingPageReads {
+ public:
+  struct Read {
+    uint64_t request_id;
+    uint64_t handle_id;
+    pid_t thread_id;
+    TimePoint start_time;
+  };
+
+  // The read is pending until the result is destroyed.
+  std::shared_ptr<const Read> AddRead(uint64_t request_id, uint64_t handle_id, pid_t thread_id);
+  // The release of the handle must wait while this is true, to keep its descriptor and its node.
+  bool HasRead(uint64_t handle_id);
+
+  // Runs until `tasks` stop. `device` is the descriptor of the FUSE session.
+  void RunKillChecks(BackgroundTasks& tasks, int device);
+
+ private:
+  std::vector<Read> ListReads();
+
+  Mutex mutex_;
+  std::vector<std::weak_ptr<const Read>> reads_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rackfs
