@@ -17,6 +17,7 @@
 #include "fuse/kernel_pages.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
+#include "fuse/outage_check.h"
 #include "fuse/pending_page_reads.h"
 #include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
@@ -60,6 +61,7 @@ class FileSystem {
             .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); },
             .timeout = timeout_,
             .get_failure_time = GetLastFailureTime,
+            .may_have_outage = [this] { return outage_check_.MayHaveOutage(); },
             .on_failed_write =
                 [this](uint64_t handle_id) {
                   descriptors_.GetHandle({.fh = handle_id}).file->writes.RecordRefusal();
@@ -272,6 +274,7 @@ class FileSystem {
   NodeTable nodes_;
   RecentLookups lookups_;
   PendingReplies replies_;
+  OutageCheck outage_check_{client_, nodes_.GetFileId(FUSE_ROOT_ID)};
   PendingPageReads pending_page_reads_;
   BackgroundTasks tasks_;
   KernelProbe probe_;

@@ -116,7 +116,7 @@ class RequestLoop {
       receiving_loop = this;
       while (receiving_loop != nullptr && !is_stopping_) {
         FailExpiredRequests();
-        if (!deferred_requests_.empty() && CanStartOperation()) {
+        if (CanStartDeferredRequest()) {
           ProcessDeferredRequest();
           continue;
         }
@@ -146,6 +146,12 @@ class RequestLoop {
     if (!admission_.has_capacity()) return false;
     const MutexLock lock(mutex_);
     return idle_thread_count_ > 0 || threads_.size() < kMaxThreadCount;
+  }
+
+  bool CanStartDeferredRequest() {
+    if (deferred_requests_.empty() || !CanStartOperation()) return false;
+    return !MayFail(GetHeader(deferred_requests_.front().bytes.data())) ||
+           !admission_.may_have_outage();
   }
 
   void AdmitRequest(const fuse_buf& buffer) {

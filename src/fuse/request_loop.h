@@ -28,6 +28,8 @@ struct RequestAdmission {
   // shows that the operations before it are succeeding.
   Duration timeout;
   std::function<TimePoint()> get_failure_time;
+  // While this is true, a deferred request that may fail does not start. Must not block.
+  std::function<bool()> may_have_outage;
   // Called with the handle of a write that fails without its operation. Must not block.
   std::function<void(uint64_t)> on_failed_write;
   // The same with the node and the sender of a change of attributes.

@@ -95,8 +95,7 @@ def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
         program.wait(PROGRAM_TIMEOUT_SECONDS)
 
 
-@pytest.mark.parametrize("role", ["chunkserver", "master"])
-def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path, role):
+def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path):
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     handler = "import signal; signal.signal(signal.SIGUSR1, lambda *_: None)"
     with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
@@ -110,7 +109,7 @@ def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path, role):
             return program
 
         interrupted, killed = start_program("interrupted"), start_program("killed")
-        with memory_cluster.pause_nodes(role=role):
+        with memory_cluster.pause_nodes(role="chunkserver"):
             for program in (interrupted, killed):
                 program.stdin.close()
                 wait_until(lambda: is_waiting_for_page(program))

@@ -6,13 +6,14 @@ import errno
 import fcntl
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import MIB, wait_until
 from mounts import (get_errno, is_waiting_for_reply, open_descriptor, pause_process,
-                    run_abortable_mount, run_mount, run_mount_process)
+                    run_abortable_mount, run_mount, run_mount_process, start_blocking_call)
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_mount_coherence import get_kernel_size
 
@@ -79,6 +80,30 @@ def test_waiting_calls_share_the_timeout(memory_cluster, tmp_path):
             pauses.enter_context(pause_process(node))
         results = executor.map(get_errno, [os.fstat] * call_count, [descriptor] * call_count)
         assert set(results) == {errno.EIO}
+    assert "has waited for the timeout" in (tmp_path / "log").read_text()
+
+
+def test_deferred_calls_start_only_after_the_masters_have_answered(memory_cluster, tmp_path):
+    """The mount runs 64 calls at a time. One that started late would get a second timeout."""
+    call_count = 64
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    with (open(tmp_path / "log", "wb") as log,
+          run_mount_process(memory_cluster, tmp_path / "mount", "--timeout=4s",
+                            stderr=log) as process,
+          open_descriptor(tmp_path / "mount", os.O_PATH) as root,
+          ThreadPoolExecutor(call_count + 1) as executor):
+        with memory_cluster.pause_nodes(role="master"):
+            with pause_process(process):
+                results = [start_blocking_call(executor, get_errno, os.fstat, root)
+                           for _ in range(call_count)]
+            # The last call must not expire together with the others.
+            time.sleep(0.5)
+            last_result = start_blocking_call(executor, get_errno, os.fstat, root)
+            was_deferred = not concurrent.futures.wait(results, timeout=1).done
+            assert {result.result() for result in (*results, last_result)} == {errno.EIO}
+        wait_until(lambda: os.path.exists(tmp_path / "mount"))
+    if not was_deferred:
+        pytest.skip("the first calls ended before the last one was deferred")
     assert "has waited for the timeout" in (tmp_path / "log").read_text()
 
 

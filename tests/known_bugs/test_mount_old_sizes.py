@@ -73,17 +73,17 @@ def test_mount_with_a_frozen_watchdog_gives_no_false_end(shared_cluster, directo
 def test_queued_call_fails_after_one_timeout(memory_cluster, tmp_path):
     call_count, timeout_seconds = 200, 3
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    masters = memory_cluster.get_nodes(role="master")
+    memory_cluster.write_file("/file", b"content")
 
-    def measure_call(_):
+    def measure_call(descriptor):
         start_time = time.monotonic()
-        assert get_errno(os.fstat, root) == errno.EIO
+        assert get_errno(os.read, descriptor, 1) == errno.EIO
         return time.monotonic() - start_time
 
     with (run_mount(memory_cluster, tmp_path / "mount", f"--timeout={timeout_seconds}s") as mount,
-          open_descriptor(mount, os.O_PATH) as root, ThreadPoolExecutor(call_count) as executor,
-          contextlib.ExitStack() as pauses):
-        for node in masters:
-            pauses.enter_context(pause_process(node))
-        seconds = max(executor.map(measure_call, range(call_count)))
+          ThreadPoolExecutor(call_count) as executor, contextlib.ExitStack() as stack):
+        descriptors = [stack.enter_context(open_descriptor(mount / "file", os.O_RDONLY))
+                       for _ in range(call_count)]
+        stack.enter_context(memory_cluster.pause_nodes(role="chunkserver"))
+        seconds = max(executor.map(measure_call, descriptors))
     check_promise(seconds < 1.5 * timeout_seconds, f"a call took {seconds:.1f} s")
