@@ -9,4 +9,4 @@ by a program that restored its modification time.
 
 **Test.** `ChangeThatRestoresTheTimePreventsResumption`.
 
-**Cost and limits.** Such a resumption downloads the stored part, and reads the rest of the source twice. An edit of that kind during one run is still not detected.
+**Cost and limits.** Such a resumption downloads the stored part, and reads the rest of the source twice. An edit of that kind during one run was [fixed later](put-misses-edit-without-change-time.md), which replaced that test.

@@ -4,15 +4,18 @@ import os
 import re
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import BINARY, wait_until
+from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, MIB, wait_until
+from mounts import run_mount
 from s3_gateway import Gateway, read_response
 from stored_cluster import RELEASE_LEVELS
 from test_upgrade import get_release_binary
+from traced_commands import TracedCommands
 
 pytestmark = pytest.mark.upgrade
 
@@ -112,3 +115,24 @@ def test_replacement_at_level_1_does_not_decrease_last_modified(cluster, tmp_pat
                       s3.get_object(**key)["LastModified"],
                       entry["LastModified"].replace(microsecond=0)]
     assert times == sorted(times)
+
+
+def test_put_detects_an_edit_of_a_source_without_a_change_time(cluster, tmp_path):
+    start_upgraded_cluster(cluster, "0.1.0")
+    with (run_mount(cluster, tmp_path / "mount") as mount,
+          TracedCommands(cluster, tmp_path / "trace") as commands):
+        source = mount / "source"
+
+        def edit_source(byte):
+            with open(source, "r+b") as file:
+                file.write(byte * 12 * MIB)
+            os.utime(source, (1e9, 1e9))
+
+        source.touch()
+        edit_source(b"1")
+        with commands.suspend_command("pread64", 2, [], "put", source, "/copy", traced_path=source,
+                                      stderr=subprocess.PIPE) as upload:
+            edit_source(b"2")
+        error = upload.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+
+    assert upload.returncode == 1 and b"changed during the upload" in error

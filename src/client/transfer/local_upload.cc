@@ -91,8 +91,8 @@ class DescriptorSource final : public UploadSource {
     if (!description_.size) {
       file.EnlargePipeBuffer();
     } else if (*description_.size > 0) {
-      description_.needs_verification = !EnableChangeDetection(file, attributes);
-      description_.has_settable_fingerprint = MayLackChangeTime(file);
+      description_.needs_verification =
+          !EnableChangeDetection(file, attributes) || MayLackChangeTime(file);
     }
   }
 

@@ -28,15 +28,11 @@ Buffer AddPageChecksums(const Buffer& data) {
 class MappedSource final : public UploadSource {
  public:
   // Each read first calls `prepare_read` with its offset, and fails with its error.
-  MappedSource(const Buffer& content, bool is_mapped,
-               std::function<absl::Status(uint64_t)> prepare_read)
-      : content_(content), is_mapped_(is_mapped), prepare_read_(std::move(prepare_read)) {}
+  MappedSource(const Buffer& content, std::function<absl::Status(uint64_t)> prepare_read)
+      : content_(content), prepare_read_(std::move(prepare_read)) {}
 
   Description GetDescription() const override {
-    return {.name = "source",
-            .size = content_.size(),
-            .needs_verification = is_mapped_,
-            .has_settable_fingerprint = !is_mapped_};
+    return {.name = "source", .size = content_.size(), .needs_verification = true};
   }
   absl::StatusOr<std::string> GetFingerprint() const override { return ""; }
   Task<absl::StatusOr<Buffer>> ReadBytes(uint64_t offset, uint64_t length) override {
@@ -46,7 +42,6 @@ class MappedSource final : public UploadSource {
 
  private:
   const Buffer& content_;
-  const bool is_mapped_;
   const std::function<absl::Status(uint64_t)> prepare_read_;
 };
 
@@ -58,11 +53,10 @@ class SourceVerificationTest : public ClientCoreTest {
   // Calls `on_half` when the upload first reads the second half of the source.
   absl::Status RunUpload(const std::string& identity,
                          std::function<absl::Status()> on_half = nullptr) {
-    MappedSource& source =
-        sources_.emplace_back(content_, is_mapped_, [=](uint64_t offset) mutable {
-          return offset == kFileBytes / 2 && on_half ? std::exchange(on_half, nullptr)()
-                                                     : absl::OkStatus();
-        });
+    MappedSource& source = sources_.emplace_back(content_, [=](uint64_t offset) mutable {
+      return offset == kFileBytes / 2 && on_half ? std::exchange(on_half, nullptr)()
+                                                 : absl::OkStatus();
+    });
     const TransferContext context = {executor_,
                                      {.min_resumable_bytes = 1},
                                      {.worker_count = 1,
@@ -84,8 +78,6 @@ class SourceVerificationTest : public ClientCoreTest {
 
   SimulatedExecutor executor_{core_};
   Buffer content_ = AddPageChecksums(GenerateData(kFileBytes));
-  // Otherwise the source has no change time, and a program restores its modification time.
-  bool is_mapped_ = true;
   std::deque<MappedSource> sources_;
 };
 
@@ -101,18 +93,6 @@ TEST_F(SourceVerificationTest, ChangeThatKeepsTheChecksumPreventsResumption) {
   ASSERT_OK(ChangeSource());
 
   EXPECT_EQ(GetReason(RunUpload("source")), ErrorReason::kFileChanged);
-}
-
-TEST_F(SourceVerificationTest, ChangeThatRestoresTheTimePreventsResumption) {
-  is_mapped_ = false;
-  InterruptUpload();
-  ASSERT_OK(ChangeSource());
-
-  EXPECT_EQ(GetReason(RunUpload("source")), ErrorReason::kFileChanged);
-
-  InterruptUpload();
-  ASSERT_OK(RunUpload("source"));
-  ExpectContent("/file", content_.GetView());
 }
 
 TEST_F(SourceVerificationTest, UnchangedSourceIsResumed) {

@@ -160,10 +160,7 @@ class Upload {
       if (pass_count == 0) {
         uint64_t present_bytes = size_;
         for (const FileRange& range : ranges) present_bytes -= range.length;
-        if (present_bytes > 0) {
-          RACKFS_COVERAGE_PROBE("upload.resumed");
-          needs_verification_ |= description_.has_settable_fingerprint;
-        }
+        if (present_bytes > 0) RACKFS_COVERAGE_PROBE("upload.resumed");
         CO_RETURN_IF_ERROR(state_.RecordProgress(present_bytes, /*is_resumed=*/true));
       }
       if (ranges.empty()) co_return gaps.file.version;
@@ -285,8 +282,7 @@ class Upload {
   ClientCore& core_ = executor_.GetCore();
   const UploadSource::Description description_ = source_.GetDescription();
   const uint64_t size_ = description_.size.value_or(kToEndOfFile);
-  // Changes only before the workers start.
-  bool needs_verification_ = description_.needs_verification;
+  const bool needs_verification_ = description_.needs_verification;
   TransferState state_{context_, description_.size};
   Mutex mutex_;
   // Empty unless the source needs verification.

@@ -22,8 +22,6 @@ class UploadSource {
     std::string fingerprint;
     // Set if the content can change without the fingerprint. The upload then reads it twice.
     bool needs_verification = false;
-    // Set if the fingerprint can return to an earlier value. A resumption then verifies the source.
-    bool has_settable_fingerprint = false;
   };
 
   virtual ~UploadSource() = default;
