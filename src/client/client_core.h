@@ -186,6 +186,10 @@ class ClientCore {
   // Precedes a copy. Reads the ranges that have no good replica, and returns the error if that
   // fails.
   Task<absl::Status> CheckSourcesAreReadable(std::vector<ConcatenationSource> sources);
+  // Precedes a mutation that uses both kinds of files. Returns the rollback count of the history in
+  // which their data exists.
+  Task<absl::StatusOr<uint64_t>> CheckDataIsPresent(std::vector<uint64_t> staging_ids,
+                                                    std::vector<ConcatenationSource> sources);
 
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<RecordAppender> record_appender_;

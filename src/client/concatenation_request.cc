@@ -69,9 +69,10 @@ absl::StatusOr<proto::MutationRequest> ReplacePaths(proto::MutationRequest reque
 
 // Sends the digests of paths that are too long in total, with the same effect.
 Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& context,
-                                                                proto::MutationRequest request) {
+                                                                proto::MutationRequest request,
+                                                                MasterCallOptions options) {
   if (request.ByteSizeLong() + kSessionFieldBytes <= kMaxMutationBytes) {
-    co_return co_await context.session.ApplyMutation(std::move(request));
+    co_return co_await context.session.ApplyMutation(std::move(request), options);
   }
   FileIdsByPath file_ids;
   for (const proto::Concatenate::Source& source : request.concatenate().sources()) {
@@ -81,7 +82,7 @@ Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& c
   const TimePoint deadline = context.GetDeadline();
   while (true) {
     CO_ASSIGN_OR_RETURN(proto::MutationRequest compact_request, ReplacePaths(request, file_ids));
-    auto response = co_await context.session.ApplyMutation(std::move(compact_request));
+    auto response = co_await context.session.ApplyMutation(std::move(compact_request), options);
     const absl::Status& status = response.status();
     // A leader before release 0.3.0 sees sources with empty paths.
     if (absl::IsInvalidArgument(status)) {
@@ -124,8 +125,10 @@ Task<absl::StatusOr<std::vector<uint64_t>>> CutRanges(ClientContext& context,
 }  // namespace
 
 Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
-                                                  proto::MutationRequest request) {
-  auto response = co_await SendConcatenation(context, request);
+                                                  proto::MutationRequest request,
+                                                  uint64_t rollback_count) {
+  const MasterCallOptions options = {.has_effect = true, .rollback_count = rollback_count};
+  auto response = co_await SendConcatenation(context, request, options);
   const TimePoint deadline = context.GetDeadline();
   std::vector<uint64_t> previous_versions;
   // Below feature level 3, the masters refuse a range that exceeds its file.
@@ -140,7 +143,7 @@ Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
                                  absl::UnavailableError("the sources keep changing"));
     }
     previous_versions = std::move(versions);
-    response = co_await SendConcatenation(context, std::move(cut_request));
+    response = co_await SendConcatenation(context, std::move(cut_request), options);
     needs_cut = absl::IsOutOfRange(response.status()) ||
                 GetReason(response.status()) == ErrorReason::kFileChanged;
   }

@@ -6,8 +6,9 @@
 namespace rackfs {
 
 // Applies a concatenation, also if its paths exceed the size limit of a mutation, and cuts its
-// ranges at every feature level.
+// ranges at every feature level. See MasterCallOptions for `rollback_count`.
 Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
-                                                  proto::MutationRequest request);
+                                                  proto::MutationRequest request,
+                                                  uint64_t rollback_count);
 
 }  // namespace rackfs

@@ -265,6 +265,16 @@ Task<absl::StatusOr<FileInfo>> ClientCore::CreateSnapshot(std::string source,
   return MutateForFile(*context_, std::move(request));
 }
 
+Task<absl::StatusOr<uint64_t>> ClientCore::CheckDataIsPresent(
+    std::vector<uint64_t> staging_ids, std::vector<ConcatenationSource> sources) {
+  while (true) {
+    const uint64_t rollback_count = context_->masters.GetRollbackCount();
+    CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, staging_ids));
+    CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(sources));
+    if (rollback_count == context_->masters.GetRollbackCount()) co_return rollback_count;
+  }
+}
+
 Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<ConcatenationSource> sources,
                                                        PublishOptions target,
                                                        std::vector<uint64_t> discarded_file_ids,
@@ -278,10 +288,10 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Concatenate(std::vector<Concatenation
     if (is_part) part_ids.push_back(source.file.file_id);
     return is_part;
   });
-  CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, std::move(part_ids)));
-  CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
+  CO_ASSIGN_OR_RETURN(const uint64_t rollback_count,
+                      co_await CheckDataIsPresent(std::move(part_ids), std::move(sources)));
   if (stop_token.stop_requested()) co_return absl::CancelledError("the concatenation was stopped");
-  co_return co_await ApplyConcatenation(*context_, std::move(request));
+  co_return co_await ApplyConcatenation(*context_, std::move(request), rollback_count);
 }
 
 Task<absl::StatusOr<Capacity>> ClientCore::GetCapacity(std::optional<FileReference> file) {
@@ -388,8 +398,9 @@ Task<absl::StatusOr<FileInfo>> ClientCore::ConcatenateIntoStagingFile(
     std::vector<uint64_t> discarded_file_ids) {
   proto::MutationRequest request = MakeConcatenation(sources, discarded_file_ids);
   request.mutable_concatenate()->set_staging_file_id(file_id);
-  CO_RETURN_IF_ERROR(co_await CheckSourcesAreReadable(std::move(sources)));
-  co_return co_await ApplyConcatenation(*context_, std::move(request));
+  CO_ASSIGN_OR_RETURN(const uint64_t rollback_count,
+                      co_await CheckDataIsPresent({}, std::move(sources)));
+  co_return co_await ApplyConcatenation(*context_, std::move(request), rollback_count);
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
@@ -400,8 +411,11 @@ Task<absl::StatusOr<FileInfo>> ClientCore::PublishStagingFile(uint64_t file_id,
   operation.set_file_id(file_id);
   operation.set_expected_size(expected_size);
   *operation.mutable_target() = EncodePublishOptions(target);
-  CO_RETURN_IF_ERROR(co_await CheckNoStagedRangeIsLost(*context_, {file_id}));
-  co_return co_await MutateForFile(*context_, std::move(request));
+  CO_ASSIGN_OR_RETURN(const uint64_t rollback_count, co_await CheckDataIsPresent({file_id}, {}));
+  const MasterCallOptions options = {.has_effect = true, .rollback_count = rollback_count};
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_->session.ApplyMutation(std::move(request), options));
+  co_return DecodeFileInfo(response.file());
 }
 
 Task<absl::Status> ClientCore::DiscardStagingFiles(std::vector<uint64_t> file_ids,

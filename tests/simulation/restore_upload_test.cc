@@ -1,5 +1,7 @@
 // Restored masters list staged data that the lost history has deleted.
 
+#include <array>
+
 #include "runtime/synchronization.h"
 #include "simulation/restore_fixture.h"
 #include "simulation/simulated_transfer.h"
@@ -47,17 +49,20 @@ class RestoredUploadTest : public RestoreTest {
     staged_ = client_.RunTask(client_.core->ListUploads()).value().entries.at(0).file;
     const FileLayout layout = client_.RunTask(client_.core->LocateFile(GetStaged())).value();
     const ExtentInfo& extent = layout.extents.at(0);
+    chunk_id_ = extent.chunk_id;
     for (const ReplicaInfo& replica : extent.replicas)
       holders_.push_back(&cluster_->GetNode(replica.server_name));
     CreateBackup();
-    if (is_deleted) {
-      ASSERT_OK(client_.RunTask(client_.core->DiscardStagingFiles({staged_.file_id})));
-      // Replaces the hold of the first backup.
-      CreateBackup("later");
-      GetWorld().RunFor(1min);
-      for (const std::string& replica : ListReplicas(holders_))
-        ASSERT_EQ(replica.find(absl::StrFormat("%016x", extent.chunk_id)), std::string::npos);
-    }
+    if (is_deleted) DeleteUpload();
+  }
+
+  void DeleteUpload() {
+    ASSERT_OK(client_.RunTask(client_.core->DiscardStagingFiles({staged_.file_id})));
+    // Replaces the hold of the first backup.
+    CreateBackup("later");
+    GetWorld().RunFor(1min);
+    for (const std::string& replica : ListReplicas(holders_))
+      ASSERT_EQ(replica.find(absl::StrFormat("%016x", chunk_id_)), std::string::npos);
   }
 
   // Restores that backup while one holder of a deleted half is off, or all holders of another one.
@@ -76,6 +81,7 @@ class RestoredUploadTest : public RestoreTest {
   }
 
   FileInfo staged_;
+  uint64_t chunk_id_ = 0;
   Nodes holders_;
 };
 
@@ -107,6 +113,34 @@ TEST_F(RestoredUploadTest, PublicationThatBeginsDuringTheFreezeFindsTheDeletion)
   ASSERT_OK(AcceptRestore());
 
   EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(result.TakeValue()).value_or(FileInfo()).status()));
+}
+
+TEST_F(RestoredUploadTest, PublicationThatWasCheckedBeforeTheRestoreIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(BackUpUpload(/*is_deleted=*/false));
+  const ClientNode client = cluster_->StartClient("publisher", 1h);
+  Runtime& runtime = client.process->GetRuntime();
+  const auto count_sessions = [&] {
+    return cluster_->FindLeader()->master->GetState()->ListSessionIds().size();
+  };
+  const size_t session_count = count_sessions();
+  const std::array results = {
+      StartTask(runtime, client.core->PublishStagingFile(staged_.file_id, staged_.size,
+                                                         {.path = "/upload"})),
+      StartTask(runtime,
+                client.core->Concatenate({{GetStaged()}}, {.path = "/copy"}, {staged_.file_id}))};
+  // The client opens its session after the checks.
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return count_sessions() > session_count; }, 1min));
+  client.process->Pause();
+  ASSERT_NO_FATAL_FAILURE(DeleteUpload());
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+
+  client.process->Resume();
+
+  for (const auto& result : results) {
+    const absl::Status status = client.RunTask(result.TakeValue()).value_or(FileInfo()).status();
+    EXPECT_TRUE(absl::IsUnavailable(status) || absl::IsDataLoss(status)) << status;
+  }
 }
 
 TEST_F(RestoredUploadTest, PublicationWaitsForASilentServerThatHoldsTheRange) {

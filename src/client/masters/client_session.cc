@@ -29,6 +29,10 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
   Backoff backoff;
   while (true) {
     if (session_id_ == 0 || is_closed_) CO_RETURN_IF_ERROR(co_await EnsureOpen(options));
+    // A rollback ends every session, and the reply that opens the next one reveals it.
+    if (options.rollback_count && options.rollback_count != masters_.GetRollbackCount()) {
+      co_return absl::UnavailableError("the masters were restored during the operation");
+    }
     absl::StatusOr<proto::MutationResponse> response = co_await SendInSession(request, options);
     const absl::Status status = response.ok() ? DecodeError(response->error()) : response.status();
     if (status.ok()) co_return response;

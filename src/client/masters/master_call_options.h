@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "common/clock.h"
@@ -15,6 +16,9 @@ struct MasterCallOptions {
   bool is_continuation = false;
   // Defaults to the timeout of the client.
   std::optional<TimePoint> deadline;
+  // For a mutation that relies on earlier queries: it fails with Unavailable unless
+  // MasterClient::GetRollbackCount() still has this value.
+  std::optional<uint64_t> rollback_count;
 };
 
 }  // namespace rackfs
