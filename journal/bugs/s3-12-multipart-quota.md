@@ -20,7 +20,7 @@ is now charged as trash, and the handover checks the growth (`test_larger_repeti
 
 That skipped the check if a simultaneous repetition had taken over the quota, as a model that tested the change showed (`overlapping_parts_exceed_quota.py`). A growing attempt now also
 discards those that have finished since its start (`test_simultaneous_repetitions_of_a_part_do_not_exceed_the_quota`). If the other one finishes and takes over between that listing
-and the discard, the part still stays charged as trash, within twice the quota, and the completion checks it.
+and the discard, the part stayed charged as trash, which was [fixed later](t5-clients-1-concurrent-part-repetitions.md).
 
 One command discards at most 10,000 files, so the completion of 10,000 parts and their record needed the quota of one more part. It now
 charges the excess as trash first. `test_upload_of_10000_parts_needs_only_the_quota_of_its_object` checks that with part copies, and fails with 0.2.0.

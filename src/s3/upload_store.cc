@@ -138,6 +138,31 @@ absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& u
   return unfinished_ids.size();
 }
 
+// The masters check the growth of the repetition `file_id` only in a discard that frees quota. A
+// concurrent attempt that took the quota of its predecessor first is finished by now.
+absl::Status DiscardConcurrentAttempts(Client& client, const std::string& key_prefix,
+                                       uint64_t file_id) {
+  for (;;) {
+    std::vector<uint64_t> finished_ids;
+    bool has_empty_attempt = false;
+    RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& file) {
+      if (file.file_id != file_id && !file.attributes.empty()) {
+        finished_ids.push_back(file.file_id);
+        has_empty_attempt |= file.size == 0;
+      }
+      return true;
+    }));
+    if (finished_ids.empty()) return absl::OkStatus();
+    // Below feature level 3 a discard ignores `file_id`, so two attempts would discard each other.
+    // There, each has needed its own quota.
+    ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
+    if (!version) return absl::OkStatus();
+    // An empty attempt frees no quota, so it counts as the later one.
+    if (has_empty_attempt) return DiscardFiles(client, {file_id});
+    RETURN_IF_ERROR(DiscardFiles(client, finished_ids, file_id));
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
@@ -202,20 +227,11 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   if (status.ok()) status = FindUpload(context).status();
   if (status.ok()) status = CheckClientConnected(context);
   if (status.ok()) status = FinishPart(client, part);
-  if (status.ok() && options.is_duplicate && part.size > previous_size) {
-    // The growth is checked only against a discard that frees quota, and a concurrent attempt can
-    // have taken that over. Of two attempts that list each other, the first discard prevails.
-    const auto add_finished_attempt = [&](const FileInfo& attempt) {
-      if (attempt.file_id != part.file_id && !attempt.attributes.empty()) {
-        superseded_ids.push_back(attempt.file_id);
-      }
-      return true;
-    };
-    RETURN_IF_ERROR(MarkPartiallyApplied(
-        VisitStagingFiles(client, {.prefix = key_prefix}, add_finished_attempt)));
-  }
   if (status.ok()) {
     status = DiscardFiles(client, superseded_ids, options.is_duplicate ? part.file_id : 0);
+    if (status.ok() && options.is_duplicate && part.size > previous_size) {
+      status = DiscardConcurrentAttempts(client, key_prefix, part.file_id);
+    }
     // The quota has no room for the growth of the part, so its predecessor must count again.
     if (GetReason(status) == ErrorReason::kQuotaExceeded) {
       RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, {part.file_id})));
