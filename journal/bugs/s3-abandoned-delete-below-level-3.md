@@ -19,4 +19,4 @@ the text of the logged substitute. An older leader ignores the id.
 
 **What remains.** A key that ends in `/` can keep its id, and an absent key has none, so both are protected only from level 3 on
 (`abandoned_request_at_level_2_undoes_no_later_one`). A history of removals in the leader's memory was designed, but not built. Below level 3 a change of attributes advances no version that a
-lookup could name, and the check would have to order batched publications too.
+lookup could name, and the check would have to order batched publications too. The absent key was [fixed later](s3-abandoned-put-below-level-3.md).

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/error_proto.h"
+#include "master/absence_conditions.h"
 #include "master/audit_log.h"
 #include "master/feature_check.h"
 #include "metadata/client_commands.h"
@@ -139,6 +140,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   log_.GetState().FenceStagingWriters(caller, mutation);
   CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
   const std::optional<metadata::ExpectedEntry> condition = removal_checker_.FindCondition(mutation);
+  const AbsenceConditions absence_conditions({&mutation, 1},
+                                             log_.GetClusterState().GetFeatureLevel());
   const bool removes_empty_parents = mutation.remove().removes_empty_parents();
   DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
@@ -167,6 +170,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
   const absl::Status refusal =
       condition ? removal_checker_.CheckCondition(command, *condition) : absl::OkStatus();
+  absence_conditions.RefuseViolations(log_.GetState(), caller);
   RemovalChecker::Record removal = removal_checker_.AddProposal(principal, mutation);
   // `reservation`, `change` and `removal` must last for as long as the command can be chosen.
   absl::StatusOr<proto::MutationResponse> response =
@@ -259,10 +263,15 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::ApplyBatch(
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.session_id()));
   CO_RETURN_IF_ERROR(co_await commit_verifier_.VerifyCommits(
       metadata::GetCaller(command), batch.GetMutations(), permit, context.deadline));
+  const AbsenceConditions absence_conditions(batch.GetMutations(),
+                                             log_.GetClusterState().GetFeatureLevel());
   CO_ASSIGN_OR_RETURN(auto reservation, co_await AdmitBatch(batch, command, context.deadline));
   CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(context.principal, mutations, permit));
+  if (absence_conditions.RefuseViolations(log_.GetState(), metadata::GetCaller(command))) {
+    command.set_batch(batch.EncodeRequests());
+  }
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
                       co_await log_.ProposeClientBatch(std::move(command), kNoDeadline));
   reservation.reset();

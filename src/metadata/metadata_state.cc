@@ -172,6 +172,10 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
   return absl::OkStatus();
 }
 
+bool MetadataState::HasStayedAbsent(TeamId caller, const metadata::AbsentPath& condition) const {
+  return metadata::HasStayedAbsent(*tables_, caller, condition);
+}
+
 bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const {
   const bool has_level_2 = tables_->cluster.HasFeatureLevel(kFeatureLevel2);
   // The uploads of release 0.1.0 publish whichever version their staging file has by then.

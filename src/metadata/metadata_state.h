@@ -23,6 +23,7 @@
 namespace rackfs {
 
 namespace metadata {
+struct AbsentPath;
 struct ExpectedEntry;
 struct Tables;
 }  // namespace metadata
@@ -70,6 +71,9 @@ class MetadataState : public StateMachine {
 
   // Returns false if a path of `rename` does not resolve.
   bool IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const;
+
+  // See metadata::HasStayedAbsent().
+  bool HasStayedAbsent(TeamId caller, const metadata::AbsentPath& condition) const;
 
   // See metadata::CheckExpectedEntry().
   absl::Status CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,

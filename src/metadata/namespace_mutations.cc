@@ -146,9 +146,10 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
 
 void Mutation::RecordRemoval(const ResolvedPath& path) {
   RecordDirectoryChange(path);
-  if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
-    tables_.removal_history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
-  }
+  RemovalHistory& history = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
+                                ? tables_.removal_history
+                                : tables_.unreplicated_removals;
+  history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
 }
 
 absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {

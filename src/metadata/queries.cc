@@ -35,8 +35,10 @@ class Query {
     const absl::StatusOr<ResolvedFile> file =
         ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ);
     const absl::Status& status = file.status();
+    // Clients recognize level 3 by the version in the error for a relative path.
     if ((absl::IsNotFound(status) || GetReason(status) == ErrorReason::kNotDirectory) &&
-        tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+        (tables_.cluster.HasFeatureLevel(kFeatureLevel3) ||
+         request.file().path().starts_with('/'))) {
       return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
     }
     if (file.ok()) SetFile(*file);

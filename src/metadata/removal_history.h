@@ -11,9 +11,9 @@
 
 namespace rackfs::metadata {
 
-// The paths of the latest removals and renames, from feature level 3 on. It tells a path that has
+// The paths of the latest removals and renames. It tells a path that has
 // stayed absent from one that was created and removed again. A change of a directory's attributes
-// counts as the removal of the earlier ones. Part of the replicated state.
+// counts as the removal of the earlier ones. Replicated from feature level 3 on.
 //
 // A version is a value of Tables::last_sequence. Every link raises it, so the removal of an entry
 // that was linked after a lookup has a higher version than that lookup.

@@ -73,6 +73,13 @@ absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
       ErrorReason::kFileChanged);
 }
 
+bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& condition) {
+  const auto path = ResolvePath(tables, caller, condition.path, proto::ACCESS_LEVEL_WRITE);
+  return path.ok() && !path->IsPresent() &&
+         !tables.unreplicated_removals.MayHaveRemoval(path->team_id, path->components,
+                                                      condition.version);
+}
+
 absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
                              const proto::FileReference& reference) {
   const std::optional<std::string> target = FindAttribute(tables.inodes[slot], kSymlinkAttribute);

@@ -31,6 +31,15 @@ absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
                                 const proto::MutationRequest& request,
                                 const ExpectedEntry& expected);
 
+// The condition of PublishOptions.absent_since_version.
+struct AbsentPath {
+  std::string path;
+  uint64_t version = 0;
+};
+
+// For the leader below feature level 3. Also returns false if this master cannot tell.
+bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& condition);
+
 // For the leader, before it logs `request`. Refuses what the rules of the current feature level
 // would apply harmfully: an oversized string, which a stored result would quote, and the content of
 // a symbolic link.

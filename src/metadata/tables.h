@@ -38,6 +38,8 @@ struct Tables {
   absl::btree_set<uint32_t> delegation_groups;
   DirectoryHistory directory_history;
   RemovalHistory removal_history;
+  // Replaces `removal_history` below feature level 3. No result of a command may depend on it.
+  RemovalHistory unreplicated_removals;
   ExtentStore extents{cluster};
   InodeTable inodes;
   // Not replicated.

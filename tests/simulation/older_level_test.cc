@@ -59,6 +59,30 @@ TEST_P(OlderLevelTest, RemovalRequiresTheExpectedFile) {
   EXPECT_THAT(ListNames("/"), ElementsAre("data"));
 }
 
+TEST_P(OlderLevelTest, PublicationRequiresAPathThatHasStayedAbsent) {
+  const auto look_up_target = [&] {
+    const absl::Status error = client_.RunTask(client_.core->GetFileInfo("/file")).status();
+    return PublishOptions{.path = "/file",
+                          .expected_file_id = 0,
+                          .absent_since_version = GetDetail(error, ErrorDetail::kNamespaceVersion)};
+  };
+  PutEmptyFile("/source");
+  const PublishOptions target = look_up_target();
+  PutEmptyFile("/file");
+  ASSERT_OK(Remove("/file", {.purge = true}));
+
+  // Only the first of these is sent in a batch.
+  EXPECT_EQ(GetReason(client_.RunTask(client_.core->WriteFile(target, {})).status()),
+            ErrorReason::kFileChanged);
+  EXPECT_EQ(GetReason(client_.RunTask(client_.core->Concatenate({{"/source"}}, target)).status()),
+            ErrorReason::kFileChanged);
+
+  const PublishOptions later_target = look_up_target();
+  PutEmptyFile("/sibling");
+  ASSERT_OK(Remove("/sibling", {}));
+  EXPECT_OK(client_.RunTask(client_.core->WriteFile(later_target, {})));
+}
+
 TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
   const ClientNode writer = cluster_->StartClient("writer");
   ASSERT_OK(writer.RunTask(writer.core->CreateDirectory("/session", {})));
