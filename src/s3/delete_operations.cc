@@ -3,6 +3,8 @@
 #include <set>
 #include <thread>
 
+#include <absl/strings/match.h>
+
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
@@ -74,8 +76,8 @@ absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
 // Removes the directories `keys` and their ancestors if they are empty and implicit, because
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
 // After a failure a leader of release 0.3.0 or later continues, and otherwise the directory remains
-// as an object. From feature level 3 on, the removal of an object has already done this.
-void PruneDirectories(Context& context, std::set<std::string> keys) {
+// as an object. From feature level 3 on, each removal includes the ancestors.
+void PruneDirectories(Context& context, std::set<std::string> keys, bool has_level_3) {
   const std::string& bucket = context.request.object.bucket;
   TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
   while (!keys.empty()) {
@@ -90,22 +92,18 @@ void PruneDirectories(Context& context, std::set<std::string> keys) {
     }
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-    // Below level 3, where the error has no version, the leader can have overtaken a long batch.
-    const bool is_overtaken =
-        absl::IsNotFound(status) && !GetDetail(status, ErrorDetail::kNamespaceVersion);
-    if (status.ok() || is_overtaken) keys.insert(GetParentKey(name.key));
+    // The leader can have overtaken a long batch.
+    if (!has_level_3 && (status.ok() || absl::IsNotFound(status))) {
+      keys.insert(GetParentKey(name.key));
+    }
   }
 }
 
 // Removes `names` concurrently, as s3/publication.h describes, and stores the outcomes in
 // `results`, which has the same indexes. Leaves in `names` those that changed after their lookup.
 absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names,
-                           std::vector<absl::Status>& results) {
+                           std::optional<uint64_t> version, std::vector<absl::Status>& results) {
   Client& client = context.client;
-  std::optional<uint64_t> version;
-  if (std::ranges::any_of(names, [](const auto& entry) { return entry.second.IsDirectory(); })) {
-    ASSIGN_OR_RETURN(version, FetchOptionalVersion(client));
-  }
   std::map<size_t, Future<absl::StatusOr<FileInfo>>> lookups;
   for (const auto& [index, name] : names)
     lookups.emplace(index, client.GetFileInfo(name.GetPath()));
@@ -132,7 +130,7 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
 
 // Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
 // entries only loses its marker. No request follows one that has timed out.
-void FinishRemovals(Context& context, const std::vector<std::string>& keys,
+void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool has_level_3,
                     std::vector<absl::Status>& results) {
   Client& client = context.client;
   const std::string& bucket = context.request.object.bucket;
@@ -148,17 +146,18 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys,
     if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
       const auto unmark_directory = [&] { return UnmarkDirectory(context, name); };
       status = outage.ok() ? RepeatWhileChanged(context, unmark_directory) : outage;
+      // Its last entry can have been deleted while it still had the marker.
+      if (status.ok()) directory_keys.insert(name.key);
     }
     if (status.ok()) {
-      directory_keys.insert(GetParentKey(name.key));
-      if (name.IsDirectory()) directory_keys.insert(name.key);
+      if (!has_level_3) directory_keys.insert(GetParentKey(name.key));
     } else if (IsMissingEntry(status)) {
       if (!bucket_status) bucket_status = outage.ok() ? CheckBucket(client, bucket) : outage;
       status = *bucket_status;
     }
     if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
   }
-  if (outage.ok()) PruneDirectories(context, std::move(directory_keys));
+  if (outage.ok()) PruneDirectories(context, std::move(directory_keys), has_level_3);
 }
 
 // Deletes concurrently, and returns the result for each of `keys`.
@@ -172,10 +171,19 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
                                   : name.ValidateName());
     if (results.back().ok()) names.emplace(results.size() - 1, name);
   }
-  const absl::Status status =
-      RepeatWhileChanged(context, [&] { return RemoveObjects(context, names, results); });
+  const bool has_directory = std::ranges::any_of(
+      names, [](const auto& entry) { return absl::StrContains(entry.second.key, '/'); });
+  bool has_level_3 = true;
+  const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
+    std::optional<uint64_t> version;
+    if (has_directory) {
+      ASSIGN_OR_RETURN(version, FetchOptionalVersion(context.client));
+      has_level_3 &= version.has_value();
+    }
+    return RemoveObjects(context, names, version, results);
+  });
   for (const auto& [index, name] : names) results[index] = status;
-  FinishRemovals(context, keys, results);
+  FinishRemovals(context, keys, has_level_3, results);
   return results;
 }
 

@@ -11,6 +11,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from s3_gateway import Gateway, read_response
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
+from test_s3_interleavings import recreate_directory_during_delete
 
 pytestmark = pytest.mark.known_bug
 
@@ -27,26 +28,30 @@ def test_listing_by_masters_of_0_2_0_has_only_keys_that_were_put(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-@pytest.mark.parametrize("method, key", [("PUT", "key"), ("DELETE", "key/")])
-def test_abandoned_request_at_level_2_undoes_no_later_one(cluster, method, key):
+def test_abandoned_request_at_level_2_undoes_no_later_one(cluster):
     start_upgraded_cluster(cluster, "0.2.0")
-    target = f"/bucket/{key}"
-    later_methods, expected_status = (["PUT", "DELETE"], 404) if method == "PUT" else (["PUT"], 200)
+    target = "/bucket/key/"
     with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
         for delay_microseconds in range(0, 2000, 10):
-            connection = paused_gateway.start_request(method, target, b"")
+            connection = paused_gateway.start_request("DELETE", target, b"")
             time.sleep(delay_microseconds / 1e6)
             paused_gateway.process.send_signal(signal.SIGSTOP)
             try:
                 connection.sock.shutdown(socket.SHUT_WR)
-                for later_method in later_methods:
-                    assert gateway.send_request(later_method, target, b"")[0] in (200, 204)
+                assert gateway.send_request("PUT", target, b"")[0] == 200
             finally:
                 paused_gateway.process.send_signal(signal.SIGCONT)
             read_response(connection)
             status = gateway.send_request("HEAD", target)[0]
             assert status in (200, 404)
-            check_promise(status == expected_status, f"HEAD gave {status} after {later_methods}")
+            check_promise(status == 200, f"HEAD gave {status} after a put")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_delete_at_level_2_keeps_a_later_directory(cluster):
+    start_upgraded_cluster(cluster, "0.2.0")
+    check_promise(recreate_directory_during_delete(cluster) == ["directory"],
+                  "the delete removed a directory that was made after it had emptied another")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)

@@ -1,0 +1,124 @@
+"""Other clients act between two requests that a gateway sends to the masters."""
+
+import contextlib
+import select
+import signal
+import socket
+import time
+
+import pytest
+
+from local_cluster import KIB, wait_until
+from mounts import pause_process
+from s3_gateway import Gateway, read_response
+from test_older_levels import start_upgraded_cluster
+
+STEP_SECONDS = 0.03
+
+
+def advance_gateways(cluster, *gateways):
+    """Lets the paused `gateways` make at most one round trip to the masters."""
+    with cluster.pause_nodes(role="master"):
+        for signal_number in signal.SIGCONT, signal.SIGSTOP:
+            for gateway in gateways:
+                gateway.process.send_signal(signal_number)
+            time.sleep(STEP_SECONDS)
+    time.sleep(STEP_SECONDS)
+
+
+def advance_until(cluster, predicate, *gateways):
+    wait_until(lambda: advance_gateways(cluster, *gateways) or predicate())
+
+
+def has_response(connection):
+    return bool(select.select([connection.sock], [], [], 0)[0])
+
+
+@contextlib.contextmanager
+def repeat_part_twice(cluster, sizes):
+    """Yields an upload with a part of 10 bytes, two gateways, and their repetitions of that part,
+    which await their bodies."""
+    with Gateway(cluster) as first, Gateway(cluster) as second:
+        upload = {"Bucket": "bucket", "Key": "key"}
+        upload["UploadId"] = first.create_client().create_multipart_upload(**upload)["UploadId"]
+        target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
+        for gateway in first, second:
+            assert gateway.send_request("PUT", target, bytes(10))[0] == 200
+        with pause_process(first.process), pause_process(second.process):
+            connections = [gateway.start_request("PUT", target, None, {"Content-Length": str(size),
+                                                                       "Expect": "100-continue"})
+                           for gateway, size in zip((first, second), sizes)]
+            # In lockstep, neither attempt lists the other at its start.
+            advance_until(cluster, lambda: all(map(has_response, connections)), first, second)
+        for connection in connections:
+            assert connection.sock.recv(KIB) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        yield upload, (first, second), connections
+
+
+def test_overtaken_repetition_of_a_part_does_not_exceed_the_quota(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("team", "add", "bucket", "--client-config", tmp_path / "team")
+    cluster.run_command("team", "quota", "bucket", "--bytes=100")
+    with repeat_part_twice(cluster, (101, 10)) as (upload, gateways, (larger, smaller)):
+        s3 = gateways[1].create_client()
+        with pause_process(gateways[0].process):
+            larger.send(bytes(101))
+            advance_until(cluster, lambda: has_response(larger)
+                          or s3.list_parts(**upload)["Parts"][0]["Size"] == 101, gateways[0])
+            advance_gateways(cluster, gateways[0])
+            smaller.send(bytes(10))
+            assert read_response(smaller)[0] == 200
+        read_response(larger)
+        wait_until(lambda: cluster.get_report("uploads", "list", "/bucket")[0]["size"] == 10)
+
+
+@pytest.mark.upgrade
+def test_simultaneous_repetitions_of_a_part_at_level_2_leave_one(cluster):
+    start_upgraded_cluster(cluster, "0.2.0")
+    with repeat_part_twice(cluster, (20, 20)) as (upload, gateways, connections):
+        with pause_process(gateways[0].process), pause_process(gateways[1].process):
+            for connection in connections:
+                connection.send(bytes(20))
+            advance_until(cluster, lambda: all(map(has_response, connections)), *gateways)
+        assert 200 in [read_response(connection)[0] for connection in connections]
+        parts = gateways[0].create_client().list_parts(**upload).get("Parts", [])
+        assert [part["Size"] for part in parts] == [20]
+
+
+def recreate_directory_during_delete(cluster):
+    """Returns the entries of /bucket after a delete whose emptied directory was made again."""
+    with Gateway(cluster) as gateway:
+        assert gateway.send_request("PUT", "/bucket/directory/key", b"")[0] == 200
+        with pause_process(gateway.process):
+            connection = gateway.start_request("DELETE", "/bucket/directory/key")
+            advance_until(cluster, lambda: cluster.get_report("trash", "list", "/bucket"), gateway)
+            # Below level 3, the leader removes the directory.
+            wait_until(lambda: not cluster.list_names("/bucket"))
+            cluster.run_command("mkdir", "/bucket/directory")
+        assert read_response(connection)[0] == 204
+    return cluster.list_names("/bucket")
+
+
+def test_delete_keeps_a_later_directory(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    assert recreate_directory_during_delete(cluster) == ["directory"]
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("release, size", [("0.1.0", 1), ("0.2.0", 1), ("0.2.0", 300 * KIB)])
+def test_abandoned_put_below_level_3_does_not_recreate_a_deleted_key(cluster, release, size):
+    start_upgraded_cluster(cluster, release)
+    with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
+        for step_count in range(6):
+            connection = paused_gateway.start_request("PUT", "/bucket/key", bytes(size - 1),
+                                                      {"Content-Length": str(size)})
+            with pause_process(paused_gateway.process):
+                connection.send(bytes(1))
+                for _ in range(step_count):
+                    advance_gateways(cluster, paused_gateway)
+                connection.sock.shutdown(socket.SHUT_WR)
+                assert gateway.send_request("PUT", "/bucket/key", bytes(size))[0] == 200
+                assert gateway.send_request("DELETE", "/bucket/key")[0] == 204
+            read_response(connection)
+            assert gateway.send_request("HEAD", "/bucket/key")[0] == 404
