@@ -20,5 +20,6 @@ download until the newer file is restored. A kill between the exchange and the c
 the next `get --overwrite` of that destination.
 
 **What remains.** Without `RENAME_EXCHANGE`, as on NFS and on a rackfs mount, or without hard links, an existing destination keeps the race
-(`download_without_exchange_keeps_a_newer_file`). Only moving it away before the check would close that. This was not built, because every overwrite would then
-leave the destination absent for a moment, and a kill would leave it so.
+(`download_without_exchange_keeps_a_newer_file`). Only moving it away before the check would close that. That was built: rename the destination aside, identify it,
+and link either it or the download into place. The test passed. But with `renameat2` failing under strace, a polling reader found the destination absent in 43 of 50 overwrites, against none before, and a kill
+between the steps left it absent. It was withdrawn, because it breaks every atomic overwrite to order two concurrent ones. These file systems have no call that both replaces a name and keeps its file, so no other sequence can avoid that.
