@@ -29,11 +29,29 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SetLock(const FileLock& l
                                                                uint64_t handle_id) {
   const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
+  if (!lock.is_flock) RETURN_IF_ERROR(SendPendingRelease(lock.owner, start_time));
   return SendLock(lock, handle_id, start_time);
 }
 
 absl::Status AdvisoryLocks::ReleaseProcessLocks(uint64_t owner) {
-  return SetLock({.owner = owner}, /*handle_id=*/0).status();
+  const TimePoint start_time = TimePoint::clock::now();
+  const BlockingLock mutex_lock(mutex_);
+  if (const auto entry = owners_.find({owner, false}); entry != owners_.end()) {
+    entry->second.has_pending_release = true;
+  }
+  return SendPendingRelease(owner, start_time);
+}
+
+absl::Status AdvisoryLocks::RetryRelease(uint64_t owner) {
+  const TimePoint start_time = TimePoint::clock::now();
+  const BlockingLock mutex_lock(mutex_);
+  return SendPendingRelease(owner, start_time);
+}
+
+absl::Status AdvisoryLocks::SendPendingRelease(uint64_t owner, TimePoint start_time) {
+  const auto entry = owners_.find({owner, false});
+  if (entry == owners_.end() || !entry->second.has_pending_release) return absl::OkStatus();
+  return SendLock({.owner = owner}, /*handle_id=*/0, start_time).status();
 }
 
 absl::Status AdvisoryLocks::ReleaseDescriptorLocks(uint64_t handle_id) {

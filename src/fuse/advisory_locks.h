@@ -23,8 +23,11 @@ class AdvisoryLocks {
   // Returns the conflicting lock, if there is one. `handle_id` identifies the descriptor.
   absl::StatusOr<std::optional<FileLock>> SetLock(const FileLock& lock, uint64_t handle_id);
 
-  // Releases the record locks of a process, as each of its calls of close() must.
+  // Releases the record locks of a process, as each of its calls of close() must. After an error,
+  // the release stays pending, and precedes the next lock request of `owner`.
   absl::Status ReleaseProcessLocks(uint64_t owner);
+  // Has no effect unless a release of `owner` is pending.
+  absl::Status RetryRelease(uint64_t owner);
   // Releases the locks that were last set through the descriptor.
   absl::Status ReleaseDescriptorLocks(uint64_t handle_id);
 
@@ -42,10 +45,13 @@ class AdvisoryLocks {
     std::map<uint64_t, uint64_t> ranges;
     // The same for the requests with an unknown outcome, which the program has seen fail.
     std::map<uint64_t, uint64_t> uncertain_ranges;
+    bool has_pending_release = false;
   };
 
   absl::StatusOr<std::optional<FileLock>> SendLock(const FileLock& lock, uint64_t handle_id,
                                                    TimePoint start_time)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status SendPendingRelease(uint64_t owner, TimePoint start_time)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Fails without a request if another one has timed out since `start_time`, so that the calls that
   // wait for the mutex do not each add a timeout.

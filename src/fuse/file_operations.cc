@@ -451,7 +451,17 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
       descriptor.may_be_closed = true;
       status = FlushWrites(descriptor);
     }
-    status.Update(descriptor.file->locks.ReleaseProcessLocks(file->lock_owner));
+    const absl::Status release_status =
+        descriptor.file->locks.ReleaseProcessLocks(file->lock_owner);
+    if (!release_status.ok()) {
+      // The process cannot repeat its close(), and another one can keep the descriptor open.
+      tasks_.StartLongTask([this, shared_file = descriptor.file, owner = file->lock_owner] {
+        while (tasks_.Sleep(kLockReleaseRetryDelay) &&
+               !shared_file->locks.RetryRelease(owner).ok()) {
+        }
+      });
+    }
+    status.Update(release_status);
     RETURN_IF_ERROR(status);
   }
   fuse_reply_err(request, 0);

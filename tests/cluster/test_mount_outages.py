@@ -123,6 +123,36 @@ def test_write_that_expires_in_the_queue_fails_its_descriptor(memory_cluster, tm
         assert get_errno(os.close, descriptor) == errno.EIO
 
 
+def test_close_during_an_outage_releases_record_locks_afterwards(memory_cluster, tmp_path):
+    """Another descriptor keeps each file description open, so the kernel sends no release."""
+    def try_lock(name, offset):
+        with open_descriptor(other_mount / name, os.O_RDWR) as descriptor:
+            try:
+                fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+            except BlockingIOError:
+                return False
+        return True
+
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=5s") as mount,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          open_descriptor(mount / "closed", os.O_CREAT | os.O_RDWR) as closed,
+          open_descriptor(mount / "relocked", os.O_CREAT | os.O_RDWR) as relocked,
+          ThreadPoolExecutor(2) as executor):
+        for descriptor in (closed, relocked):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+        memory_cluster.signal_nodes(role="master")
+        duplicates = os.dup(closed), os.dup(relocked)
+        assert set(executor.map(get_errno, [os.close] * 2, duplicates)) == {errno.EIO}
+        memory_cluster.start_nodes()
+        wait_until(lambda: os.path.exists(mount / "closed"))
+
+        fcntl.lockf(relocked, fcntl.LOCK_EX, 1, 1)
+        assert try_lock("relocked", 0)
+        wait_until(lambda: try_lock("closed", 0))
+        assert not try_lock("relocked", 1)
+
+
 def test_released_range_lock_does_not_outlive_its_session(memory_cluster, tmp_path):
     memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
     with (run_mount_process(memory_cluster, tmp_path / "paused") as process,
