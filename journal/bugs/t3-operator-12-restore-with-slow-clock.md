@@ -9,6 +9,6 @@
 
 **Fix.** A group whose own restore is pending can always be accepted. It still refuses reads until then, because an abandoned restore looks the same
 and would serve overwritten data. The manual asks for a correct clock, and the script still fails for the reads. For the same reason an
-abandoned restore can be accepted again, as a model that tested this fix showed.
+abandoned restore could be accepted again, so this [now needs an option](abandoned-restore-is-accepted.md).
 
 **Test.** `RestoreDataTest.RestoreOnAHostWithASlowClockCanBeAccepted` failed before the fix.

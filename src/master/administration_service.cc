@@ -116,7 +116,8 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       CO_RETURN_IF_ERROR(CheckNotFrozen());
       co_return co_await controller_.SetMaintenance(request.maintenance());
     case proto::AdministrationRequest::kAcceptRestore:
-      co_return co_await controller_.AcceptRestore();
+      co_return co_await controller_.AcceptRestore(
+          request.accept_restore().overrides_later_restore());
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
       Member member{change.new_name(), change.new_address(), change.new_rack()};

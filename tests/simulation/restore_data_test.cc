@@ -103,13 +103,17 @@ class RestoreDataTest : public RestoreTest {
     ASSERT_OK(WriteText("/lost", "lost"));
     GetWorld().RunFor(1min);
     CutPower(SelectNodes(""));
+    RestoreMasterImages(images);
+    StartNodes(SelectNodes(""));
+    WaitUntilFrozen();
+    ASSERT_OK(AcceptRestore());
+  }
+
+  void RestoreMasterImages(const std::vector<SimulatedDisk::Image>& images) {
     const Nodes masters = SelectNodes("master");
     for (size_t index = 0; index < masters.size(); ++index) {
       masters[index]->disks.front()->RestoreImage(images[index]);
     }
-    StartNodes(SelectNodes(""));
-    WaitUntilFrozen();
-    ASSERT_OK(AcceptRestore());
   }
 
   std::vector<SimulatedDisk::Image> SaveMasterImages() {
@@ -119,6 +123,19 @@ class RestoreDataTest : public RestoreTest {
       images.push_back(master->disks.front()->SaveImage());
     }
     return images;
+  }
+
+  // Leaves all nodes stopped. The masters have a pending restore that another one has superseded.
+  void ReturnToAbandonedRestore() {
+    StartCluster(1);
+    CreateBackup();
+    RestoreBackup();
+    const std::vector<SimulatedDisk::Image> images = SaveMasterImages();
+    RestoreBackup();
+    ASSERT_OK(AcceptRestore());
+    GetWorld().RunFor(5s);
+    CutPower(SelectNodes(""));
+    RestoreMasterImages(images);
   }
 
   ServerNode& StopFollower() {
@@ -241,9 +258,24 @@ TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {
   GetWorld().RunFor(5s);
   shift_clocks(-1h);
   RestoreBackup();
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptRestore(/*overrides_later_restore=*/true));
   GetWorld().RunFor(5s);
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
+}
+
+TEST_F(RestoreDataTest, AbandonedRestoreIsNotAccepted) {
+  ReturnToAbandonedRestore();
+  StartNodes(SelectNodes(""));
+  WaitUntilFrozen();
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--override-later-restore"));
+}
+
+TEST_F(RestoreDataTest, AbandonedRestoreIsNotAcceptedWhileTheChunkserversStart) {
+  ReturnToAbandonedRestore();
+  StartNodes(SelectNodes("master"));
+  WaitUntilFrozen();
+  StartNodes(SelectNodes());
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--override-later-restore"));
 }
 
 TEST_F(RestoreDataTest, BackupIsReplacedAfterARollbackToALaterState) {
@@ -422,6 +454,7 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   StartNodes(SelectNodes());
   GetWorld().RunFor(5s);
   EXPECT_THAT(AcceptRestore().message(), HasSubstr("master-state recover"));
+  EXPECT_FALSE(AcceptRestore(/*overrides_later_restore=*/true).ok());
   RecoverFrom(*masters[1]);
   ASSERT_OK(AcceptRestore());
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());

@@ -29,8 +29,10 @@ class RestoreTest : public ControlTest {
     WaitUntilFrozen();
   }
 
-  absl::Status AcceptRestore() {
-    return Administer([](auto& request) { request.mutable_accept_restore(); });
+  absl::Status AcceptRestore(bool overrides_later_restore = false) {
+    return Administer([&](auto& request) {
+      request.mutable_accept_restore()->set_overrides_later_restore(overrides_later_restore);
+    });
   }
 
   // Returns the content of `path`, or the text of the error.

@@ -29,11 +29,19 @@ void SetAdministrationAction(Command& command,
   });
 }
 
-absl::Status AcceptRestore(ClientConfig config) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
-  proto::AdministrationRequest request;
-  request.mutable_accept_restore();
-  return AdministerCluster(*client, request).Get().status();
+void AddAcceptRestoreCommand(Command& root) {
+  Command& command =
+      root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state");
+  const auto& overrides_later_restore =
+      command.AddFlag("--override-later-restore",
+                      "Give up an accepted restore that has a later time than this one");
+  const auto accept_restore = [&](ClientConfig config) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
+    proto::AdministrationRequest request;
+    request.mutable_accept_restore()->set_overrides_later_restore(overrides_later_restore);
+    return AdministerCluster(*client, request).Get().status();
+  };
+  SetClientConfigAction(command, accept_restore, LoadClientOrMasterConfig);
 }
 
 absl::Status PrintDrainProgress(const std::string& target, const proto::DrainResponse& progress) {
@@ -197,9 +205,7 @@ void AddAdministrationCommands(Command& root) {
   AddRemoveServerCommand(root);
   AddMembershipCommands(root);
   AddRaiseFeatureLevelCommand(root);
-  SetClientConfigAction(
-      root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state"),
-      AcceptRestore, LoadClientOrMasterConfig);
+  AddAcceptRestoreCommand(root);
 }
 
 }  // namespace rackfs

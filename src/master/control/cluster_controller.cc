@@ -69,16 +69,27 @@ Task<absl::Status> ClusterController::SetMaintenance(
   co_return co_await SetTargetMaintenance(term->GetContext(), std::move(request));
 }
 
-Task<absl::Status> ClusterController::AcceptRestore() {
+Task<absl::Status> ClusterController::AcceptRestore(bool overrides_later_restore) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  // The order of two restores depends on the clocks of their hosts.
-  if (const std::string name = FindServerOfNewerGroup(); !name.empty() && !IsRestorePending()) {
-    co_return absl::FailedPreconditionError(
+  co_return co_await term->GetRollbackDetector().AcceptRestore(
+      std::bind_front(&ClusterController::CheckNotSuperseded, this, overrides_later_restore));
+}
+
+absl::Status ClusterController::CheckNotSuperseded(bool overrides_later_restore) const {
+  const std::string name = FindServerOfNewerGroup();
+  if (name.empty()) return absl::OkStatus();
+  if (!IsRestorePending()) {
+    return absl::FailedPreconditionError(
         "these masters were superseded by a restore; stop them, or, if the newer group is lost, "
         "run `master-state recover` on one of them: chunkserver=" +
         name);
   }
-  co_return co_await term->GetRollbackDetector().AcceptRestore();
+  // The order of two restores depends on the clocks of their hosts.
+  if (overrides_later_restore) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "a restore with a later time has been accepted; stop these masters, or, if the masters of "
+      "that restore are given up, pass --override-later-restore: chunkserver=" +
+      name);
 }
 
 absl::Status ClusterController::CheckHistoryIsConfirmed() const {

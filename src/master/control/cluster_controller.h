@@ -64,7 +64,7 @@ class ClusterController {
   Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
 
   // Ends a freeze by starting an epoch above every one that a chunkserver has seen.
-  Task<absl::Status> AcceptRestore();
+  Task<absl::Status> AcceptRestore(bool overrides_later_restore);
 
   // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
@@ -80,6 +80,7 @@ class ClusterController {
   void UpdateHistoryConfirmation();
   // Returns the name of a chunkserver that has obeyed a later restore, or an empty string.
   std::string FindServerOfNewerGroup() const;
+  absl::Status CheckNotSuperseded(bool overrides_later_restore) const;
   bool IsRestorePending() const;
 
   // Replaces `term_` if the leadership has changed.

@@ -74,7 +74,9 @@ bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::L
   return false;
 }
 
-Task<absl::Status> RollbackDetector::AcceptRestore() {
+Task<absl::Status> RollbackDetector::AcceptRestore(
+    std::function<absl::Status()> check_precondition) {
+  CO_RETURN_IF_ERROR(check_precondition());
   if (!foreign_server_name_.empty() &&
       context_.GetTime() < foreign_server_time_ + kForeignServerTimeout) {
     co_return absl::FailedPreconditionError(absl::StrFormat(
@@ -111,6 +113,7 @@ Task<absl::Status> RollbackDetector::AcceptRestore() {
         absl::UnavailableError("no chunkserver has reported its epoch; start the chunkservers"),
         ErrorReason::kTooFewRacks);
   }
+  CO_RETURN_IF_ERROR(check_precondition());
   proto::ClusterCommand command;
   command.mutable_start_epoch()->set_epoch(
       std::max(highest_epoch_, context_.GetState().GetEpoch()) + 1);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "master/control/leader_context.h"
@@ -25,7 +26,8 @@ class RollbackDetector {
 
   // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
   // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
-  Task<absl::Status> AcceptRestore();
+  // Also fails if `check_precondition` does, before or after the wait for those.
+  Task<absl::Status> AcceptRestore(std::function<absl::Status()> check_precondition);
 
  private:
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
