@@ -62,6 +62,23 @@ TEST_F(ReportTest, ObservationAgeRevealsAStoppedServerThatStillCountsAsLive) {
   EXPECT_GE(status.observation_age_ms(), 2000);
 }
 
+TEST_F(ReportTest, FailedReplacementOfADiskIsOneFault) {
+  options_.disks_per_chunkserver = 2;
+  StartCluster(1);
+  ServerNode* const node = SelectNodes().front();
+  CutPower({node});
+  node->disks.back()->Wipe();
+  StartNodes({node});
+  GetWorld().RunFor(30s);
+  CutPower({node});
+  node->disks.pop_back();
+  node->disk_directories.pop_back();
+  StartNodes({node});
+  GetWorld().RunFor(30s);
+
+  EXPECT_EQ(FetchStatus().faulty_disks(), 1);
+}
+
 TEST_F(ReportTest, ServerListCanExceedTheMessageLimit) {
   constexpr int kServerCount = 30;
   constexpr int kDisksPerServer = 100;

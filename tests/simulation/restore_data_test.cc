@@ -278,6 +278,16 @@ TEST_F(RestoreDataTest, AbandonedRestoreIsNotAcceptedWhileTheChunkserversStart) 
   EXPECT_THAT(AcceptRestore().message(), HasSubstr("--override-later-restore"));
 }
 
+TEST_F(RestoreDataTest, BackupFailsIfALaterOneHasFinishedMeanwhile) {
+  StartCluster(1);
+  ASSERT_OK(Administer([](auto& request) { request.mutable_start_backup(); }));
+  const LogIndex log_index = cluster_->FindLeader()->master->GetLog()->GetAppliedIndex();
+  CreateBackup();
+
+  EXPECT_TRUE(absl::IsFailedPrecondition(Administer(
+      [&](auto& request) { request.mutable_finish_backup()->set_log_index(log_index); })));
+}
+
 TEST_F(RestoreDataTest, BackupIsReplacedAfterARollbackToALaterState) {
   StartCluster(1);
   CreateBackup();

@@ -131,9 +131,12 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
       add_fault("", GetServerStateName(server.is_dead, /*is_live=*/false));
       continue;
     }
+    // A failed disk shares its path with the records of its predecessors.
+    std::set<std::string_view> faulty_paths;
     for (const DiskIndex disk : server.disks) {
       const DiskView view = GetDiskView(context, disk);
       if (!IsDiskFaulty(servers, disk, view)) continue;
+      if (!faulty_paths.insert(servers.GetDisk(disk).path).second) continue;
       status.set_faulty_disks(status.faulty_disks() + 1);
       add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
     }
