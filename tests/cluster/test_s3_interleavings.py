@@ -35,15 +35,15 @@ def has_response(connection):
 
 
 @contextlib.contextmanager
-def repeat_part_twice(cluster, sizes):
-    """Yields an upload with a part of 10 bytes, two gateways, and their repetitions of that part,
-    which await their bodies."""
+def repeat_part_twice(cluster, sizes, previous_size=10):
+    """Yields an upload with one part, two gateways, and their repetitions of that part, which await
+    their bodies."""
     with Gateway(cluster) as first, Gateway(cluster) as second:
         upload = {"Bucket": "bucket", "Key": "key"}
         upload["UploadId"] = first.create_client().create_multipart_upload(**upload)["UploadId"]
         target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
         for gateway in first, second:
-            assert gateway.send_request("PUT", target, bytes(10))[0] == 200
+            assert gateway.send_request("PUT", target, bytes(previous_size))[0] == 200
         with pause_process(first.process), pause_process(second.process):
             connections = [gateway.start_request("PUT", target, None, {"Content-Length": str(size),
                                                                        "Expect": "100-continue"})

@@ -1,4 +1,4 @@
-"""Limits of the S3 gateway on clusters below feature level 3 (docs/s3.md)."""
+"""Limits of the S3 gateway (docs/s3.md)."""
 
 import os
 import signal
@@ -11,7 +11,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from s3_gateway import Gateway, read_response
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
-from test_s3_interleavings import recreate_directory_during_delete
+from test_s3_interleavings import recreate_directory_during_delete, repeat_part_twice
 
 pytestmark = pytest.mark.known_bug
 
@@ -71,3 +71,15 @@ def test_purge_at_level_1_does_not_decrease_last_modified(cluster, tmp_path):
         second_time = s3.head_object(**key)["LastModified"]
     check_promise(second_time >= first_time,
                   f"Last-Modified went from {first_time} to {second_time}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_simultaneous_attempts_at_a_part_are_charged_once(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    with repeat_part_twice(cluster, (10, 10), previous_size=0) as (_, _, connections):
+        for connection in connections:
+            connection.send(bytes(10))
+            assert read_response(connection)[0] in (200, 409)
+    [upload] = cluster.get_report("uploads", "list", "/bucket")
+    check_promise(upload["size"] == 10, f"a part of 10 bytes is charged {upload['size']}")
