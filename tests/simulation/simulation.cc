@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kAuditInterval = 3s;
+constexpr Duration kHealthReportDelay = 5s;
 // Bounds each phase that waits for the cluster after the faults have ended.
 constexpr Duration kRecoveryTimeout = 3min;
 // Bounds the load phase of a scenario that requires a number of acknowledgements.
@@ -253,7 +254,6 @@ class Simulation {
 
   // Returns when the masters have heard of the end of the chunkservers' last slowed operation.
   TimePoint GetSlowdownEndTime() {
-    constexpr Duration kHealthReportDelay = 5s;
     TimePoint end_time;
     for (const ServerNode& node : cluster_.GetNodes()) {
       if (node.is_master) continue;
@@ -263,13 +263,21 @@ class Simulation {
     return end_time + kHealthReportDelay;
   }
 
-  // A cluster without a spare disk must refuse writes while one disk is in a slowed operation.
+  // Writes must be refused until three racks have a disk that is not in a slowed operation.
   TimePoint GetRequiredSyncEndTime() {
-    size_t disk_count = 0;
+    std::map<std::string, TimePoint> rack_end_times;
     for (const ServerNode& node : cluster_.GetNodes()) {
-      if (!node.is_master) disk_count += node.disks.size();
+      if (node.is_master || fault_record_.lost_servers.contains(node.GetName())) continue;
+      TimePoint& end_time =
+          rack_end_times.try_emplace(node.host->GetRack(), kNoDeadline).first->second;
+      for (const SimulatedDisk* disk : node.disks)
+        end_time = std::min(end_time, disk->GetSlowedOperationEndTime());
     }
-    return disk_count == kReplicaCount ? GetSlowdownEndTime() : TimePoint::min();
+    std::vector<TimePoint> end_times;
+    end_times.reserve(rack_end_times.size());
+    for (const auto& [rack, end_time] : rack_end_times) end_times.push_back(end_time);
+    std::ranges::sort(end_times);
+    return end_times.at(kReplicaCount - 1) + kHealthReportDelay;
   }
 
   // The directory of a team cannot be removed.
