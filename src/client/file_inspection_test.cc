@@ -24,6 +24,23 @@ TEST_F(FileInspectionTest, ChecksumCoversWholeExtentsSplitExtentsAndHolesWithout
   EXPECT_LT(GetClientInterface().ingress.transferred_bytes - received_bytes, 32 * kKiB);
 }
 
+TEST_F(FileInspectionTest, VerificationSkipsALongHoleAndChecksTheDataAfterIt) {
+  constexpr uint64_t kDataOffset = uint64_t{1} << 44;
+  const Buffer tail = GenerateData(kBlockBytes);
+  ASSERT_OK(RunTask(core_.WriteAt("/file", kDataOffset, tail)));
+  ASSERT_OK(RunTask(core_.Concatenate({{"/file", {0, kDataOffset}}, {"/file", {0, kBlockBytes}}},
+                                      {.path = "/sparse"})));
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, 5, index);
+  const uint64_t received_bytes = GetClientInterface().ingress.transferred_bytes;
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check,
+                       RunTask(core_.CheckFile("/sparse", {.verify_data = true})));
+
+  EXPECT_THAT(check.lost_ranges,
+              ElementsAre(FileRange{0, kBlockBytes}, FileRange{kDataOffset, kBlockBytes}));
+  EXPECT_LT(GetClientInterface().ingress.transferred_bytes - received_bytes, 32 * kKiB);
+}
+
 TEST_F(FileInspectionTest, VerificationNamesDamagedAndLostRanges) {
   EXPECT_THAT(RunTask(core_.CheckFile("/file", {.verify_data = true}))->problems, IsEmpty());
   const ReplicaInfo replica = LocateExtents("/file").at(1).replicas.at(0);

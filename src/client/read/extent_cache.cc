@@ -8,7 +8,7 @@
 namespace rackfs {
 namespace {
 
-// The tokens of a longer range could expire before they are used.
+// The tokens for more stored bytes could expire before they are used.
 constexpr uint64_t kMaxLookupBytes = 4 * kGiB;
 constexpr size_t kMaxCachedExtentCount = 4096;
 
@@ -18,7 +18,7 @@ proto::QueryRequest MakeLookupRequest(const FileReference& file, FileRange range
   proto::LookupExtents& lookup = *request.mutable_lookup_extents();
   *lookup.mutable_file() = EncodeFileReference(file);
   lookup.set_offset(range.offset);
-  lookup.set_length(std::min(range.length, kMaxLookupBytes));
+  lookup.set_length(range.length);
   lookup.set_include_replica_details(include_replica_details);
   return request;
 }
@@ -40,6 +40,7 @@ Task<absl::StatusOr<std::shared_ptr<ExtentCache>>> ExtentCache::Open(ClientConte
                                                                      FileReference file,
                                                                      FileRange range,
                                                                      bool include_replica_details) {
+  range.length = std::min(range.length, kMaxLookupBytes);
   CO_ASSIGN_OR_RETURN(
       proto::QueryResponse response,
       co_await context.masters.SendQuery(MakeLookupRequest(file, range, include_replica_details)));
@@ -65,8 +66,12 @@ Task<absl::StatusOr<ExtentPointer>> ExtentCache::ResolveExtent(uint64_t offset, 
   const Semaphore::Permit lock =
       co_await lookup_mutex_.Acquire(1, context_.runtime.GetTime() + 20ms);
   if (ExtentPointer extent = FindExtent(offset)) co_return extent;
+  // A hole needs no token, so one lookup finds its end.
+  const ExtentPointer previous = offset > 0 ? FindExtent(offset - 1) : nullptr;
+  const bool follows_hole = previous != nullptr && previous->extent().chunk_id() == 0;
+  const uint64_t length = follows_hole ? end - offset : std::min(end - offset, kMaxLookupBytes);
   const proto::QueryRequest request =
-      MakeLookupRequest(reference_, {offset, end - offset}, include_replica_details_);
+      MakeLookupRequest(reference_, {offset, length}, include_replica_details_);
   CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
                       co_await context_.masters.SendQuery(request, options));
   if (IsRolledBack()) {
@@ -95,7 +100,10 @@ void ExtentCache::InvalidateExtent(const ExtentPointer& extent) {
 
 void ExtentCache::InsertExtents(proto::QueryResponse& response) {
   if (extents_.size() >= kMaxCachedExtentCount) extents_.clear();
+  uint64_t stored_bytes = 0;
   for (proto::LocatedExtent& extent : *response.mutable_extents()) {
+    if (stored_bytes >= kMaxLookupBytes) break;
+    if (extent.extent().chunk_id() != 0) stored_bytes += extent.extent().length();
     const uint64_t offset = extent.file_offset();
     extents_.erase(extents_.lower_bound(offset), extents_.lower_bound(GetExtentEnd(extent)));
     extents_.emplace(offset, std::make_shared<const proto::LocatedExtent>(std::move(extent)));
