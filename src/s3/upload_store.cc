@@ -237,9 +237,11 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
       RETURN_IF_ERROR(MarkPartiallyApplied(DiscardFiles(client, {part.file_id})));
       return status;
     }
-    // A later attempt, or the end of the upload, has discarded this one and its predecessors.
-    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(MarkPartiallyApplied(status));
-    return part;
+    if (status.ok()) return part;
+    if (!absl::IsNotFound(status)) return MarkPartiallyApplied(status);
+    // The attempt that has discarded this one can be an earlier one.
+    absl::StatusOr<PartListing> listing = ListStoredParts(context, upload, part_number - 1, 1);
+    if (listing.ok() && listing->parts[part_number].digest.etag == part.digest.etag) return part;
   }
   // Not awaited, so that a refusal stays fast. If it fails, the next attempt or the end of the
   // upload discards the file.

@@ -85,6 +85,33 @@ def test_simultaneous_repetitions_of_a_part_at_level_2_leave_one(cluster):
         assert [part["Size"] for part in parts] == [20]
 
 
+def test_abandoned_repetition_of_a_part_replaces_no_acknowledged_one(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    with Gateway(cluster) as observer, Gateway(cluster) as first, Gateway(cluster) as second:
+        s3, upload = observer.create_client(), {"Bucket": "bucket", "Key": "key"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
+
+        def get_part_size():
+            return s3.list_parts(**upload)["Parts"][0]["Size"]
+
+        def advance_until_listed(gateway, size):
+            connection = gateway.start_request("PUT", target, bytes(size))
+            advance_until(cluster, lambda: get_part_size() == size, gateway)
+            return connection
+
+        for gateway in first, second:
+            assert gateway.send_request("PUT", target, bytes(10))[0] == 200
+        with pause_process(second.process):
+            with pause_process(first.process):
+                abandoned = advance_until_listed(first, 20)
+                abandoned.sock.shutdown(socket.SHUT_WR)
+                later = advance_until_listed(second, 30)
+            read_response(abandoned)
+        assert (read_response(later)[0], get_part_size()) in ((200, 30), (409, 20))
+
+
 def recreate_directory_during_delete(cluster):
     """Returns the entries of /bucket after a delete whose emptied directory was made again."""
     with Gateway(cluster) as gateway:
