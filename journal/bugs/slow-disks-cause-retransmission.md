@@ -7,3 +7,5 @@
 **Cause.** In the two seeds that I traced, a disk completed no operation for 1.2 s, which is the rule for a stalled disk. Each writer on it then left its chunk and sent its unsynced frames to another.
 
 **Not attempted.** A longer first timeout would delay every writer behind a disk that has really stalled. The seed of CI is fixed, but a change to the servers' messages gives it another schedule, and so can make the test fail.
+
+**Test.** The expected failure `test_uniformly_slow_disks_cause_little_retransmission` applies the same limit to 96 seeds.

@@ -13,3 +13,8 @@ fails at once, and only its rate waits for the job.
 **Tests.** `SlowedTaskTest`: `RestartOfItsDestinationEndsACopy` and `StalledDestinationDoesNotDelayTheRepairOfItsChunks`.
 
 **Cost.** Such a task loses its progress if its destination is suspect only briefly.
+
+**A later lead** was that a task that a new leader has resumed still waits for its timeout. One simulated schedule of a repair at the full rate (seven servers, 16 chunks,
+task timeout 45 s) did not differ with a failover. The task ended within 0.4 s of a kill or power cut of its destination, which restarted, and the repair after 18 s, as without the fault.
+When the disk of its source or destination stalled for good, the repair took 91 s with either leader; the task of the stalled destination ended after 37 s, or 40 s with the failover.
+The slow copies of a short repair's plan were not tried. `is_concurrent` is not logged, so by the code a new leader waits for their timeout if the destination stalls.

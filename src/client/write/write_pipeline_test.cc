@@ -1,4 +1,5 @@
 #include "client/testing.h"
+#include "simulation/concurrent_writes.h"
 
 namespace rackfs {
 namespace {
@@ -166,18 +167,8 @@ TEST_F(WritePipelineTest, LeaderAndReplicaFailureInMidStreamLoseAndRepeatNothing
 // Healthy chains that are slow for a common reason must not be abandoned over and over.
 class SlowWriteTest : public LargeChunkTest {
  protected:
-  // Returns the bytes that the client sent, relative to the bytes of the files.
   double WriteFilesConcurrently(int file_count, size_t file_size) {
-    const Buffer data = GenerateData(file_size);
-    std::vector<Promise<absl::StatusOr<FileInfo>>> results;
-    results.reserve(file_count);
-    for (int index = 0; index < file_count; ++index) {
-      results.push_back(
-          StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
-    }
-    for (const auto& result : results) EXPECT_OK(WaitForResult(result));
-    return static_cast<double>(GetClientInterface().egress.transferred_bytes) /
-           static_cast<double>(file_count * file_size);
+    return MeasureSentByteRatio(client_, GetClientInterface(), file_count, GenerateData(file_size));
   }
 };
 
