@@ -29,6 +29,15 @@ A model that tested this fix found that `remove-server` of a stopped server then
 **What remains, and why.** Those bytes are not repaired when a disk fails. The accepted state has neither their length nor their CRC, so a copy
 could only trust the replica itself, and the slot of a lost chunk's id can belong to a new chunk.
 
+**Unfinished attempt.** That does not rule out a fix. In a prototype, the leader listed all disks before each compaction pass, found the length of open replicas by
+probing, copied the longest replica of each such chunk with `ChunkAssembler` to the racks without one, and sealed it with the CRC of the copied bytes. With a pass every
+200 ms and 5 s between three disk replacements, the later backup restored a new file and one that had grown, in one checked run each. The expected-failure test still failed;
+it waits only for a healthy cluster, and no report counts these chunks.
+
+The prototype was not merged. It read one page of each disk, held all those replicas in the leader's memory, repeated the listing in every pass and took any failed probe for the end
+of a replica. A complete fix also has to count these chunks in `status` and `wait-healthy`, discard interrupted copies, and replace the shorter replica that ordinary repair may have put on
+the destination first.
+
 **Cost.** The digest of a disk with a longer replica differs from the masters', so its periodic audit lists the disk.
 
 **Test.** `RestoreDataTest.AcceptingAnOlderBackupKeepsTheBytesOfALaterOne` failed before the fix.

@@ -11,3 +11,5 @@
 **Test.** `ReplicaReleaseTest.DrainedServerIsRemovedJustAfterAFailover`.
 
 **Unchanged.** The removal is still refused while another holder of those chunks is suspect, because the drained server may then be needed, and if the verifications take longer. A refusal now takes a second.
+
+**Later check.** The lead did not repeat after the fix: 18 removals directly after the drain of a server or rack, under load and with the server running or stopped, all succeeded.

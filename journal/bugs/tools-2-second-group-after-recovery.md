@@ -22,6 +22,10 @@ model restarted them without chunkservers, and they served it again, because eve
 **What remains, and why.** Two racks return with their masters and chunkservers, and cannot reach the third, where `recover` has run. They
 observe exactly what they would if the third rack were lost, which they must survive. No rule can tell the two cases apart.
 
+**Withdrawn attempt.** In a prototype, masters served clients only after hearing chunkservers of a majority of the racks. The expected-failure test, in which
+the old group hears one rack of three, then passed. With two racks the old group still acknowledged a `mkdir`, and a healthy group that restarted with the chunkservers
+of one rack refused to read an intact file. Closing the gap needs that majority for `accept-restore` too, which would forbid a recovery after the loss of most racks.
+
 **Cost.** A mistaken `recover` on one master of a healthy group stops that group while the master runs, and leaves it frozen until
 `accept-restore`. Masters that start while all chunkservers are down refuse namespace operations.
 
