@@ -123,6 +123,15 @@ LogIndex PaxosNode::GetAppliedIndex() const {
   return components_ ? components_->applier.GetAppliedIndex() : 0;
 }
 
+std::optional<Ballot> PaxosNode::FindAppliedBallot(LogIndex index) const {
+  if (!components_) return std::nullopt;
+  const paxos::MemoryLog& log = components_->driver.GetCore().GetAcceptor().GetLog();
+  if (index <= log.GetBaseIndex() || index > std::min(GetAppliedIndex(), log.GetLastIndex())) {
+    return std::nullopt;
+  }
+  return log.GetPosition(index).ballot;
+}
+
 uint64_t PaxosNode::GetRestoreEpoch() const {
   if (!components_) return 0;
   return paxos::GetRestoreEpoch(components_->driver.GetCore().GetAcceptor().GetPromisedBallot());

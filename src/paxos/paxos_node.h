@@ -35,6 +35,7 @@ class PaxosNode : public ReplicatedLog {
   std::optional<Leadership> GetLeadership() const override;
   std::optional<Member> GetLeader() const override;
   LogIndex GetAppliedIndex() const override;
+  std::optional<Ballot> FindAppliedBallot(LogIndex index) const override;
   uint64_t GetRestoreEpoch() const override;
   std::string GetRestoredMemberName() const override;
   std::vector<MemberStatus> GetMemberStatuses() const override;

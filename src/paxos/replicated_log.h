@@ -85,6 +85,10 @@ class ReplicatedLog {
   virtual std::optional<Member> GetLeader() const = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
 
+  // Returns the ballot under which the entry at `index` was appended, or nullopt if that entry has
+  // not been applied or only a snapshot covers it.
+  virtual std::optional<Ballot> FindAppliedBallot(LogIndex index) const = 0;
+
   // Leadership::restore_epoch of the group that this master belongs to.
   virtual uint64_t GetRestoreEpoch() const = 0;
 

@@ -346,17 +346,25 @@ class MasterRollbackTest : public ControlTest {
     }
   }
 
-  // Returns once the cluster is frozen.
-  void RestoreMasterDisks() {
+  void StartMastersFromImages() {
     const Nodes masters = SelectNodes("master");
     CutPower(masters);
     for (size_t index = 0; index < masters.size(); ++index) {
       masters[index]->disks.front()->RestoreImage(images_[index]);
     }
     StartNodes(masters);
+  }
+
+  void ExpectFreeze() {
     client_ = cluster_->StartClient("second-client", 5s);
     GetWorld().RunFor(30s);
     EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("has seen a master state"));
+  }
+
+  // Returns once the cluster is frozen.
+  void RestoreMasterDisks() {
+    StartMastersFromImages();
+    ExpectFreeze();
   }
 
   std::vector<SimulatedDisk::Image> images_;
@@ -396,6 +404,43 @@ TEST_F(MasterRollbackTest, OldMastersFreezeAndNeverDeleteNewerReplicas) {
   GetWorld().RunFor(1min);
   EXPECT_TRUE(std::ranges::includes(ListReplicas(SelectNodes()), replicas));
   ExpectFullRedundancy();
+}
+
+TEST_F(MasterRollbackTest, RollbackOfARunThatEndsWithItsFirstWriteIsDetected) {
+  StartCluster(1);
+  CutPower(SelectNodes(""));
+  SaveMasterDisks();
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(5s);
+  client_ = cluster_->StartClient("restarted-client");
+  StartNodes(SelectNodes());
+  ASSERT_OK(WriteFile("/data/newer"));
+  CutPower(SelectNodes(""));
+
+  StartNodes(SelectNodes());
+  RestoreMasterDisks();
+}
+
+TEST_F(MasterRollbackTest, RollbackIsDetectedAfterLaterTermsHaveReusedTheLostIndexes) {
+  StartCluster(1);
+  CutPower(SelectNodes("master"));
+  SaveMasterDisks();
+  StartNodes(SelectNodes("master"));
+  ASSERT_OK(WriteFile("/data/newer"));
+  GetWorld().RunFor(15s);
+  const LogIndex lost_log_index = cluster_->FindLeader()->master->GetLog()->GetAppliedIndex();
+  CutPower(SelectNodes());
+
+  StartMastersFromImages();
+  GetWorld().RunFor(5s);
+  while (cluster_->FindLeader()->master->GetLog()->GetLeadership()->first_log_index <=
+         lost_log_index) {
+    CutPower(SelectNodes("master"));
+    StartNodes(SelectNodes("master"));
+    GetWorld().RunFor(5s);
+  }
+  StartNodes(SelectNodes());
+  ExpectFreeze();
 }
 
 TEST_F(ControlTest, EmptyMastersFreezeAndCannotAcceptTheOtherHistory) {

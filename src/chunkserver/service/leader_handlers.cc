@@ -160,11 +160,9 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
   CO_RETURN_IF_ERROR(server.fence.AcceptStamp(header.stamp()));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(header.disk_id()));
   CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
-  // This request precedes the first placement, and a destroyed identity file is replaced only if
-  // the fence has a stamp. A read-only disk must still be listed.
-  if (!disk->fence_file.GetStoredState().has_highest_stamp()) {
-    (co_await disk->fence_file.PersistLeader()).IgnoreError();
-  }
+  // This request precedes the first placement of each boot. Its stamp reveals a rollback of the
+  // masters, and allows replacing a destroyed identity file. A read-only disk must still be listed.
+  (co_await disk->fence_file.PersistLeader()).IgnoreError();
   // No repair of an older ballot may add a replica after this listing.
   co_await disk->store.WaitForPendingChanges();
   CO_RETURN_IF_ERROR(disk->device.CheckNotReplaced());

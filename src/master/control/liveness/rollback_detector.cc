@@ -19,7 +19,8 @@ constexpr Duration kAcceptanceTimeout = 1s;
 }  // namespace
 
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
-                              const Leadership& leadership, LogIndex applied_log_index) {
+                              const Leadership& leadership, LogIndex applied_log_index,
+                              std::optional<Ballot> entry_ballot) {
   if (stamp.history_id() == 0) return "";
   if (stamp.history_id() != state.GetHistoryId()) {
     return absl::StrFormat("server_history_id=%016x master_history_id=%016x", stamp.history_id(),
@@ -42,9 +43,14 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
   // Everything that an earlier leader applied precedes the first entry of this one.
   const LogIndex known_log_index =
       ballot == leadership.ballot ? applied_log_index : leadership.first_log_index - 1;
-  if (stamp.applied_log_index() <= known_log_index) return "";
-  return absl::StrFormat("server_log_index=%d master_log_index=%d", stamp.applied_log_index(),
-                         known_log_index);
+  if (stamp.applied_log_index() > known_log_index) {
+    return absl::StrFormat("server_log_index=%d master_log_index=%d", stamp.applied_log_index(),
+                           known_log_index);
+  }
+  // The sender appended that entry itself, but may have raised its round since its first entry.
+  if (!entry_ballot || entry_ballot->boot_id == ballot.boot_id) return "";
+  return absl::StrFormat("log_index=%d server_ballot_boot_id=%016x master_ballot_boot_id=%016x",
+                         stamp.applied_log_index(), ballot.boot_id, entry_ballot->boot_id);
 }
 
 RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
@@ -123,8 +129,9 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
 }
 
 std::string RollbackDetector::FindConflict(const proto::LeaderStamp& stamp) const {
+  const ReplicatedLog& log = context_.master.GetLog();
   return FindStampConflict(stamp, context_.GetState(), context_.GetLeadership(),
-                           context_.master.GetLog().GetAppliedIndex());
+                           log.GetAppliedIndex(), log.FindAppliedBallot(stamp.applied_log_index()));
 }
 
 Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderStamp stamp) {

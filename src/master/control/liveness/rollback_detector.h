@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "master/control/leader_context.h"
@@ -8,9 +9,11 @@
 namespace rackfs {
 
 // Returns an empty string if a chunkserver can have received `stamp` from an earlier or the current
-// leader of this log, and otherwise the contradiction.
+// leader of this log, and otherwise the contradiction. `entry_ballot` is the ballot of this log's
+// entry at the applied index of `stamp`, if known.
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
-                              const Leadership& leadership, LogIndex applied_log_index);
+                              const Leadership& leadership, LogIndex applied_log_index,
+                              std::optional<Ballot> entry_ballot);
 
 // Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
 // master has seen a state that the leader does not have.

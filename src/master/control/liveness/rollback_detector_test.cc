@@ -21,14 +21,15 @@ class StampConflictTest : public ::testing::Test {
     ASSERT_OK(state_.ApplyCommand(command));
   }
 
-  std::string FindConflict(uint64_t history_id, uint32_t epoch, uint64_t round,
-                           LogIndex index) const {
+  std::string FindConflict(uint64_t history_id, uint32_t epoch, uint64_t round, LogIndex index,
+                           std::optional<Ballot> entry_ballot = std::nullopt) const {
     proto::LeaderStamp stamp;
     stamp.set_history_id(history_id);
     stamp.set_epoch(epoch);
     stamp.set_ballot_round(round);
     stamp.set_applied_log_index(index);
-    return FindStampConflict(stamp, state_, {.ballot = {.round = 5}, .first_log_index = 100}, 150);
+    return FindStampConflict(stamp, state_, {.ballot = {.round = 5}, .first_log_index = 100}, 150,
+                             entry_ballot);
   }
 
   ClusterState state_;
@@ -50,6 +51,12 @@ TEST_F(StampConflictTest, NamesWhatThisLogLacks) {
 
 TEST_F(StampConflictTest, DetectsARollbackAfterTheLogHasGrownPastTheLostEntries) {
   EXPECT_THAT(FindConflict(7, 2, 4, 120), HasSubstr("master_log_index=99"));
+}
+
+TEST_F(StampConflictTest, RequiresThatTheSenderAppendedTheEntryAtItsAppliedIndex) {
+  EXPECT_THAT(FindConflict(7, 2, 3, 90, Ballot{.round = 4}), IsEmpty());
+  EXPECT_THAT(FindConflict(7, 2, 3, 90, Ballot{.round = 3, .boot_id = 1}),
+              HasSubstr("log_index=90"));
 }
 
 }  // namespace
