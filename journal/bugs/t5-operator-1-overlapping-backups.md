@@ -11,4 +11,4 @@ then exited with 0, and its restore lacked the file's chunks.
 
 **Test.** `RestoreDataTest.BackupFailsIfALaterOneHasFinishedMeanwhile` failed before the fix.
 
-**Cost.** The failed command has already written its file.
+**Gaps.** The failed command had already written its file, and older leaders did not check; see [the second fix](superseded-backup-replaces-its-file.md).

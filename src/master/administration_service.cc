@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "master/audit_log.h"
+#include "metadata/lineage.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
@@ -18,14 +19,9 @@ absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
   return absl::OkStatus();
 }
 
-// The end of a later backup releases the chunks that were held for the one at `log_index`.
-absl::Status CheckBackupIsLatest(const ClusterState& state, LogIndex log_index) {
-  const LogIndex later_log_index = state.GetBackupHolds().GetProgress().finished_log_index();
-  if (log_index >= later_log_index) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("a later backup has finished meanwhile, so this one may not restore all "
-                      "files; use that one, or repeat the command: log_index=%d later_log_index=%d",
-                      log_index, later_log_index));
+absl::Status CheckBackup(const ClusterState& state, const proto::FinishBackup& backup) {
+  return metadata::CheckBackupIsLatest(backup.log_index(),
+                                       state.GetBackupHolds().GetProgress().finished_log_index());
 }
 
 }  // namespace
@@ -159,7 +155,9 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
     case proto::AdministrationRequest::kFinishBackup:
       *command.mutable_finish_backup() = request.finish_backup();
       CO_RETURN_IF_ERROR((co_await log_.ProposeCommand(std::move(command))).status());
-      co_return CheckBackupIsLatest(log_.GetClusterState(), request.finish_backup().log_index());
+      co_return CheckBackup(log_.GetClusterState(), request.finish_backup());
+    case proto::AdministrationRequest::kCheckBackup:
+      co_return CheckBackup(log_.GetClusterState(), request.check_backup());
     case proto::AdministrationRequest::OPERATION_NOT_SET:
       co_return absl::UnimplementedError("administration request has no known operation");
   }

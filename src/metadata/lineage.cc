@@ -1,5 +1,7 @@
 #include "metadata/lineage.h"
 
+#include <absl/strings/str_format.h>
+
 #include "metadata/cluster/backup_holds.h"
 #include "metadata/state_snapshot.h"
 #include "proto/cluster_snapshot.pb.h"
@@ -22,6 +24,7 @@ std::optional<StateLineage> ParseLineage(std::string_view record) {
                        .backup_start_unix_ms = holds.GetProgress().start_unix_ms(),
                        .finished_backup_start_unix_ms = holds.GetLastBackupUnixMs(),
                        .finished_backup_log_index = holds.GetProgress().stored_log_index()};
+  lineage.finished_backup_start_log_index = holds.GetProgress().finished_log_index();
   for (const proto::RecordRestore& restore : parsed.header().restores()) {
     lineage.restore_points.push_back({restore.ballot_round(), restore.log_index()});
   }
@@ -37,6 +40,14 @@ std::string BuildRestoreCommand(RestorePoint point, bool is_backup) {
   restore.set_log_index(point.log_index);
   restore.set_is_backup(is_backup);
   return command.SerializeAsString();
+}
+
+absl::Status CheckBackupIsLatest(LogIndex log_index, LogIndex finished_start_log_index) {
+  if (log_index >= finished_start_log_index) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("a later backup has finished meanwhile, so this one may not restore all "
+                      "files; use that one, or repeat the command: log_index=%d later_log_index=%d",
+                      log_index, finished_start_log_index));
 }
 
 }  // namespace rackfs::metadata

@@ -16,10 +16,12 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 
+using SnapshotConsumer = std::function<Task<absl::Status>(SnapshotDownload& download)>;
+
 // Asks `address` for a read index, unless `read_index` is known, and downloads a snapshot from it.
-Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_client,
-                                             const PaxosOptions& options, Address address,
-                                             LogIndex& read_index, Disk& output, std::string path) {
+Task<absl::Status> TryDownload(Runtime& runtime, RpcClient& rpc_client, const PaxosOptions& options,
+                               Address address, LogIndex& read_index,
+                               const SnapshotConsumer& consume_snapshot) {
   wire::ReadIndexRequest request;
   *request.mutable_envelope() = MakeEnvelope(options.cluster_id);
   CO_ASSIGN_OR_RETURN(const auto reply,
@@ -32,7 +34,44 @@ Task<absl::StatusOr<SnapshotInfo>> TryExport(Runtime& runtime, RpcClient& rpc_cl
                              .minimum_index = read_index,
                              .bytes_per_second = options.settings.snapshot_transfer_rate,
                              .timeout = kCallTimeout});
-  co_return co_await download.Run(nullptr, output, std::move(path));
+  co_return co_await consume_snapshot(download);
+}
+
+// Repeats `consume_snapshot` until it succeeds with a snapshot that contains every command
+// acknowledged before the call, or for `timeout` without progress.
+Task<absl::Status> DownloadSnapshot(Runtime& runtime, RpcClient& rpc_client,
+                                    const PaxosOptions& options, Duration timeout,
+                                    SnapshotConsumer consume_snapshot) {
+  const std::vector<Member>& members = options.initial_members;
+  CO_RETURN_IF_ERROR(ValidateMembers(members));
+  LogIndex read_index = 0;
+  TimePoint deadline = runtime.GetTime() + timeout;
+  std::optional<Address> leader_hint;
+  std::map<Address, uint64_t> progress_counts;
+  for (size_t attempt = 0;; ++attempt) {
+    const Address address = leader_hint.value_or(members[attempt % members.size()].address);
+    const absl::Status status =
+        co_await TryDownload(runtime, rpc_client, options, address, read_index, consume_snapshot);
+    if (status.ok()) co_return status;
+    const std::optional<uint64_t> progress_count = GetDetail(status, ErrorDetail::kProgressCount);
+    if (progress_count &&
+        std::exchange(progress_counts[address], *progress_count) != *progress_count) {
+      deadline = runtime.GetTime() + timeout;
+    }
+    const bool is_retryable =
+        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
+    if (!is_retryable || runtime.GetTime() >= deadline) {
+      co_return AddContext(status, "export backup");
+    }
+    leader_hint = progress_count ? address : GetLeaderHint(status);
+    co_await runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<absl::Status> StoreSnapshot(SnapshotDownload& download, Disk& disk, std::string path,
+                                 SnapshotInfo& info) {
+  CO_ASSIGN_OR_RETURN(info, co_await download.Run(nullptr, disk, std::move(path)));
+  co_return absl::OkStatus();
 }
 
 // Identifies the state in a backup. A field is zero if the file is absent or damaged before it.
@@ -58,6 +97,20 @@ class LineageLoader final : public SnapshotLoader {
   LineageParser parse_lineage_;
   std::optional<StateLineage> lineage_;
 };
+
+Task<absl::Status> DownloadLineage(SnapshotDownload& download, LineageParser parse_lineage,
+                                   StateLineage& lineage) {
+  const auto loader = std::make_shared<LineageLoader>(std::move(parse_lineage));
+  SnapshotParser parser(loader);
+  for (uint64_t offset = 0; !loader->GetLineage();) {
+    CO_ASSIGN_OR_RETURN(const Buffer piece, co_await download.ReadPiece(offset));
+    if (piece.empty()) co_return absl::DataLossError("the snapshot has no lineage record");
+    CO_RETURN_IF_ERROR(parser.AddBytes(piece.GetView()));
+    offset += piece.size();
+  }
+  lineage = *loader->GetLineage();
+  co_return absl::OkStatus();
+}
 
 Task<absl::StatusOr<BackupOrigin>> ReadBackupOrigin(Disk& disk, std::string path,
                                                     std::string cluster_id,
@@ -173,45 +226,39 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              LineageParser parse_lineage, Duration timeout) {
-  const std::vector<Member>& members = options.initial_members;
-  CO_RETURN_IF_ERROR(paxos::ValidateMembers(members));
+                                              LineageParser parse_lineage, Duration timeout, BackupValidator validate_backup) {
   CO_ASSIGN_OR_RETURN(
       const paxos::BackupOrigin previous,
       co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage));
   const std::string temporary_path = path + ".tmp";
-  LogIndex read_index = 0;
-  TimePoint deadline = runtime.GetTime() + timeout;
-  std::optional<Address> leader_hint;
-  std::map<Address, uint64_t> progress_counts;
-  for (size_t attempt = 0;; ++attempt) {
-    const Address address = leader_hint.value_or(members[attempt % members.size()].address);
-    const auto info = co_await paxos::TryExport(runtime, rpc_client, options, address, read_index,
-                                                output, temporary_path);
-    if (info.ok()) {
-      const auto current = co_await paxos::ReadBackupOrigin(output, temporary_path,
-                                                            options.cluster_id, parse_lineage);
-      if (absl::Status status = paxos::ValidateReplacement(path, previous, current); !status.ok()) {
-        (co_await output.RemoveFile(temporary_path)).IgnoreError();
-        co_return status;
-      }
-      CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
-      co_return BackupInfo{info->last.index, info->file_bytes};
-    }
-    const absl::Status& status = info.status();
-    const std::optional<uint64_t> progress_count = GetDetail(status, ErrorDetail::kProgressCount);
-    if (progress_count &&
-        std::exchange(progress_counts[address], *progress_count) != *progress_count) {
-      deadline = runtime.GetTime() + timeout;
-    }
-    const bool is_retryable =
-        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
-    if (!is_retryable || runtime.GetTime() >= deadline) {
-      co_return AddContext(status, "export backup");
-    }
-    leader_hint = progress_count ? address : GetLeaderHint(status);
-    co_await runtime.Sleep(paxos::kRetryDelay);
+  paxos::SnapshotInfo info;
+  const auto store_snapshot = [&](paxos::SnapshotDownload& download) {
+    return paxos::StoreSnapshot(download, output, temporary_path, info);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await paxos::DownloadSnapshot(runtime, rpc_client, options, timeout, store_snapshot));
+  absl::Status status = paxos::ValidateReplacement(
+      path, previous,
+      co_await paxos::ReadBackupOrigin(output, temporary_path, options.cluster_id, parse_lineage));
+  if (status.ok() && validate_backup) status = co_await validate_backup(info.last.index);
+  if (!status.ok()) {
+    (co_await output.RemoveFile(temporary_path)).IgnoreError();
+    co_return status;
   }
+  CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
+  co_return BackupInfo{info.last.index, info.file_bytes};
+}
+
+Task<absl::StatusOr<StateLineage>> FetchLineage(Runtime& runtime, RpcClient& rpc_client,
+                                                PaxosOptions options, LineageParser parse_lineage,
+                                                Duration timeout) {
+  StateLineage lineage;
+  const auto download_lineage = [&](paxos::SnapshotDownload& download) {
+    return paxos::DownloadLineage(download, parse_lineage, lineage);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await paxos::DownloadSnapshot(runtime, rpc_client, options, timeout, download_lineage));
+  co_return lineage;
 }
 
 Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtime, Disk& disk,

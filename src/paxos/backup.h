@@ -28,13 +28,23 @@ using LineageParser = std::function<std::optional<StateLineage>(std::string_view
 // Returns the first command of a new group, which tells the state machine where it came from.
 using RestoreCommandBuilder = std::function<std::string(RestorePoint point, bool is_backup)>;
 
+// Receives the last log index of a downloaded backup. An error discards that backup.
+using BackupValidator = std::function<Task<absl::Status>(LogIndex log_index)>;
+
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
 // every command acknowledged before the call. `rpc_client` must hold the cluster key. Fails after
 // `timeout` without progress. Ignores `options.name`. Replaces only a backup whose commands the new
 // one contains. Calls with one `path` must not overlap.
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              LineageParser parse_lineage, Duration timeout);
+                                              LineageParser parse_lineage, Duration timeout,
+                                              BackupValidator validate_backup = nullptr);
+
+// Returns the lineage of the state that ExportBackup() would write. A master writes a snapshot for
+// it, of which only the beginning is read.
+Task<absl::StatusOr<StateLineage>> FetchLineage(Runtime& runtime, RpcClient& rpc_client,
+                                                PaxosOptions options, LineageParser parse_lineage,
+                                                Duration timeout);
 
 struct MasterDirectoryInfo {
   // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.

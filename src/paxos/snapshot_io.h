@@ -38,9 +38,10 @@ class SnapshotDownload {
   Task<absl::StatusOr<SnapshotInfo>> Run(std::shared_ptr<SnapshotLoader> loader, Disk& disk,
                                          std::string path);
 
- private:
+  // A SnapshotSource, for a caller that needs only the first records.
   Task<absl::StatusOr<Buffer>> ReadPiece(uint64_t offset);
 
+ private:
   Runtime& runtime_;
   RpcClient& rpc_client_;
   Options options_;

@@ -2,12 +2,15 @@
 
 import fcntl
 import math
+import subprocess
 import time
 
 import pytest
 
-from local_cluster import RETRYABLE_EXIT_STATUS, wait_until
+from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, RETRYABLE_EXIT_STATUS, wait_until
 from monitoring import get_metrics
+from test_upgrade import get_release_binary
+from traced_commands import TracedCommands
 
 
 @pytest.fixture
@@ -54,3 +57,34 @@ def test_backup_does_not_replace_another_file(cluster, backup_command, tmp_path)
     assert "is not a backup" in cluster.get_error(*backup_command)
 
     assert (tmp_path / "backup").read_text() == "other content"
+
+
+@pytest.mark.parametrize("release", [None, pytest.param("0.1.0", marks=pytest.mark.upgrade),
+                                     pytest.param("0.2.0", marks=pytest.mark.upgrade)])
+def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, release):
+    cluster.program = [get_release_binary(release) if release else BINARY]
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.program = [BINARY]
+    command = ("master-state", "backup", "--config",
+               cluster.get_nodes(role="master")[0].config_file)
+    path = tmp_path / "backup"
+    cluster.run_command(*command, path)
+    content = path.read_bytes()
+
+    def run_superseded_backup(suspended_calls, directory_name):
+        with TracedCommands(cluster, tmp_path / "trace") as commands:
+            with commands.suspend_command(suspended_calls, 1, [], *command, path,
+                                          stderr=subprocess.PIPE) as process:
+                cluster.run_command("mkdir", f"/{directory_name}")
+                cluster.run_command(*command, tmp_path / "later")
+            error = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+        return process.returncode, error
+
+    exit_status, error = run_superseded_backup("fdatasync", "during-download")
+    assert exit_status == 1 and b"a later backup has finished" in error
+    assert path.read_bytes() == content
+    assert not path.with_suffix(".tmp").exists()
+
+    exit_status, error = run_superseded_backup("renameat,renameat2", "during-rename")
+    assert exit_status == 0, error
+    assert b"during-rename" in path.read_bytes()

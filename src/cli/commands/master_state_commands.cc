@@ -24,6 +24,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kMaxBackupAttemptCount = 3;
+
 // Excludes other backups to `path` until the result is closed.
 absl::StatusOr<FileDescriptor> LockBackupPath(const std::string& path) {
   const std::string lock_path = path + ".lock";
@@ -48,17 +50,7 @@ class MasterStateTool {
     umask(S_IRWXG | S_IRWXO);
     ASSIGN_OR_RETURN(const auto output, OpenParentDirectory(path));
     ASSIGN_OR_RETURN(const FileDescriptor lock, LockBackupPath(path));
-    proto::AdministrationRequest request;
-    request.mutable_start_backup();
-    RETURN_IF_ERROR(runtime_.RunUntilComplete(SendToLeader(request, timeout)));
-    ASSIGN_OR_RETURN(
-        const BackupInfo backup,
-        runtime_.RunUntilComplete(ExportBackup(runtime_, rpc_client_, options_, *output,
-                                               path.filename(), metadata::ParseLineage, timeout)));
-    PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
-                              FormatSize(backup.size_bytes), path.string()));
-    request.mutable_finish_backup()->set_log_index(backup.log_index);
-    return runtime_.RunUntilComplete(SendToLeader(request, timeout));
+    return runtime_.RunUntilComplete(WriteBackup(*output, path, timeout));
   }
 
   absl::Status RestoreBackup(const fs::path& path) {
@@ -89,6 +81,44 @@ class MasterStateTool {
   }
 
  private:
+  // The end of a backup releases the chunks of the previous one, so it must follow the replacement
+  // of the file. If a later backup finishes between those steps, the file is replaced once more.
+  Task<absl::Status> WriteBackup(Disk& output, fs::path path, Duration timeout) {
+    const auto validate_backup = [&](LogIndex log_index) {
+      return CheckBackup(log_index, timeout);
+    };
+    absl::Status status;
+    for (int attempt = 0; attempt < kMaxBackupAttemptCount; ++attempt) {
+      proto::AdministrationRequest request;
+      request.mutable_start_backup();
+      CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
+      CO_ASSIGN_OR_RETURN(
+          const BackupInfo backup,
+          co_await ExportBackup(runtime_, rpc_client_, options_, output, path.filename(),
+                                metadata::ParseLineage, timeout, validate_backup));
+      PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
+                                FormatSize(backup.size_bytes), path.string()));
+      request.mutable_finish_backup()->set_log_index(backup.log_index);
+      status = co_await SendToLeader(request, timeout);
+      // A leader before release 0.3.0 acknowledges the end of a superseded backup.
+      if (status.ok()) status = co_await CheckBackup(backup.log_index, timeout);
+      if (!absl::IsFailedPrecondition(status)) break;
+    }
+    co_return status;
+  }
+
+  // Returns FailedPrecondition if a backup that started after `log_index` has finished.
+  Task<absl::Status> CheckBackup(LogIndex log_index, Duration timeout) {
+    proto::AdministrationRequest request;
+    request.mutable_check_backup()->set_log_index(log_index);
+    const absl::Status status = co_await SendToLeader(request, timeout);
+    if (!absl::IsUnimplemented(status)) co_return status;
+    CO_ASSIGN_OR_RETURN(
+        const StateLineage lineage,
+        co_await FetchLineage(runtime_, rpc_client_, options_, metadata::ParseLineage, timeout));
+    co_return metadata::CheckBackupIsLatest(log_index, lineage.finished_backup_start_log_index);
+  }
+
   // Tries the masters in turn, so `request` must be idempotent.
   Task<absl::Status> SendToLeader(proto::AdministrationRequest request, Duration timeout) {
     const std::vector<Member>& members = options_.initial_members;
