@@ -220,12 +220,12 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
   RETURN_IF_ERROR(CheckHistory(descriptor));
-  // A writer must not take the content without its failed writes for the whole.
-  WriteQueue& writes = descriptor.file->writes;
-  const absl::Status write_status = file->lock_owner == 0
-                                        ? writes.GetFailureSince(descriptor.initial_failure_count)
-                                        : writes.Flush(descriptor.initial_failure_count);
-  if (descriptor.is_writable) RETURN_IF_ERROR(write_status);
+  // A writer must not take the content without its failed writes for the whole. A page read is
+  // exempt: its error would be SIGBUS, also for a page that this mount has dropped by itself.
+  if (file->lock_owner != 0) {
+    const absl::Status status = descriptor.file->writes.Flush(descriptor.initial_failure_count);
+    if (descriptor.is_writable) RETURN_IF_ERROR(status);
+  }
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
   const std::optional<ContentState> state =
       delegation ? delegation->GetCurrentState() : std::nullopt;

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import itertools
 import mmap
 import os
@@ -14,7 +15,7 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, wait_until
-from mounts import open_descriptor, run_mount
+from mounts import get_errno, open_descriptor, run_mount
 from test_mount_lapses import CLUSTER_OPTIONS, get_cached_size
 from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, is_waiting_for_page
 from test_mount_races import repeat_call
@@ -76,6 +77,30 @@ def test_writes_are_buffered_again_after_a_mapping(mount, other_mount, keeps_map
             wait_until(is_write_buffered)
             os.pwrite(descriptor, content, 0)
             assert (mapping[:] if keeps_mapping else send_range(descriptor, 0, 8)) == content
+
+
+@pytest.mark.parametrize("is_reported", [False, True], ids=["unreported", "reported"])
+def test_mapping_stays_readable_after_a_failed_write(shared_cluster, add_team, tmp_path,
+                                                     is_reported):
+    def read_mapping():
+        """A failed page fault is EFAULT in a system call, instead of SIGBUS."""
+        with open(os.memfd_create("copy"), "rb") as copy:
+            return os.pread(copy.fileno(), os.write(copy.fileno(), mapping), 0)
+
+    team, client = add_team()
+    client.write_file(f"/{team}/file", b"content")
+    shared_cluster.run_command("team", "quota", team, "--bytes", "1MiB")
+    with run_mount(client, tmp_path / "mount", "--path", f"/{team}") as mount:
+        descriptor = os.open(mount / "file", os.O_RDWR)
+        try:
+            with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                os.pwrite(descriptor, b"above the quota", 2 * MIB)
+                if is_reported:
+                    assert get_errno(os.fsync, descriptor) == errno.EDQUOT
+                assert read_mapping() == b"content"
+                assert get_errno(os.pread, descriptor, 1, 0) == errno.EDQUOT
+        finally:
+            assert get_errno(os.close, descriptor) == errno.EDQUOT
 
 
 def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_path):
