@@ -4,6 +4,8 @@
 #include <iterator>
 #include <limits>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/status.h"
 
 namespace rackfs {
@@ -28,12 +30,15 @@ void RemoveRange(const FileLock& lock, std::map<uint64_t, uint64_t>& ranges) {
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SetLock(const FileLock& lock,
                                                                uint64_t handle_id) {
   const TimePoint start_time = TimePoint::clock::now();
+  AddOwnerReference(lock);
+  const absl::Cleanup remove_reference = [&] { RemoveOwnerReference(lock); };
   const BlockingLock mutex_lock(mutex_);
   if (!lock.is_flock) RETURN_IF_ERROR(SendPendingRelease(lock.owner, start_time));
   return SendLock(lock, handle_id, start_time);
 }
 
 absl::Status AdvisoryLocks::ReleaseProcessLocks(uint64_t owner) {
+  if (!HasOwnerReference({.owner = owner})) return absl::OkStatus();
   const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
   if (const auto entry = owners_.find({owner, false}); entry != owners_.end()) {
@@ -126,6 +131,7 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
   if (is_release && !had_locks) return std::nullopt;
   // The next holder must see the writes that the lock protected.
   writes_.Drain();
+  if (!had_locks) AddOwnerReference(lock);
   Owner& owner = owners_[key];
   if (!is_release) owner.handle_id = handle_id;
   const absl::StatusOr<LockResult> reply = SendRequest(lock, {}, start_time);
@@ -138,11 +144,29 @@ absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SendLock(const FileLock& 
     RemoveRange(lock, owner.uncertain_ranges);
     owner.uncertain_ranges[lock.first_byte] = lock.last_byte;
   }
-  if (owner.ranges.empty() && owner.uncertain_ranges.empty()) owners_.erase(key);
+  if (owner.ranges.empty() && owner.uncertain_ranges.empty()) {
+    owners_.erase(key);
+    RemoveOwnerReference(lock);
+  }
   ASSIGN_OR_RETURN(const LockResult result, reply);
   RecordResult(result);
   if (has_owner_ && !has_lost_locks_ && !is_release) writes_.SetLockSession(result.session_id);
   return result.conflicting_lock;
+}
+
+void AdvisoryLocks::AddOwnerReference(const FileLock& lock) {
+  const MutexLock mutex_lock(reference_mutex_);
+  owner_references_.emplace(lock.owner, lock.is_flock);
+}
+
+void AdvisoryLocks::RemoveOwnerReference(const FileLock& lock) {
+  const MutexLock mutex_lock(reference_mutex_);
+  owner_references_.erase(owner_references_.find({lock.owner, lock.is_flock}));
+}
+
+bool AdvisoryLocks::HasOwnerReference(const FileLock& lock) {
+  const MutexLock mutex_lock(reference_mutex_);
+  return owner_references_.contains({lock.owner, lock.is_flock});
 }
 
 }  // namespace rackfs

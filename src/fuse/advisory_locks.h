@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
+#include "common/mutex.h"
 #include "fuse/request_loop.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
@@ -24,7 +26,8 @@ class AdvisoryLocks {
   absl::StatusOr<std::optional<FileLock>> SetLock(const FileLock& lock, uint64_t handle_id);
 
   // Releases the record locks of a process, as each of its calls of close() must. After an error,
-  // the release stays pending, and precedes the next lock request of `owner`.
+  // the release stays pending, and precedes the next lock request of `owner`. Does not block unless
+  // `owner` has a lock or a request in progress.
   absl::Status ReleaseProcessLocks(uint64_t owner);
   // Has no effect unless a release of `owner` is pending.
   absl::Status RetryRelease(uint64_t owner);
@@ -62,6 +65,11 @@ class AdvisoryLocks {
   bool IsLastRelease(const FileLock& lock) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  // These three access `owner_references_`, and do not block.
+  void AddOwnerReference(const FileLock& lock);
+  void RemoveOwnerReference(const FileLock& lock);
+  bool HasOwnerReference(const FileLock& lock);
+
   Client& client_;
   WriteQueue& writes_;
   FifoMutex mutex_;
@@ -75,6 +83,11 @@ class AdvisoryLocks {
   bool has_lost_locks_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t verified_version_ ABSL_GUARDED_BY(mutex_) = 0;
   TimePoint timeout_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
+
+  // Unlike `mutex_`, this is never held during a request to the masters.
+  Mutex reference_mutex_;
+  // The key of each entry of `owners_`, and of each call of SetLock() in progress.
+  std::multiset<std::pair<uint64_t, bool>> owner_references_ ABSL_GUARDED_BY(reference_mutex_);
 };
 
 }  // namespace rackfs

@@ -493,7 +493,7 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   const auto release_locks = [shared_file = descriptor.file, handle_id = file->fh] {
     return shared_file->locks.ReleaseDescriptorLocks(handle_id).ok();
   };
-  const bool has_released_locks = release_locks();
+  const bool has_released_locks = !descriptor.may_have_locks || release_locks();
   // An asynchronous write can complete after the flush of close().
   if (descriptor.is_writable) descriptor.file->writes.Drain();
   const auto send_reply = [=, this, file = *file, is_mapped = descriptor.is_mapped.load(),

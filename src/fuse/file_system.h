@@ -154,6 +154,8 @@ class FileSystem {
     std::atomic<bool> is_mapped = false;
     // Set once the descriptor has had O_APPEND, which fcntl() can add.
     std::atomic<bool> is_appender = false;
+    // Set before the first lock request through the descriptor.
+    std::atomic<bool> may_have_locks = false;
     FifoMutex inspection_mutex{};
     // Keeps writes, and the flush of close(), in order while their callers are inspected.
     FifoMutex write_order_mutex{};

@@ -78,8 +78,10 @@ absl::Status FileSystem::SetFileLock(fuse_req_t request, fuse_ino_t /*inode*/, f
 
 void FileSystem::SetLock(fuse_req_t request, const fuse_file_info& file, const FileLock& lock,
                          bool may_block) {
+  Descriptor& descriptor = descriptors_.GetHandle(file);
+  descriptor.may_have_locks = true;
   // Returns true if it has replied.
-  const auto try_locking = [=, handle_id = file.fh, shared = descriptors_.GetHandle(file).file] {
+  const auto try_locking = [=, handle_id = file.fh, shared = descriptor.file] {
     auto conflict = shared->locks.SetLock(lock, handle_id);
     const bool has_conflict = conflict.ok() && conflict->has_value();
     // As in Linux, a conversion gives up the old lock, so that two of them do not deadlock.

@@ -16,6 +16,7 @@ from mounts import (get_errno, is_waiting_for_reply, open_descriptor, pause_proc
                     run_abortable_mount, run_mount, run_mount_process, start_blocking_call)
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_mount_coherence import get_kernel_size
+from test_mount_write_offsets import pause_processes
 
 CLUSTER_OPTIONS = "--racks=3", "--chunkservers-per-rack=1"
 
@@ -151,6 +152,21 @@ def test_close_during_an_outage_releases_record_locks_afterwards(memory_cluster,
         assert try_lock("relocked", 0)
         wait_until(lambda: try_lock("closed", 0))
         assert not try_lock("relocked", 1)
+
+
+def test_close_without_locks_does_not_wait_for_a_lock_request(memory_cluster, tmp_path):
+    """The flock() belongs to another file description, and this process has no record lock."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as locked,
+          ThreadPoolExecutor(2) as executor):
+        # More than the number of the mount's request threads, which releases must not occupy.
+        descriptors = [os.open(mount / "file", os.O_RDONLY) for _ in range(100)]
+        with pause_processes(memory_cluster.get_nodes(role="master")):
+            lock_result = start_blocking_call(executor, fcntl.flock, locked, fcntl.LOCK_EX)
+            executor.submit(lambda: list(map(os.close, descriptors))).result(timeout=20)
+            assert not lock_result.done()
+        lock_result.result()
 
 
 def test_released_range_lock_does_not_outlive_its_session(memory_cluster, tmp_path):
