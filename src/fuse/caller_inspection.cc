@@ -60,7 +60,18 @@ auto RunInspection(Inspection inspect) -> std::optional<decltype(inspect())> {
   return std::nullopt;
 }
 
+// Thread ids are valid in /proc only if that belongs to the PID namespace of the mount.
+bool HasMatchingThreadIds() {
+  static const bool has_matching_ids = [] {
+    std::error_code error;
+    return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+  }();
+  return has_matching_ids;
+}
+
+// Returns the empty path, which no call accepts, if /proc would show another thread.
 std::string GetThreadFilePath(pid_t thread_id, const std::string& name) {
+  if (!HasMatchingThreadIds()) return "";
   return absl::StrFormat("/proc/%1$d/task/%1$d/%2$s", thread_id, name);
 }
 
@@ -141,18 +152,8 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-// Thread ids are valid in /proc only if that belongs to the PID namespace of the mount.
-bool HasMatchingThreadIds() {
-  static const bool has_matching_ids = [] {
-    std::error_code error;
-    return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-  }();
-  return has_matching_ids;
-}
-
 SystemCall GetSystemCall(pid_t thread_id) {
   SystemCall call;
-  if (!HasMatchingThreadIds()) return call;
   std::istringstream fields(ReadThreadFile(thread_id, "syscall"));
   fields >> call.state >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
@@ -258,7 +259,6 @@ bool IsIoWorker(pid_t thread_id) { return ReadThreadFile(thread_id, "comm").star
 
 // The kernel converts a fatal signal to a pending SIGKILL of each thread.
 bool HasFatalSignal(pid_t thread_id) {
-  if (!HasMatchingThreadIds()) return false;
   std::istringstream lines(ReadThreadFile(thread_id, "status"));
   for (std::string line; std::getline(lines, line);) {
     std::string key;

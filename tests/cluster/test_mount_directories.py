@@ -4,16 +4,34 @@ import contextlib
 import ctypes
 import errno
 import os
+import signal
 import struct
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import io_uring
-from local_cluster import wait_until
-from mounts import get_errno, open_descriptor, pause_process, run_mount, run_mount_process
+from local_cluster import CommandLine, wait_until
+from mounts import (get_errno, open_descriptor, pause_process, run_abortable_mount, run_mount,
+                    run_mount_process)
+
+# Enters the directory in its first input line, and removes "../file" after the second.
+REMOVAL_PROGRAM = """
+import contextlib, os
+print(flush=True)
+os.chdir(input())
+print(flush=True)
+input()
+with contextlib.suppress(OSError):
+    os.unlink("../file")
+print(flush=True)
+input()
+"""
 
 
 def get_dot_inode_numbers(directory):
@@ -134,6 +152,44 @@ def test_resumed_mount_does_not_use_the_old_parent(shared_cluster, directory, mo
         assert (removal.exception() is None) != (mount / "new/file").exists()
         assert (mount / "old/file").exists()
         wait_until(lambda: get_parent_inode_number(work) == (mount / "new").stat().st_ino)
+
+
+@pytest.mark.root
+def test_mount_ignores_the_proc_of_another_pid_namespace(shared_cluster, directory, mount,
+                                                         tmp_path):
+    """For the mount, the caller has the thread id that this process has in /proc."""
+    def get_child(process):
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+        return SimpleNamespace(pid=int(children))
+
+    last_pid_file = "/proc/sys/kernel/ns_last_pid"
+    if not os.access(last_pid_file, os.W_OK):
+        pytest.skip(f"needs write access to {last_pid_file}")
+    for name in ("old/work", "new"):
+        (mount / name).mkdir(parents=True)
+    (mount / "old/file").touch()
+    script = f'echo {os.getpid() - 1} >{last_pid_file}; "$@"; exit'
+    with subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-ec", script, "sh",
+                           sys.executable, "-c", REMOVAL_PROGRAM],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as launcher:
+        launcher.stdout.readline()
+        caller = get_child(get_child(launcher))
+        client = CommandLine(shared_cluster.config_file)
+        client.program[:0] = ["nsenter", "--pid", f"--target={caller.pid}"]
+        with run_abortable_mount(client, tmp_path / "paused", "--path", directory) as process:
+            launcher.stdin.write(b"%s/paused/old/work\n" % bytes(tmp_path))
+            launcher.stdout.readline()
+            with pause_process(get_child(process)):
+                (mount / "old/work").rename(mount / "new/work")
+                launcher.stdin.write(b"\n")
+                wait_until(lambda: "request" in Path(f"/proc/{caller.pid}/wchan").read_text())
+            # nsenter stops itself when its child stops.
+            process.send_signal(signal.SIGCONT)
+            launcher.stdout.readline()
+            # The exit of the shell kills the other processes in its namespace.
+            launcher.stdin.write(b"\n")
+            process.wait()
+    assert (mount / "old/file").exists()
 
 
 def test_mounts_that_move_each_others_directories_stay_current(mount, other_mount):
