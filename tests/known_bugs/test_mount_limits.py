@@ -1,14 +1,18 @@
-"""Limits of the mount without ptrace permission."""
+"""Limits of the mount without ptrace permission, or without access to its callers in /proc."""
 
 import contextlib
 import errno
 import os
+import signal
+import subprocess
+import sys
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import CommandLine
-from mounts import open_descriptor, run_mount
+from mounts import open_descriptor, run_abortable_mount, run_mount
+from test_mount_liveness import MAPPING_PROGRAM
 from test_mount_races import repeat_call
 
 pytestmark = pytest.mark.known_bug
@@ -41,3 +45,16 @@ def test_overwrite_of_an_append_needs_no_ptrace_permission(shared_cluster, direc
             os.write(appender, b"a")
             overwrite_byte(offset)
             check_promise(not stale_offsets, f"overwrites gave ESTALE at offsets {stale_offsets}")
+
+
+@pytest.mark.root
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_mapping_from_another_pid_namespace_is_readable(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"content")
+    client = CommandLine(shared_cluster.config_file)
+    client.program[:0] = ["unshare", "--pid", "--fork", "--kill-child"]
+    with run_abortable_mount(client, tmp_path / "mount", "--path", directory):
+        result = subprocess.run([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
+                                input=b"", stdout=subprocess.DEVNULL, timeout=60, check=False)
+    assert result.returncode in (0, -signal.SIGBUS)
+    check_promise(result.returncode == 0, "the read of the mapping raised SIGBUS")
