@@ -7,4 +7,4 @@ each `close` of a read-only descriptor without locks waited for up to `--timeout
 
 **Fix.** The flush first looks for its owner in a set with its own mutex, which includes the requests in progress. The release skips a descriptor that has never requested a lock.
 
-**Test.** `test_close_without_locks_does_not_wait_for_a_lock_request`.
+**Test.** `test_close_without_locks_does_not_wait_for_a_lock_request`. It covers the flush; `close` does not wait for the release.

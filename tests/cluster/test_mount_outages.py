@@ -160,7 +160,6 @@ def test_close_without_locks_does_not_wait_for_a_lock_request(memory_cluster, tm
     with (run_mount(memory_cluster, tmp_path / "mount") as mount,
           open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as locked,
           ThreadPoolExecutor(2) as executor):
-        # More than the number of the mount's request threads, which releases must not occupy.
         descriptors = [os.open(mount / "file", os.O_RDONLY) for _ in range(100)]
         with pause_processes(memory_cluster.get_nodes(role="master")):
             lock_result = start_blocking_call(executor, fcntl.flock, locked, fcntl.LOCK_EX)
