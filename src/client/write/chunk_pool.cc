@@ -16,6 +16,9 @@ constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
 // An older chunk may have been sealed for idleness, and its placement is based on stale load.
 constexpr Duration kMaxIdleTime = 20s;
 constexpr size_t kMaxPooledChunkCount = 256;
+// Together with the pooled chunks, these leave room for active writers within the 4,096 open chunks
+// of a session and the 1,024 that the default quota.overhead_allowance covers.
+constexpr size_t kMaxIdleLeaseCount = 512;
 
 constexpr Duration kReleaseDelay = 20ms;
 
@@ -27,7 +30,7 @@ ChunkLease::~ChunkLease() {
 }
 
 ChunkPool::ChunkPool(ClientContext& context)
-    : context_(context), allocation_end_(context.runtime), chunk_capacity_(kMaxChunkBytes) {}
+    : context_(context), allocation_end_(context.runtime), idle_leases_(context.runtime, kMaxIdleLeaseCount), chunk_capacity_(kMaxChunkBytes) {}
 
 Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64_t byte_count,
                                                                           TimePoint deadline) {

@@ -42,6 +42,12 @@ class ChunkPool {
   Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> AcquireChunk(uint64_t byte_count,
                                                                  TimePoint deadline);
 
+  // Returns the permission to keep `lease_count` leases without writing to them, or null if the
+  // idle writers already keep too many.
+  Semaphore::Permit TryReserveIdleLeases(size_t lease_count) {
+    return idle_leases_.TryAcquire(lease_count);
+  }
+
  private:
   friend struct ChunkLease;
 
@@ -55,6 +61,7 @@ class ChunkPool {
 
   ClientContext& context_;
   ConditionVariable allocation_end_;
+  Semaphore idle_leases_;
   // Taken from the front. Partly used chunks come first, the most recently used at the front.
   std::deque<std::shared_ptr<ChunkWriter>> chunks_;
   size_t waiter_count_ = 0;

@@ -289,6 +289,7 @@ class FileStreamWriter : public StreamWriter,
     }
     --context_.memory.write_stream_count;
     reservation_.reset();
+    if (status_.ok() && written_bytes_ == committed_bytes_) pipeline_->MarkIdle();
     is_committer_running_ = false;
     if (!status_.ok()) DiscardStagingFile();
     state_change_.NotifyAll();

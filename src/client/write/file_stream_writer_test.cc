@@ -58,6 +58,34 @@ TEST_F(FileStreamWriterTest, ExistingFileIsReplacedOnlyOnRequest) {
   ExpectContent("/file", replacement.GetView());
 }
 
+TEST_F(FileStreamWriterTest, IdleWritersDoNotExhaustTheOpenChunksOfTheSession) {
+  constexpr int kWriterCount = 4200;
+  constexpr int kBatchSize = 100;
+  const auto format_record = [](int index) { return absl::StrFormat("record %d;", index); };
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  const TimePoint start_time = world_.GetTime();
+  for (int index = 0; index < 2 * kWriterCount; index += kBatchSize) {
+    std::vector<Promise<absl::StatusOr<FileInfo>>> flushes;
+    for (int record_index = index; record_index < index + kBatchSize; ++record_index) {
+      if (record_index < kWriterCount) {
+        writers.push_back(core_.CreateFile({.path = absl::StrFormat("/file%d", record_index)}));
+      }
+      StreamWriter& writer = *writers[record_index % kWriterCount];
+      ASSERT_OK(RunTask(writer.Write(Buffer::CopyFrom(format_record(record_index)))));
+      flushes.push_back(StartInBackground(writer.Flush()));
+    }
+    for (const auto& flush : flushes) ASSERT_OK(WaitForResult(flush));
+  }
+  // The masters have not sealed any chunk for idleness yet.
+  EXPECT_LT(GetSecondsSince(start_time), 30);
+
+  for (int index = 0; index < kWriterCount; index += kBatchSize - 1) {
+    ASSERT_OK(RunTask(writers[index]->Close({})));
+    ExpectContent(absl::StrFormat("/file%d", index),
+                  format_record(index) + format_record(index + kWriterCount));
+  }
+}
+
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
   std::set<ChunkId> chunk_ids;
   for (int index = 0; index < 20; ++index) {

@@ -31,6 +31,7 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 
 void WritePipeline::AddData(const Buffer& data) {
   if (!status_.ok() || data.empty()) return;
+  idle_permit_ = nullptr;
   uncommitted_bytes_ += data.size();
   if (data.size() >= kMinUncopiedBytes) {
     FinishPartialFrame();
@@ -68,8 +69,14 @@ void WritePipeline::FinishPartialFrame() {
   partial_frame_bytes_ = 0;
 }
 
+void WritePipeline::MarkIdle() {
+  idle_permit_ = context_.chunk_pool.TryReserveIdleLeases(leases_.size());
+  if (!idle_permit_) leases_.clear();
+}
+
 void WritePipeline::Fail(const absl::Status& error) {
   status_.Update(error);
+  idle_permit_ = nullptr;
   partial_frame_.clear();
   partial_burst_.clear();
   leases_.clear();

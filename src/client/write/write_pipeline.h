@@ -50,6 +50,10 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   Task<absl::StatusOr<proto::MutationResponse>> CommitFrameRange(proto::Commit target,
                                                                  FileRange range);
 
+  // Tells that all bytes are committed and no more may follow for long. The pipeline keeps its
+  // chunks, so that its next bytes are contiguous, only if the pool permits it.
+  void MarkIdle();
+
   // Discards the uncommitted bytes, and returns the chunks to the pool.
   void Cancel() { Fail(absl::CancelledError("the write was cancelled")); }
 
@@ -115,6 +119,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   // The chunks that take new frames.
   std::vector<std::shared_ptr<ChunkLease>> leases_;
+  // Covers `leases_` from MarkIdle() until the next bytes are added.
+  Semaphore::Permit idle_permit_;
   // The bytes that have gone to one chunk in a row.
   uint64_t stripe_bytes_ = 0;
 };
