@@ -19,7 +19,7 @@ cluster (`rackfs cluster up`), and ran `rackfs bench stream --size 1GiB` and `ra
 
 Small writes are 6% slower, which is the only difference with disjoint ranges. The medians of the streams are 5 to 11% lower. An earlier
 comparison, with a933247, had `stat` 12% and the mix 23% slower than 0.2.0, whose own figures were then 162,776 and 90,995, so the variation between
-machines is as large as these differences. Nothing was profiled, and the main job was not run again.
+machines is as large as these differences. Nothing was profiled.
 
 Puts of 4 KiB through the gateway fell from 1,574 to 961 a second, as the median of nine runs on a machine with a load above 100. That predates
 the fencing of absent keys.
@@ -45,3 +45,21 @@ The same method, with commit cc707c7 and seven runs each:
 All ranges overlap. The medians of small writes, one writer and `stat` are 6%, 12% and 11% lower. Both versions became slower from run to run, and
 the third run of cc707c7 waited 12 s for its host's CPUs. In three earlier runs of cc707c7 on a noisier machine, one had 29 small writes a second,
 with a median latency of 1.08 s. These seven did not repeat that.
+
+## The main job
+
+Release 0.2.0 and commit f80e79f ran `bench/main_job/run.py . --file-mib 768 --degraded 520` alternately, three times each, with seed 1 on 32 idle cores.
+No request failed, and the script reported no violation.
+
+| Measure | 0.2.0 | f80e79f |
+|---|---|---|
+| Storing 32 files, MB/s | 458 (448–472) | 461 (460–474) |
+| Scrubbing meanwhile, MB/s for each disk | 10.1 (9.5–11.1) | 7.8 (7.5–8.2) |
+| Goodput during repair, MB/s | 519 (518–520) | 519 (519–519) |
+| p99, ms | 824 (811–834) | 816 (799–818) |
+| Longest wait, s | 1.5 (1.4–1.6) | 1.4 (1.4–1.6) |
+| Repair time, s; bound 136–137 | 125 (124–130) | 127 (127–133) |
+| Repair's peak link share, % | 24.4 (24.2–24.5) | 24.0 (23.9–24.0) |
+| Machine's CPU s/GiB during repair | 14.4 (14.3–15.1) | 14.8 (14.4–14.9) |
+
+Only the scrub rate and the link share have disjoint ranges. The cause of the lower scrub rate was not examined; no scrub was overdue.
