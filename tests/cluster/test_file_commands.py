@@ -38,6 +38,20 @@ def test_concurrent_records_are_at_printed_offsets(shared_cluster, directory):
     assert all(content.startswith(record, offsets[record]) for record in records)
 
 
+def test_record_append_creates_a_concurrently_removed_file(shared_cluster, directory):
+    path = f"{directory}/file"
+
+    def append_and_remove(_):
+        shared_cluster.run_command("append", "--record", "-", path, stdin=b"record")
+        shared_cluster.try_command("rm", path)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(append_and_remove, range(100)))
+
+    deleted_files = shared_cluster.get_report("trash", "list", directory)
+    assert sum(entry["size"] for entry in deleted_files) == 100 * len(b"record")
+
+
 def test_write_and_truncate_change_ranges(shared_cluster, path):
     shared_cluster.run_command("write", "-", path, "--offset=2", stdin=b"ab")
     shared_cluster.run_command("write", "--non-atomic", "-", path, "--offset=11", stdin=b"cd")

@@ -18,6 +18,9 @@
 namespace rackfs {
 namespace {
 
+// An attempt is repeated only if another client has removed the file during it.
+constexpr int kMaxRecordAttemptCount = 100;
+
 // Passes the whole input to `store_input`. After a retryable error the input can be read again.
 absl::Status StoreAtomicInput(const std::string& local,
                               const std::function<absl::Status(const Buffer&)>& store_input) {
@@ -46,13 +49,18 @@ absl::Status StreamInput(Client& client, const FileDescriptor& input, const File
 // A missing file is created together with its first record, so that a refusal has no effect.
 absl::StatusOr<uint64_t> AppendRecordOrCreateFile(Client& client, const std::string& path,
                                                   const Buffer& record) {
-  absl::Status status = client.GetFileInfo(path).Get().status();
-  if (absl::IsNotFound(status)) {
-    status = client.WriteFile({.path = path}, record).Get().status();
-    if (status.ok()) return 0;
+  for (int attempt = 0; attempt < kMaxRecordAttemptCount; ++attempt) {
+    absl::Status status = client.GetFileInfo(path).Get().status();
+    if (absl::IsNotFound(status)) {
+      status = client.WriteFile({.path = path}, record).Get().status();
+      if (status.ok()) return 0;
+    }
+    if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+    absl::StatusOr<uint64_t> offset = client.AppendRecord(path, record).Get();
+    if (!absl::IsNotFound(offset.status())) return offset;
   }
-  if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
-  return client.AppendRecord(path, record).Get();
+  return absl::UnavailableError(absl::StrCat("other clients keep removing ", path,
+                                             ": attempt_count=", kMaxRecordAttemptCount));
 }
 
 absl::Status AppendRecord(Client& client, const std::string& path, const Buffer& record) {
