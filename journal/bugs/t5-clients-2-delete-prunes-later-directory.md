@@ -10,6 +10,8 @@
 
 **Cost.** A query for the feature level replaces the lookups of the parents. Below level 3 it is one more query.
 
-**What remains.** Below level 3 the gateway must prune, and does so by path (`delete_at_level_2_keeps_a_later_directory`). Another client or the leader must
-remove the emptied directory first. Looking up the id of every ancestor before the removal was not built: it multiplies the queries of a batch, and under masters of 0.2.0 an outdated id would
-leave a directory listed permanently.
+**Below level 3** the gateway must prune. It now looks up the parent of each object or directory before it removes that, and prunes only the directory with that id. The removal
+expects the child's id, which shows that the parent is the one that it emptied. `test_delete_below_level_3_keeps_a_later_directory` failed before at both levels.
+
+An earlier design looked up every ancestor first, and was not built because it multiplies the queries of a batch. This one adds a query for each distinct parent.
+A leader of 0.2.0 ignores ids, so it can remove a newer object in a newer directory. That directory then stays listed.

@@ -4,7 +4,12 @@
 
 **Cause.** An attempt discards those that it listed before its creation, and neither lists the other.
 
-**Open.** No fix was built. Every attempt could list again at its end, as [a growing one](t5-clients-1-concurrent-part-repetitions.md) does. But if it discards the others, an abandoned
-attempt can displace its retry. If it yields to another, that one can still fail and discard itself, which loses an acknowledged part. The masters would have to finish an attempt and discard the others in one command.
+**Fix.** An attempt lists again after its creation, and also supersedes the new attempts with a lower version, which were created before it. Of any two attempts, exactly one then supersedes the other.
+A write raises the version and so hides the order. An attempt that sees such a one discards its own empty file and begins again.
 
-**Test.** `simultaneous_attempts_at_a_part_are_charged_once` is an expected failure.
+**Rejected without being built.** A second listing at the end has no safe rule. If an attempt discards the others, an abandoned one can displace its retry. If it yields to another,
+that one can still fail and discard itself, which loses an acknowledged part. File ids and keys do not give the order: ids reuse slots, and keys have the gateways' times.
+
+**Test.** `test_simultaneous_attempts_at_a_part_are_charged_once` and `test_attempt_at_a_part_replaces_one_that_was_written_before_its_second_listing`. Both failed before.
+
+**Cost.** One more query for each part. The earlier of two simultaneous attempts gets 409 if the later finishes first, as other overlapping attempts do.

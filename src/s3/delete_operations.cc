@@ -1,6 +1,5 @@
 #include <map>
 #include <optional>
-#include <set>
 #include <thread>
 
 #include <absl/strings/match.h>
@@ -17,9 +16,17 @@ namespace {
 constexpr size_t kMaxDeletedKeys = 1000;
 constexpr Duration kPruneRetryDelay = 50ms;
 
+// The keys and file ids of the directories that a delete may have emptied. The id is zero if the
+// lookup found none, and a leader of an earlier release then removed a newer object.
+using DirectoryIds = std::map<std::string, uint64_t>;
+
 // Returns the key of the directory that holds `key`, which is empty for the bucket.
 std::string GetParentKey(const std::string& key) {
   return key.substr(0, key.substr(0, key.size() - 1).rfind('/') + 1);
+}
+
+std::string GetParentPath(const ObjectName& name) {
+  return ObjectName{name.bucket, GetParentKey(name.key)}.GetPath();
 }
 
 // A file goes to the trash. A directory has no data that the trash could preserve.
@@ -45,10 +52,11 @@ bool IsOutage(const absl::Status& status) {
 }
 
 // Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
-absl::Status UnmarkDirectory(Context& context, const ObjectName& name) {
+absl::Status UnmarkDirectory(Context& context, const ObjectName& name, uint64_t& directory_id) {
   Client& client = context.client;
   ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
+  directory_id = directory.file_id;
   if (!directory.attributes.contains(kDirectoryMarkerAttribute)) return absl::OkStatus();
   RETURN_IF_ERROR(CheckClientConnected(context));
   FileUpdate update{.removed_attribute_keys = {kDirectoryMarkerAttribute},
@@ -59,50 +67,88 @@ absl::Status UnmarkDirectory(Context& context, const ObjectName& name) {
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
-// Removes the directory `name` unless it has entries, a marker or attributes of another interface.
-absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name) {
+// Removes the directory `name` unless it has entries, a marker, attributes of another interface, or
+// another id than a nonzero `directory_id`. Returns the id of its parent.
+absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectName& name,
+                                                 uint64_t directory_id) {
+  auto parent_lookup = client.GetFileInfo(GetParentPath(name));
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
-  if (directory.file_count > 0 || !directory.attributes.empty()) {
+  if (directory.file_count > 0 || !directory.attributes.empty() ||
+      (directory_id != 0 && directory.file_id != directory_id)) {
     return absl::FailedPreconditionError("the directory is in use");
   }
+  ASSIGN_OR_RETURN(const uint64_t parent_id, GetExpectedFileId(parent_lookup.Get()));
   RemoveOptions options = GetRemoveOptions(name);
+  options.expected_file_id = directory.file_id;
   options.expects_no_attributes = true;
   absl::Status status = client.Remove(name.GetPath(), options).Get();
   // Feature level 1 refuses the condition, and also the put of the key that it protects.
-  if (!IsUnsupported(status)) return status;
-  return client.Remove(name.GetPath(), GetRemoveOptions(name)).Get();
+  if (IsUnsupported(status)) {
+    options.expects_no_attributes = false;
+    status = client.Remove(name.GetPath(), options).Get();
+  }
+  RETURN_IF_ERROR(status);
+  return parent_id;
 }
 
-// Removes the directories `keys` and their ancestors if they are empty and implicit, because
+// Removes `directories` and their ancestors if they are empty and implicit, because
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
 // After a failure a leader of release 0.3.0 or later continues, and otherwise the directory remains
 // as an object. From feature level 3 on, each removal includes the ancestors.
-void PruneDirectories(Context& context, std::set<std::string> keys, bool has_level_3) {
+void PruneDirectories(Context& context, DirectoryIds directories, bool has_level_3) {
   const std::string& bucket = context.request.object.bucket;
   TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-  while (!keys.empty()) {
-    // The greatest key has no descendant in `keys`.
-    const ObjectName name{bucket, keys.extract(std::prev(keys.end())).value()};
-    if (name.key.empty()) return;
-    const absl::Status status = RemoveImplicitDirectory(context.client, name);
+  while (!directories.empty()) {
+    // The greatest key has no descendant in `directories`.
+    const auto [key, directory_id] = *directories.rbegin();
+    if (key.empty()) return;
+    const absl::StatusOr<uint64_t> parent_id =
+        RemoveImplicitDirectory(context.client, {bucket, key}, directory_id);
+    const absl::Status& status = parent_id.status();
     if (IsOverloaded(status) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPruneRetryDelay);
-      keys.insert(name.key);
       continue;
     }
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-    // The leader can have overtaken a long batch.
-    if (!has_level_3 && (status.ok() || absl::IsNotFound(status))) {
-      keys.insert(GetParentKey(name.key));
-    }
+    directories.erase(key);
+    // If the leader or another delete has removed the directory, it also prunes the parent.
+    if (!has_level_3 && status.ok()) directories[GetParentKey(key)] = *parent_id;
   }
+}
+
+// Returns the parents of the `names` that have `file_ids`. A removal that expects such an id then
+// shows that it has emptied that directory, and no later one at its path. A failed lookup moves a
+// name from `file_ids` to `results`.
+DirectoryIds LookUpParents(Client& client, const std::map<size_t, ObjectName>& names,
+                           std::map<size_t, uint64_t>& file_ids,
+                           std::vector<absl::Status>& results) {
+  std::map<std::string, Future<absl::StatusOr<FileInfo>>> lookups;
+  for (const auto& [index, file_id] : file_ids) {
+    const std::string key = GetParentKey(names.at(index).key);
+    if (file_id == 0 || key.empty() || lookups.contains(key)) continue;
+    lookups.emplace(key, client.GetFileInfo(GetParentPath(names.at(index))));
+  }
+  DirectoryIds parents;
+  std::map<std::string, absl::Status> statuses;
+  for (auto& [key, lookup] : lookups) {
+    const absl::StatusOr<uint64_t> parent_id = GetExpectedFileId(lookup.Get());
+    statuses[key] = parent_id.status();
+    parents[key] = parent_id.value_or(0);
+  }
+  std::erase_if(file_ids, [&](const auto& entry) {
+    results[entry.first] = statuses[GetParentKey(names.at(entry.first).key)];
+    return !results[entry.first].ok();
+  });
+  return parents;
 }
 
 // Removes `names` concurrently, as s3/publication.h describes, and stores the outcomes in
 // `results`, which has the same indexes. Leaves in `names` those that changed after their lookup.
+// Adds the parents of the removed ones to `directories`, unless it is null.
 absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names,
-                           std::optional<uint64_t> version, std::vector<absl::Status>& results) {
+                           std::optional<uint64_t> version, std::vector<absl::Status>& results,
+                           DirectoryIds* directories) {
   Client& client = context.client;
   std::map<size_t, Future<absl::StatusOr<FileInfo>>> lookups;
   for (const auto& [index, name] : names)
@@ -113,6 +159,8 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
     results[index] = file_id.status();
     if (file_id.ok()) file_ids[index] = *file_id;
   }
+  DirectoryIds parents;
+  if (directories != nullptr) parents = LookUpParents(client, names, file_ids, results);
   RETURN_IF_ERROR(CheckClientConnected(context));
   std::map<size_t, Future<absl::Status>> removals;
   for (const auto& [index, file_id] : file_ids) {
@@ -121,7 +169,11 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
     if (names[index].IsDirectory()) options.unchanged_since_version = version;
     removals.emplace(index, client.Remove(names[index].GetPath(), options));
   }
-  for (auto& [index, removal] : removals) results[index] = removal.Get();
+  for (auto& [index, removal] : removals) {
+    results[index] = removal.Get();
+    const std::string key = GetParentKey(names[index].key);
+    if (directories != nullptr && results[index].ok()) (*directories)[key] = parents[key];
+  }
   std::erase_if(names, [&](const auto& entry) {
     return GetReason(results[entry.first]) != ErrorReason::kFileChanged;
   });
@@ -131,7 +183,7 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
 // Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
 // entries only loses its marker. No request follows one that has timed out.
 void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool has_level_3,
-                    std::vector<absl::Status>& results) {
+                    DirectoryIds directories, std::vector<absl::Status>& results) {
   Client& client = context.client;
   const std::string& bucket = context.request.object.bucket;
   absl::Status outage;
@@ -139,25 +191,23 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool
     outage = absl::UnavailableError("the masters did not answer a request for another key");
   }
   std::optional<absl::Status> bucket_status;
-  std::set<std::string> directory_keys;
   for (size_t index = 0; index < keys.size(); ++index) {
     const ObjectName name{bucket, keys[index]};
     absl::Status& status = results[index];
     if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
-      const auto unmark_directory = [&] { return UnmarkDirectory(context, name); };
+      uint64_t directory_id = 0;
+      const auto unmark_directory = [&] { return UnmarkDirectory(context, name, directory_id); };
       status = outage.ok() ? RepeatWhileChanged(context, unmark_directory) : outage;
       // Its last entry can have been deleted while it still had the marker.
-      if (status.ok()) directory_keys.insert(name.key);
+      if (status.ok()) directories[name.key] = directory_id;
     }
-    if (status.ok()) {
-      if (!has_level_3) directory_keys.insert(GetParentKey(name.key));
-    } else if (IsMissingEntry(status)) {
+    if (IsMissingEntry(status)) {
       if (!bucket_status) bucket_status = outage.ok() ? CheckBucket(client, bucket) : outage;
       status = *bucket_status;
     }
     if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
   }
-  if (outage.ok()) PruneDirectories(context, std::move(directory_keys), has_level_3);
+  if (outage.ok()) PruneDirectories(context, std::move(directories), has_level_3);
 }
 
 // Deletes concurrently, and returns the result for each of `keys`.
@@ -174,16 +224,17 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
   const bool has_directory = std::ranges::any_of(
       names, [](const auto& entry) { return absl::StrContains(entry.second.key, '/'); });
   bool has_level_3 = true;
+  DirectoryIds directories;
   const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
     std::optional<uint64_t> version;
     if (has_directory) {
       ASSIGN_OR_RETURN(version, FetchOptionalVersion(context.client));
       has_level_3 &= version.has_value();
     }
-    return RemoveObjects(context, names, version, results);
+    return RemoveObjects(context, names, version, results, has_level_3 ? nullptr : &directories);
   });
   for (const auto& [index, name] : names) results[index] = status;
-  FinishRemovals(context, keys, has_level_3, results);
+  FinishRemovals(context, keys, has_level_3, std::move(directories), results);
   return results;
 }
 

@@ -19,6 +19,7 @@ constexpr char kUploadIdSeparator = '\x01';
 constexpr size_t kIdentifierLength = 32;
 constexpr size_t kPartNumberLength = 5;
 constexpr size_t kMaxDiscardedFiles = 10'000;
+constexpr int kMaxCreationCount = 8;
 constexpr MemoryDemand kPartListingDemand = {.gateway_bytes = 8 * kMiB};
 
 // Identifiers sort by their time of creation.
@@ -106,6 +107,60 @@ absl::Status FinishPart(Client& client, Part& part) {
       .set_attributes = EncodeDigest(part.digest, part.size, part.modification_time_unix_ns),
       .modification_time_unix_ns = part.modification_time_unix_ns};
   return client.UpdateFile(FileReference::FromId(part.file_id), update).Get().status();
+}
+
+// A new attempt at a part, and all that were created before it. No two attempts therefore supersede
+// each other, and of any two one supersedes the other.
+struct PartAttempt {
+  // Zero if it has not been created.
+  uint64_t file_id = 0;
+  std::vector<uint64_t> superseded_ids;
+  // Of the largest finished one.
+  uint64_t previous_size = 0;
+};
+
+// Adds the attempts that were created between the listing of `attempt` and its creation, at which
+// it had `creation_version`. Returns false if a write has hidden the order of a creation.
+absl::StatusOr<bool> AddSimultaneousAttempts(Client& client, const std::string& key_prefix,
+                                             uint64_t creation_version, PartAttempt& attempt) {
+  bool is_ordered = true;
+  RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& file) {
+    if (std::ranges::count(attempt.superseded_ids, file.file_id) > 0) return true;
+    if (file.version < creation_version) {
+      attempt.superseded_ids.push_back(file.file_id);
+    } else if (file.size > 0) {
+      is_ordered = false;
+    }
+    return true;
+  }));
+  return is_ordered;
+}
+
+// After an error too, `attempt` describes the file that was created.
+absl::Status CreatePartAttempt(Client& client, const Upload& upload, const std::string& key_prefix,
+                               PartAttempt& attempt) {
+  for (int creation_count = 0; creation_count < kMaxCreationCount; ++creation_count) {
+    if (attempt.file_id != 0) RETURN_IF_ERROR(DiscardFiles(client, {attempt.file_id}));
+    attempt = {};
+    RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& file) {
+      attempt.superseded_ids.push_back(file.file_id);
+      // A finished attempt keeps its quota, and passes it on only after this one has succeeded.
+      if (!file.attributes.empty()) {
+        attempt.previous_size = std::max(attempt.previous_size, file.size);
+      }
+      return true;
+    }));
+    ASSIGN_OR_RETURN(const FileInfo file,
+                     CreateKeyedFile(client, upload,
+                                     {.key = key_prefix + GenerateIdentifier(),
+                                      .is_part = true,
+                                      .is_duplicate = attempt.previous_size > 0}));
+    attempt.file_id = file.file_id;
+    ASSIGN_OR_RETURN(const bool is_ordered,
+                     AddSimultaneousAttempts(client, key_prefix, file.version, attempt));
+    if (is_ordered) return absl::OkStatus();
+  }
+  return MakeError("SlowDown", "concurrent requests keep uploading the part");
 }
 
 // Discards the attempts `file_ids` under `key_prefix` that have no digest, such as those of a
@@ -210,26 +265,17 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
                                const std::function<absl::Status(Part& part)>& write_content) {
   Client& client = context.client;
   const std::string key_prefix = GetAttemptPrefix(upload, part_number);
-  StagingOptions options{.key = key_prefix + GenerateIdentifier(), .is_part = true};
-  // The listing precedes the creation, so that two attempts cannot supersede each other.
-  std::vector<uint64_t> superseded_ids;
-  uint64_t previous_size = 0;
-  RETURN_IF_ERROR(VisitStagingFiles(client, {.prefix = key_prefix}, [&](const FileInfo& attempt) {
-    superseded_ids.push_back(attempt.file_id);
-    // A finished attempt keeps its quota, and passes it on only after this one has succeeded.
-    if (!attempt.attributes.empty()) previous_size = std::max(previous_size, attempt.size);
-    return true;
-  }));
-  options.is_duplicate = previous_size > 0;
-  const absl::StatusOr<FileInfo> file = CreateKeyedFile(client, upload, options);
-  Part part{.file_id = file.ok() ? file->file_id : 0};
-  absl::Status status = file.ok() ? write_content(part) : file.status();
+  PartAttempt attempt;
+  absl::Status status = CreatePartAttempt(client, upload, key_prefix, attempt);
+  const bool is_duplicate = attempt.previous_size > 0;
+  Part part{.file_id = attempt.file_id};
+  if (status.ok()) status = write_content(part);
   if (status.ok()) status = FindUpload(context).status();
   if (status.ok()) status = CheckClientConnected(context);
   if (status.ok()) status = FinishPart(client, part);
   if (status.ok()) {
-    status = DiscardFiles(client, superseded_ids, options.is_duplicate ? part.file_id : 0);
-    if (status.ok() && options.is_duplicate && part.size > previous_size) {
+    status = DiscardFiles(client, attempt.superseded_ids, is_duplicate ? part.file_id : 0);
+    if (status.ok() && is_duplicate && part.size > attempt.previous_size) {
       status = DiscardConcurrentAttempts(client, key_prefix, part.file_id);
     }
     // The quota has no room for the growth of the part, so its predecessor must count again.
@@ -245,9 +291,9 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   }
   // Not awaited, so that a refusal stays fast. If it fails, the next attempt or the end of the
   // upload discards the file.
-  if (file.ok()) static_cast<void>(client.DiscardStagingFiles({part.file_id}));
+  if (part.file_id != 0) static_cast<void>(client.DiscardStagingFiles({part.file_id}));
   if (GetReason(status) == ErrorReason::kQuotaExceeded &&
-      DiscardUnfinishedAttempts(client, upload, key_prefix, superseded_ids).value_or(0) > 0) {
+      DiscardUnfinishedAttempts(client, upload, key_prefix, attempt.superseded_ids).value_or(0) > 0) {
     return MakeError("SlowDown",
                      "an unfinished attempt at this part held the quota, and was discarded");
   }

@@ -48,11 +48,43 @@ def repeat_part_twice(cluster, sizes, previous_size=10):
             connections = [gateway.start_request("PUT", target, None, {"Content-Length": str(size),
                                                                        "Expect": "100-continue"})
                            for gateway, size in zip((first, second), sizes)]
-            # In lockstep, neither attempt lists the other at its start.
+            # In lockstep, neither attempt lists the other before its creation.
             advance_until(cluster, lambda: all(map(has_response, connections)), first, second)
         for connection in connections:
             assert connection.sock.recv(KIB) == b"HTTP/1.1 100 Continue\r\n\r\n"
         yield upload, (first, second), connections
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_simultaneous_attempts_at_a_part_are_charged_once(cluster, step):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    with repeat_part_twice(cluster, (10, 10), previous_size=0) as (_, _, connections):
+        statuses = []
+        for connection in connections[::step]:
+            connection.send(bytes(10))
+            statuses.append(read_response(connection)[0])
+    assert statuses in ([200, 200], [200, 409])
+    [upload] = cluster.get_report("uploads", "list", "/bucket")
+    assert upload["size"] == 10
+
+
+def test_attempt_at_a_part_replaces_one_that_was_written_before_its_second_listing(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    with Gateway(cluster) as first, Gateway(cluster) as second:
+        s3, upload = first.create_client(), {"Bucket": "bucket", "Key": "key"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
+        for step_count in range(1, 6):
+            assert second.send_request("PUT", target, b"")[0] == 200
+            with pause_process(second.process):
+                connection = second.start_request("PUT", target, bytes(10))
+                for _ in range(step_count):
+                    advance_gateways(cluster, second)
+                assert first.send_request("PUT", target, bytes(10))[0] == 200
+            assert read_response(connection)[0] in (200, 409)
+            assert cluster.get_report("uploads", "list", "/bucket")[0]["size"] == 10
 
 
 def test_overtaken_repetition_of_a_part_does_not_exceed_the_quota(cluster, tmp_path):
@@ -112,15 +144,17 @@ def test_abandoned_repetition_of_a_part_replaces_no_acknowledged_one(cluster):
         assert (read_response(later)[0], get_part_size()) in ((200, 30), (409, 20))
 
 
-def recreate_directory_during_delete(cluster):
+def recreate_directory_during_delete(cluster, key="directory/key", step_count=0):
     """Returns the entries of /bucket after a delete whose emptied directory was made again."""
     with Gateway(cluster) as gateway:
-        assert gateway.send_request("PUT", "/bucket/directory/key", b"")[0] == 200
+        assert gateway.send_request("PUT", f"/bucket/{key}", b"")[0] == 200
         with pause_process(gateway.process):
-            connection = gateway.start_request("DELETE", "/bucket/directory/key")
+            connection = gateway.start_request("DELETE", f"/bucket/{key}")
             advance_until(cluster, lambda: cluster.get_report("trash", "list", "/bucket"), gateway)
-            # Below level 3, the leader removes the directory.
-            wait_until(lambda: not cluster.list_names("/bucket"))
+            for _ in range(step_count):
+                advance_gateways(cluster, gateway)
+            # Below level 3, the leader would remove the directory only after 5 s.
+            cluster.try_command("rm", "-r", "/bucket/directory")
             cluster.run_command("mkdir", "/bucket/directory")
         assert read_response(connection)[0] == 204
     return cluster.list_names("/bucket")
@@ -130,6 +164,15 @@ def test_delete_keeps_a_later_directory(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
     assert recreate_directory_during_delete(cluster) == ["directory"]
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_delete_below_level_3_keeps_a_later_directory(cluster, release):
+    start_upgraded_cluster(cluster, release)
+    for key, step_count in ("directory/key", 0), ("directory/key", 1), ("directory/child/key", 0):
+        assert recreate_directory_during_delete(cluster, key, step_count) == ["directory"]
+        cluster.run_command("trash", "purge", "/bucket")
 
 
 @pytest.mark.upgrade

@@ -11,7 +11,6 @@ from broken_promise import BrokenPromiseError, check_promise
 from s3_gateway import Gateway, read_response
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
-from test_s3_interleavings import recreate_directory_during_delete, repeat_part_twice
 
 pytestmark = pytest.mark.known_bug
 
@@ -47,13 +46,6 @@ def test_abandoned_request_at_level_2_undoes_no_later_one(cluster):
             check_promise(status == 200, f"HEAD gave {status} after a put")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_delete_at_level_2_keeps_a_later_directory(cluster):
-    start_upgraded_cluster(cluster, "0.2.0")
-    check_promise(recreate_directory_during_delete(cluster) == ["directory"],
-                  "the delete removed a directory that was made after it had emptied another")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_purge_at_level_1_does_not_decrease_last_modified(cluster, tmp_path):
     start_upgraded_cluster(cluster, "0.1.0")
@@ -71,15 +63,3 @@ def test_purge_at_level_1_does_not_decrease_last_modified(cluster, tmp_path):
         second_time = s3.head_object(**key)["LastModified"]
     check_promise(second_time >= first_time,
                   f"Last-Modified went from {first_time} to {second_time}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_simultaneous_attempts_at_a_part_are_charged_once(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.run_command("mkdir", "/bucket")
-    with repeat_part_twice(cluster, (10, 10), previous_size=0) as (_, _, connections):
-        for connection in connections:
-            connection.send(bytes(10))
-            assert read_response(connection)[0] in (200, 409)
-    [upload] = cluster.get_report("uploads", "list", "/bucket")
-    check_promise(upload["size"] == 10, f"a part of 10 bytes is charged {upload['size']}")
