@@ -58,6 +58,20 @@ TEST_F(QuotaChargeTest, PartCountsAsAFileOnlyWhenItIsPublished) {
   EXPECT_OK(PublishPart(file_id, 10));
 }
 
+TEST_F(QuotaChargeTest, StagedReplacementCountsAsAFileOnlyIfItAddsOne) {
+  ASSERT_OK(PutFile("/a/object", 1));
+  ASSERT_OK(PutFile("/a/second", 1));
+  const auto stage_file = [&](const char* path) {
+    return Mutate(StrFormat("create_staging_file {target {path: '%s' overwrite: true}}", path));
+  };
+  EXPECT_THAT(stage_file("/a/third").status(), HasReason(ErrorReason::kQuotaExceeded));
+  ASSERT_OK_AND_ASSIGN(const auto response, stage_file("/a/object"));
+
+  ASSERT_OK(Mutate("remove {path: '/a/object' purge: true}"));
+  ASSERT_OK(PutFile("/a/third", 1));
+  EXPECT_THAT(PublishPart(response.file().file_id(), 0), HasReason(ErrorReason::kQuotaExceeded));
+}
+
 TEST_F(QuotaChargeTest, ReplacedPartIsChargedAsTrash) {
   ASSERT_OK_AND_ASSIGN(const FileId first_id, StagePart(90));
   ASSERT_OK_AND_ASSIGN(const FileId second_id, StagePart(90, first_id));

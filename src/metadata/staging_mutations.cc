@@ -14,9 +14,14 @@ std::optional<InodeSlot> FindStagingFile(const Tables& tables, FileId file_id) {
   return slot && tables.inodes[*slot].state == InodeState::kStaged ? slot : std::nullopt;
 }
 
-StagingRole GetStagingRole(const proto::CreateStagingFile& request) {
-  if (!request.is_part()) return StagingRole::kFile;
-  return request.is_duplicate() ? StagingRole::kDuplicatePart : StagingRole::kPart;
+// The replacement of a file adds no file. Its publication checks the quota if that has changed.
+StagingRole GetStagingRole(const Tables& tables, const proto::CreateStagingFile& request,
+                           const ResolvedPath& target) {
+  if (request.is_part()) {
+    return request.is_duplicate() ? StagingRole::kDuplicatePart : StagingRole::kPart;
+  }
+  return target.IsPresent() && tables.cluster.HasFeatureLevel(kFeatureLevel3) ? StagingRole::kPart
+                                                                              : StagingRole::kFile;
 }
 
 }  // namespace
@@ -46,8 +51,9 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   }
   ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
   const TeamId team_id = publication.destination.path.team_id;
-  RETURN_IF_ERROR(request.is_part() ? tables_.teams.CheckEntryCount(1)
-                                    : tables_.teams.CheckQuota(team_id, {.file_count = 1}));
+  const StagingRole role = GetStagingRole(tables_, request, publication.destination.path);
+  RETURN_IF_ERROR(role == StagingRole::kFile ? tables_.teams.CheckQuota(team_id, {.file_count = 1})
+                                             : tables_.teams.CheckEntryCount(1));
   ASSIGN_OR_RETURN(const std::vector<InodeSlot> replaced_slots,
                    ResolveDiscardedFiles(request.replaced_file_ids()));
 
@@ -61,7 +67,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
                    .creator_team_id = caller_,
                    .session_id = request.key().empty() ? session_id_ : 0,
-                   .staging_role = GetStagingRole(request)});
+                   .staging_role = role});
   SetResultFile(slot);
   return absl::OkStatus();
 }

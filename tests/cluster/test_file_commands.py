@@ -52,6 +52,18 @@ def test_record_append_creates_a_concurrently_removed_file(shared_cluster, direc
     assert sum(entry["size"] for entry in deleted_files) == 100 * len(b"record")
 
 
+def test_overwrite_from_a_pipe_succeeds_at_the_file_quota(shared_cluster, tmp_path):
+    shared_cluster.run_command("team", "add", "overwriter", "--client-config", tmp_path / "team")
+    shared_cluster.run_command("team", "quota", "overwriter", "--files=1")
+    shared_cluster.write_file("/overwriter/file", b"old")
+    # More than one commit, so that it needs a staging file.
+    content = generate_bytes(10 * MIB)
+    shared_cluster.run_command("put", "--overwrite", "-", "/overwriter/file", stdin=content)
+    assert shared_cluster.read_file("/overwriter/file") == content
+    assert "quota" in shared_cluster.get_error("put", "--overwrite", "-", "/overwriter/other",
+                                               stdin=content)
+
+
 def test_write_and_truncate_change_ranges(shared_cluster, path):
     shared_cluster.run_command("write", "-", path, "--offset=2", stdin=b"ab")
     shared_cluster.run_command("write", "--non-atomic", "-", path, "--offset=11", stdin=b"cd")
