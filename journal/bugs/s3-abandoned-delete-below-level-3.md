@@ -17,6 +17,5 @@ This replaces a check for a mount's `rmdir` and `rename`, which knew only rename
 **Cost and limits.** A delete waits for pending mutations of its key and of its directories. After a failover, the error of a repeated request can have
 the text of the logged substitute. An older leader ignores the id.
 
-**What remains.** A key that ends in `/` can keep its id, and an absent key has none, so both are protected only from level 3 on
-(`abandoned_request_at_level_2_undoes_no_later_one`). A history of removals in the leader's memory was designed, but not built. Below level 3 a change of attributes advances no version that a
-lookup could name, and the check would have to order batched publications too. The absent key was [fixed later](s3-abandoned-put-below-level-3.md).
+**What remains.** A key that ends in `/` can keep its id, and an absent key has none, so this fix protects neither. A history of removals in the leader's memory was designed, but not built. Below level 3 a change of attributes advances no version that a
+lookup could name, and the check would have to order batched publications too. The [absent key](s3-abandoned-put-below-level-3.md) and the [directory](s3-abandoned-directory-key-at-level-2.md) were fixed later.

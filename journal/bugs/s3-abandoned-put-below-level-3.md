@@ -14,5 +14,5 @@ while its file is present, and then the check fails too.
 
 **Cost.** The memory for 65,536 removals, as at level 3.
 
-**What remains.** Masters of earlier releases give no version and check none. The history of level 3 starts empty, so a put that spans the raise is not protected.
-Neither is a key that ends in `/`, because below level 3 a change of attributes advances no version. That part was not attempted.
+**What remains.** Masters of earlier releases give no version and check none. A put that spans the raise to level 3, and a key that ends in `/`, were
+[fixed later](s3-abandoned-directory-key-at-level-2.md).

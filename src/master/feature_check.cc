@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/feature_level_fields.h"
 #include "metadata/team_table.h"
@@ -25,7 +26,16 @@ void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
     for (auto& source : *mutation.mutable_concatenate()->mutable_sources())
       source.clear_cuts_range();
   }
+  if (IsLogIndexVersion(mutation.create_directory().unchanged_since_version())) {
+    mutation.mutable_create_directory()->clear_unchanged_since_version();
+  }
+  if (IsLogIndexVersion(mutation.update_file().unchanged_since_version())) {
+    mutation.mutable_update_file()->clear_unchanged_since_version();
+  }
   if (!mutation.has_remove()) return;
+  if (IsLogIndexVersion(mutation.remove().unchanged_since_version())) {
+    mutation.mutable_remove()->clear_unchanged_since_version();
+  }
   mutation.mutable_remove()->clear_expected_file_id();
   mutation.mutable_remove()->clear_removes_empty_parents();
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/strings/str_cat.h>
+
+#include "common/namespace_version.h"
 #include "common/path.h"
 #include "common/status.h"
 #include "metadata/client_commands.h"
@@ -21,6 +24,17 @@ std::vector<std::string> ListRemovedPaths(const proto::MutationRequest& mutation
   return {};
 }
 
+std::string GetUpdatedPath(const proto::MutationRequest& mutation) {
+  const proto::FileReference& file = mutation.update_file().file();
+  return file.file_id() == 0 ? file.path() : absl::StrCat("@", file.file_id());
+}
+
+template <typename Operation>
+std::optional<uint64_t> FindLogIndexVersion(const Operation& operation) {
+  if (!IsLogIndexVersion(operation.unchanged_since_version())) return std::nullopt;
+  return operation.unchanged_since_version();
+}
+
 // Returns a relative or invalid `path` itself.
 std::string NormalizePath(const std::string& path) {
   if (path.starts_with('@')) return path;
@@ -36,8 +50,19 @@ std::optional<metadata::ExpectedEntry> RemovalChecker::FindCondition(
   if (const proto::Rename& rename = mutation.rename(); rename.has_expected_destination_id()) {
     return metadata::ExpectedEntry{rename.destination(), rename.expected_destination_id()};
   }
-  if (!mutation.remove().has_expected_file_id()) return std::nullopt;
-  return metadata::ExpectedEntry{mutation.remove().path(), mutation.remove().expected_file_id()};
+  if (const auto version = FindLogIndexVersion(mutation.create_directory())) {
+    return metadata::ExpectedEntry{mutation.create_directory().path(), std::nullopt, version};
+  }
+  if (const auto version = FindLogIndexVersion(mutation.update_file())) {
+    return metadata::ExpectedEntry{GetUpdatedPath(mutation), std::nullopt, version};
+  }
+  const proto::Remove& removal = mutation.remove();
+  const std::optional<uint64_t> version = FindLogIndexVersion(removal);
+  if (removal.has_expected_file_id()) {
+    return metadata::ExpectedEntry{removal.path(), removal.expected_file_id(), version};
+  }
+  if (version) return metadata::ExpectedEntry{removal.path(), std::nullopt, version};
+  return std::nullopt;
 }
 
 Task<absl::Status> RemovalChecker::WaitForConflicts(const proto::ClientCommand& command,
@@ -52,7 +77,7 @@ Task<absl::Status> RemovalChecker::WaitForConflicts(const proto::ClientCommand& 
   if (!co_await proposal_end_.WaitUntil(is_decisive, deadline)) {
     co_return MakeOverloadedError(
         absl::StrFormat("the request expired behind other mutations of its path: file_id=%d",
-                        condition.file_id),
+                        condition.file_id.value_or(0)),
         metadata::kRetryDelay);
   }
   // A leader has applied the commands of its predecessors.
@@ -70,7 +95,7 @@ absl::Status RemovalChecker::CheckCondition(proto::ClientCommand& command,
   } else if (!status.ok()) {
     proto::PublishOptions& target = *mutation.mutable_commit()->mutable_create();
     target.set_path(condition.path);
-    target.set_expected_file_id(condition.file_id);
+    target.set_expected_file_id(condition.file_id.value_or(0));
     target.set_expected_version(UINT64_MAX);
   }
   return status;
@@ -79,9 +104,10 @@ absl::Status RemovalChecker::CheckCondition(proto::ClientCommand& command,
 RemovalChecker::Record RemovalChecker::AddProposal(const Principal& principal,
                                                    const proto::MutationRequest& mutation) {
   std::vector<std::string> paths = ListRemovedPaths(mutation);
+  if (mutation.has_update_file()) paths.push_back(GetUpdatedPath(mutation));
   if (paths.empty()) return nullptr;
   for (std::string& path : paths) path = NormalizePath(path);
-  const auto entry = proposals_.insert(proposals_.end(), {principal, std::move(paths)});
+  const auto entry = proposals_.insert(proposals_.end(), {principal, std::move(paths), mutation.has_update_file()});
   return {this, [this, entry](void* /*unused*/) {
             proposals_.erase(entry);
             proposal_end_.NotifyAll();
@@ -99,10 +125,18 @@ bool RemovalChecker::HasConflict(const metadata::ExpectedEntry& condition) const
     return is_prefix(path) ||
            (path.starts_with('@') && is_prefix(NormalizePath(state.GetAbsolutePath(path))));
   };
+  const auto is_entry = [&](const std::string& path) {
+    return NormalizePath(state.GetAbsolutePath(path)) + "/" == entry_path;
+  };
+  const FileId file_id =
+      condition.file_id ? *condition.file_id : state.FindDeepestEntry(condition.path);
   // Another team must not delay the request with mutations that will be refused.
   return std::ranges::any_of(proposals_, [&](const Proposal& proposal) {
-    return std::ranges::any_of(proposal.paths, contains_entry) &&
-           state.HasWriteAccess(proposal.principal, condition.file_id);
+    const bool concerns_entry =
+        proposal.is_update
+            ? condition.unchanged_since_version && std::ranges::any_of(proposal.paths, is_entry)
+            : std::ranges::any_of(proposal.paths, contains_entry);
+    return concerns_entry && state.HasWriteAccess(proposal.principal, file_id);
   });
 }
 

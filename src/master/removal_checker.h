@@ -15,8 +15,9 @@
 namespace rackfs {
 
 // Below feature level 3, the log ignores the id that a removal or rename expects of the entry that
-// it removes. The leader checks that id instead, at a moment when no pending proposal can take the
-// entry from its path, and logs a mutation that fails if it differs.
+// it removes, and the `unchanged_since_version` of a directory. The leader checks them instead, at a
+// moment when no pending proposal can change the outcome, and logs a mutation that fails if they
+// do not hold.
 //
 // Thread ownership: belongs to `runtime`.
 // Lifetime: it and `log` must outlive Runtime::Shutdown().
@@ -41,15 +42,16 @@ class RemovalChecker {
   absl::Status CheckCondition(proto::ClientCommand& command,
                               const metadata::ExpectedEntry& condition) const;
 
-  // Precedes each proposal, except that of a batch, which removes no entry. The record must last
+  // Precedes each proposal, except that of a batch, which removes and updates no entry. The record must last
   // for as long as the command can be chosen.
   Record AddProposal(const Principal& principal, const proto::MutationRequest& mutation);
 
  private:
   struct Proposal {
     Principal principal;
-    // The paths from which it can remove an entry.
+    // The paths from which it can remove an entry, or for an update the path of its file.
     std::vector<std::string> paths;
+    bool is_update = false;
   };
 
   bool HasConflict(const metadata::ExpectedEntry& condition) const;

@@ -34,6 +34,11 @@ int64_t ClampTime(int64_t time_unix_ms) { return std::clamp<int64_t>(time_unix_m
 
 absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
                                 int64_t time_unix_ms) {
+  // The history of level 3 lacks the removals that have followed an earlier lookup.
+  if (command.cluster().raise_feature_level().feature_level() >= kFeatureLevel3 &&
+      !tables.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    tables.removal_history.SetEvictedVersion(tables.last_sequence);
+  }
   if (command.has_cluster()) return tables.cluster.ApplyCommand(command.cluster());
   if (command.has_maintain_namespace()) {
     metadata::MaintainNamespace(tables, time_unix_ms, command.maintain_namespace());
@@ -113,6 +118,9 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   const int64_t extent_count = tables.extents.GetStoredExtentCount();
   tables.cluster.BeginCommand(log_index, time_unix_ms,
                               std::min<uint64_t>(parsed.time_uncertainty_ms(), kMaxTimeMs));
+  if (tables.unreplicated_directory_changes.GetEvictedVersion() == UINT64_MAX) {
+    tables.unreplicated_directory_changes.SetEvictedVersion(log_index);
+  }
   const std::optional<metadata::InodeSlot> parent = FindUnprunedParent(tables, parsed, command);
   std::string result =
       parsed.has_client()
@@ -282,6 +290,12 @@ FileId MetadataState::FindEmptiedDirectory(const std::string& path) const {
       metadata::ResolvePresentPath(*tables_, kAdministratorTeamId, path, proto::ACCESS_LEVEL_READ);
   const FileId file_id = directory.ok() ? tables_->inodes.GetFileId(directory->slot) : 0;
   return tables_->emptied_directories.IsMember(file_id) ? file_id : 0;
+}
+
+FileId MetadataState::FindDeepestEntry(const std::string& path) const {
+  const auto entry =
+      metadata::ResolvePath(*tables_, kAdministratorTeamId, path, proto::ACCESS_LEVEL_READ);
+  return entry.ok() ? tables_->inodes.GetFileId(entry->slot) : 0;
 }
 
 bool MetadataState::HasWriteAccess(const Principal& principal, FileId file_id) const {

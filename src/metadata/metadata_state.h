@@ -75,6 +75,9 @@ class MetadataState : public StateMachine {
   // See metadata::HasStayedAbsent().
   bool HasStayedAbsent(TeamId caller, const metadata::AbsentPath& condition) const;
 
+  // Returns the id of the longest prefix of `path` that exists, or zero if it cannot be resolved.
+  FileId FindDeepestEntry(const std::string& path) const;
+
   // See metadata::CheckExpectedEntry().
   absl::Status CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,
                                   const metadata::ExpectedEntry& expected) const;

@@ -3,6 +3,7 @@
 #include <limits>
 #include <map>
 
+#include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutation.h"
@@ -14,14 +15,6 @@ bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
   return path.components.size() > ancestor.components.size() &&
          std::equal(ancestor.components.begin(), ancestor.components.end(),
                     path.components.begin());
-}
-
-// The RemovalHistory has the attribute changes of a directory under a child with an empty name, so
-// that they do not concern its entries.
-PathComponents GetAttributePath(const ResolvedPath& directory) {
-  PathComponents components = directory.components;
-  components.emplace_back();
-  return components;
 }
 
 }  // namespace
@@ -150,10 +143,14 @@ void Mutation::RecordRemoval(const ResolvedPath& path) {
                                 ? tables_.removal_history
                                 : tables_.unreplicated_removals;
   history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3) && tables_.inodes[path.slot].IsDirectory()) {
+    tables_.unreplicated_directory_changes.AddRemoval(path.team_id, path.components,
+                                                      tables_.cluster.GetLogIndex());
+  }
 }
 
 absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {
-  if (!tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path), version)) {
+  if (!IsLogIndexVersion(version) && !tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path.components), version)) {
     return absl::OkStatus();
   }
   return MakeFileChangedError(absl::StrFormat("%s may have changed: unchanged_since_version=%d",
@@ -161,14 +158,23 @@ absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_
 }
 
 absl::Status Mutation::AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request) {
-  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) return absl::OkStatus();
   const std::string id_path = absl::StrFormat("@%d", tables_.inodes.GetFileId(slot));
-  ASSIGN_OR_RETURN(const ResolvedPath path, ResolveWritablePath(id_path));
-  if (request.has_unchanged_since_version()) {
-    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  const absl::StatusOr<ResolvedPath> path = ResolveWritablePath(id_path);
+  const bool changes_attributes =
+      !request.set_attributes().empty() || !request.removed_attribute_keys().empty();
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    if (path.ok() && changes_attributes) {
+      tables_.unreplicated_directory_changes.AddRemoval(
+          path->team_id, GetAttributePath(path->components), tables_.cluster.GetLogIndex());
+    }
+    return absl::OkStatus();
   }
-  if (!request.set_attributes().empty() || !request.removed_attribute_keys().empty()) {
-    tables_.removal_history.AddRemoval(path.team_id, GetAttributePath(path),
+  RETURN_IF_ERROR(path.status());
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(*path, request.unchanged_since_version()));
+  }
+  if (changes_attributes) {
+    tables_.removal_history.AddRemoval(path->team_id, GetAttributePath(path->components),
                                        tables_.IssueSequence());
   }
   return absl::OkStatus();

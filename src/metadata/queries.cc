@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/file_info.h"
 #include "metadata/metadata_limits.h"
@@ -35,11 +36,15 @@ class Query {
     const absl::StatusOr<ResolvedFile> file =
         ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ);
     const absl::Status& status = file.status();
-    // Clients recognize level 3 by the version in the error for a relative path.
-    if ((absl::IsNotFound(status) || GetReason(status) == ErrorReason::kNotDirectory) &&
-        (tables_.cluster.HasFeatureLevel(kFeatureLevel3) ||
-         request.file().path().starts_with('/'))) {
-      return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
+    if (absl::IsNotFound(status) || GetReason(status) == ErrorReason::kNotDirectory) {
+      const std::string& path = request.file().path();
+      if (tables_.cluster.HasFeatureLevel(kFeatureLevel3) || path.starts_with('/')) {
+        return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
+      }
+      if (path.starts_with('@')) {
+        return WithDetail(status, ErrorDetail::kNamespaceVersion,
+                          kLogIndexVersionFlag | tables_.cluster.GetLogIndex());
+      }
     }
     if (file.ok()) SetFile(*file);
     return status;

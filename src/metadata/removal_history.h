@@ -47,4 +47,11 @@ class RemovalHistory {
   uint64_t evicted_version_ = 0;
 };
 
+// The RemovalHistory has the attribute changes of a directory under a child with an empty name, so
+// that they do not concern its entries.
+inline PathComponents GetAttributePath(PathComponents directory) {
+  directory.emplace_back();
+  return directory;
+}
+
 }  // namespace rackfs::metadata

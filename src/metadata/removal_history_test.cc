@@ -1,5 +1,6 @@
 #include "metadata/removal_history.h"
 
+#include "metadata/request_checks.h"
 #include "metadata/state_fixture.h"
 
 namespace rackfs::metadata {
@@ -59,6 +60,46 @@ TEST_F(AbsentPathTest, AttributeChangeConcernsADirectoryButNotItsEntries) {
   }
   EXPECT_OK(PublishIfAbsent(version));
   EXPECT_OK(Mutate("update_file {file {path: '/'} set_attributes {key: 'marker'}}"));
+}
+
+class OlderVersionTest : public AbsentPathTest {
+ protected:
+  void SetUp() override { ApplyText("cluster {raise_feature_level {feature_level: 2}}"); }
+
+  uint64_t FetchDirectoryVersion() {
+    return GetDetail(GetFileInfo("@0").status(), ErrorDetail::kNamespaceVersion).value();
+  }
+
+  absl::Status CheckUnchanged(uint64_t version) {
+    return GetState().CheckExpectedEntry(kAdministratorTeamId, {}, {"/top", std::nullopt, version});
+  }
+};
+
+TEST_F(OlderVersionTest, RaiseToLevel3RefusesEarlierVersions) {
+  const uint64_t version = LookUpAbsentPath();
+  ASSERT_OK(PutFile("/top/a/file", 1));
+  ASSERT_OK(Mutate("remove {path: '/top/a/file'}"));
+  const uint64_t directory_version = FetchDirectoryVersion();
+  ApplyText("cluster {raise_feature_level {feature_level: 3}}");
+
+  EXPECT_THAT(PublishIfAbsent(version), HasReason(ErrorReason::kFileChanged));
+  EXPECT_THAT(Mutate(StrFormat("create_directory {path: '/new' unchanged_since_version: %d}",
+                               directory_version)),
+              HasReason(ErrorReason::kFileChanged));
+  EXPECT_OK(PublishIfAbsent(LookUpAbsentPath()));
+}
+
+TEST_F(OlderVersionTest, MasterThatLoadedASnapshotRefusesEarlierDirectoryVersions) {
+  ASSERT_OK(Mutate("create_directory {path: '/top'}"));
+  const uint64_t version = FetchDirectoryVersion();
+  EXPECT_OK(CheckUnchanged(version));
+  ASSERT_OK(Mutate("update_file {file {path: '/top'} set_attributes {key: 'marker'}}"));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_THAT(CheckUnchanged(version), HasReason(ErrorReason::kFileChanged));
+
+  ASSERT_OK(Mutate("create_directory {path: '/other'}"));
+  EXPECT_THAT(CheckUnchanged(version), HasReason(ErrorReason::kFileChanged));
+  EXPECT_OK(CheckUnchanged(FetchDirectoryVersion()));
 }
 
 TEST(RemovalHistoryTest, EvictedRemovalConcernsEveryOlderVersion) {

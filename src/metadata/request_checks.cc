@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/namespace_version.h"
 #include "common/status.h"
 #include "common/symlink.h"
 #include "metadata/client_commands.h"
 #include "metadata/file_info.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/mutation.h"
 #include "metadata/resolution.h"
 
 namespace rackfs::metadata {
@@ -63,14 +65,29 @@ absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
                                 const ExpectedEntry& expected) {
   if (HasRecordedResult(tables, request)) return absl::OkStatus();
   const auto resolve = request.has_remove() ? ResolvePresentPath : ResolvePath;
-  ASSIGN_OR_RETURN(const ResolvedPath path,
-                   resolve(tables, caller, expected.path, proto::ACCESS_LEVEL_WRITE));
-  const FileId file_id = path.IsPresent() ? tables.inodes.GetFileId(path.slot) : 0;
-  if (file_id == expected.file_id) return absl::OkStatus();
-  return WithReason(
-      absl::AbortedError(absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d",
-                                         expected.path, expected.file_id, file_id)),
-      ErrorReason::kFileChanged);
+  const absl::StatusOr<ResolvedPath> path =
+      resolve(tables, caller, expected.path, proto::ACCESS_LEVEL_WRITE);
+  // The version of an update concerns only a directory outside the trash.
+  if (request.has_update_file() && !(path.ok() && tables.inodes[path->slot].IsDirectory())) {
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(path.status());
+  const FileId file_id = path->IsPresent() ? tables.inodes.GetFileId(path->slot) : 0;
+  if (expected.file_id && file_id != *expected.file_id) {
+    return MakeFileChangedError(
+        absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", expected.path,
+                        *expected.file_id, file_id));
+  }
+  if (!expected.unchanged_since_version) return absl::OkStatus();
+  const uint64_t log_index = *expected.unchanged_since_version & ~kLogIndexVersionFlag;
+  // The history ends with a raise of the level.
+  if (!tables.cluster.HasFeatureLevel(kFeatureLevel3) &&
+      !tables.unreplicated_directory_changes.MayHaveRemoval(
+          path->team_id, GetAttributePath(path->components), log_index)) {
+    return absl::OkStatus();
+  }
+  return MakeFileChangedError(
+      absl::StrFormat("%s may have changed: log_index=%d", expected.path, log_index));
 }
 
 bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& condition) {

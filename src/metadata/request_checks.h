@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include <absl/status/status.h>
@@ -19,10 +20,13 @@ absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
 absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
                                    const proto::FileReference& reference);
 
-// The entry that a removal or rename expects to remove.
+// What a mutation expects of the entry that it removes, creates or updates.
 struct ExpectedEntry {
   std::string path;
-  FileId file_id = 0;
+  // Zero for an absent one.
+  std::optional<FileId> file_id;
+  // Has kLogIndexVersionFlag.
+  std::optional<uint64_t> unchanged_since_version;
 };
 
 // For the leader below feature level 3. Returns the error that level 3 has for another entry than

@@ -40,6 +40,8 @@ struct Tables {
   RemovalHistory removal_history;
   // Replaces `removal_history` below feature level 3. No result of a command may depend on it.
   RemovalHistory unreplicated_removals;
+  // The same for the removals and attribute changes of directories. Its versions are log indexes.
+  RemovalHistory unreplicated_directory_changes;
   ExtentStore extents{cluster};
   InodeTable inodes;
   // Not replicated.

@@ -4,6 +4,7 @@
 
 #include <absl/strings/match.h>
 
+#include "common/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
@@ -229,7 +230,7 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
     std::optional<uint64_t> version;
     if (has_directory) {
       ASSIGN_OR_RETURN(version, FetchOptionalVersion(context.client));
-      has_level_3 &= version.has_value();
+      has_level_3 &= IsLevel3Version(version);
     }
     return RemoveObjects(context, names, version, results, has_level_3 ? nullptr : &directories);
   });

@@ -6,6 +6,7 @@
 #include <openssl/rand.h>
 
 #include "common/check.h"
+#include "common/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/publication.h"
@@ -211,7 +212,7 @@ absl::Status DiscardConcurrentAttempts(Client& client, const std::string& key_pr
     // Below feature level 3 a discard ignores `file_id`, so two attempts would discard each other.
     // There, each has needed its own quota.
     ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
-    if (!version) return absl::OkStatus();
+    if (!IsLevel3Version(version)) return absl::OkStatus();
     // An empty attempt frees no quota, so it counts as the later one.
     if (has_empty_attempt) return DiscardFiles(client, {file_id});
     RETURN_IF_ERROR(DiscardFiles(client, finished_ids, file_id));

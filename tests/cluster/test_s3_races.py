@@ -11,6 +11,7 @@ import pytest
 
 from local_cluster import MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
+from test_older_levels import start_upgraded_cluster
 from test_s3_outcomes import format_completion, start_upload
 
 # Lets a request reach the step that a pause blocks. A shorter wait only makes a test less strict.
@@ -115,17 +116,15 @@ def test_abandoned_put_does_not_recreate_a_deleted_key(cluster, own_gateway):
     assert [own_gateway.send_request("GET", target)[0] for target in requests] == [404] * 3
 
 
-@pytest.mark.parametrize("has_entry", [False, True])
-@pytest.mark.parametrize("method", ["PUT", "DELETE"])
-def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gateway, bucket, method,
-                                                           has_entry):
-    target = f"/{bucket}/key/"
+def count_undone_requests(cluster, gateway, target, method, has_entry, step_microseconds=50):
+    """Returns how often an abandoned request for the directory key `target` undid a later one."""
+    undone_count = 0
     later_methods = ["PUT", "DELETE"] if method == "PUT" else ["PUT"]
     if has_entry:
         assert gateway.send_request("PUT", target + "entry", b"")[0] == 200
-    with Gateway(shared_cluster) as paused_gateway:
+    with Gateway(cluster) as paused_gateway:
         # Some pauses fall between the check of the connection and a mutation.
-        for delay_microseconds in range(0, 2000, 50):
+        for delay_microseconds in range(0, 2000, step_microseconds):
             connection = paused_gateway.start_request(method, target, b"")
             time.sleep(delay_microseconds / 1e6)
             paused_gateway.process.send_signal(signal.SIGSTOP)
@@ -137,7 +136,27 @@ def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gatew
             finally:
                 paused_gateway.process.send_signal(signal.SIGCONT)
             read_response(connection)
-            assert gateway.send_request("GET", target)[0] == (404 if method == "PUT" else 200)
+            status = gateway.send_request("GET", target)[0]
+            assert status in (200, 404)
+            undone_count += status != (404 if method == "PUT" else 200)
+    return undone_count
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gateway, bucket, method,
+                                                           has_entry):
+    assert count_undone_requests(shared_cluster, gateway, f"/{bucket}/key/", method, has_entry) == 0
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_abandoned_request_at_level_2_undoes_no_later_one(cluster, method):
+    start_upgraded_cluster(cluster, "0.2.0")
+    with Gateway(cluster) as gateway:
+        for has_entry in False, True:
+            assert count_undone_requests(cluster, gateway, "/bucket/key/", method, has_entry,
+                                         step_microseconds=10) == 0
 
 
 @pytest.mark.parametrize("method, opposite_method", [("PUT", "DELETE"), ("DELETE", "PUT")])

@@ -1,16 +1,14 @@
 """Limits of the S3 gateway (docs/s3.md)."""
 
 import os
-import signal
-import socket
-import time
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from s3_gateway import Gateway, read_response
+from s3_gateway import Gateway
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
+from test_s3_races import count_undone_requests
 
 pytestmark = pytest.mark.known_bug
 
@@ -27,23 +25,12 @@ def test_listing_by_masters_of_0_2_0_has_only_keys_that_were_put(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_abandoned_request_at_level_2_undoes_no_later_one(cluster):
-    start_upgraded_cluster(cluster, "0.2.0")
-    target = "/bucket/key/"
-    with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
-        for delay_microseconds in range(0, 2000, 10):
-            connection = paused_gateway.start_request("DELETE", target, b"")
-            time.sleep(delay_microseconds / 1e6)
-            paused_gateway.process.send_signal(signal.SIGSTOP)
-            try:
-                connection.sock.shutdown(socket.SHUT_WR)
-                assert gateway.send_request("PUT", target, b"")[0] == 200
-            finally:
-                paused_gateway.process.send_signal(signal.SIGCONT)
-            read_response(connection)
-            status = gateway.send_request("HEAD", target)[0]
-            assert status in (200, 404)
-            check_promise(status == 200, f"HEAD gave {status} after a put")
+def test_abandoned_request_under_masters_of_0_2_0_undoes_no_later_one(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    with Gateway(cluster) as gateway:
+        undone_count = count_undone_requests(cluster, gateway, "/bucket/key/", "DELETE",
+                                             has_entry=False, step_microseconds=10)
+    check_promise(undone_count == 0, f"abandoned deletes undid puts: undone_count={undone_count}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)

@@ -83,6 +83,68 @@ TEST_P(OlderLevelTest, PublicationRequiresAPathThatHasStayedAbsent) {
   EXPECT_OK(client_.RunTask(client_.core->WriteFile(later_target, {})));
 }
 
+// Level 1 has no relative paths, and therefore no version of a directory.
+class DirectoryVersionTest : public OlderLevelTest {
+ protected:
+  std::optional<uint64_t> FetchVersion() {
+    const absl::Status error =
+        client_.RunTask(client_.core->GetFileInfo(MakeRelativePath(0, ""))).status();
+    return GetDetail(error, ErrorDetail::kNamespaceVersion);
+  }
+
+  absl::StatusOr<FileInfo> CreateDirectory(const std::string& path,
+                                           std::optional<uint64_t> version = {}) {
+    return client_.RunTask(client_.core->CreateDirectory(
+        path, {.create_parents = true, .unchanged_since_version = version}));
+  }
+
+  absl::Status MarkDirectory(FileId file_id, std::optional<uint64_t> version = {}) {
+    const FileUpdate update{.set_attributes = {{"marker", "1"}},
+                            .unchanged_since_version = version};
+    return client_.RunTask(client_.core->UpdateFile(FileReference::FromId(file_id), update))
+        .status();
+  }
+};
+
+TEST_P(DirectoryVersionTest, MutationRequiresAnUnchangedDirectory) {
+  const FileId file_id = CreateDirectory("/parent/directory").value().file_id;
+  std::optional<uint64_t> version = FetchVersion();
+  ASSERT_OK(MarkDirectory(CreateDirectory("/parent").value().file_id));
+  ASSERT_OK(MarkDirectory(file_id, version));
+
+  EXPECT_EQ(GetReason(MarkDirectory(file_id, version)), ErrorReason::kFileChanged);
+  EXPECT_EQ(GetReason(Remove("/parent/directory", {.unchanged_since_version = version})),
+            ErrorReason::kFileChanged);
+
+  version = FetchVersion();
+  ASSERT_OK(MarkDirectory(file_id));
+  ASSERT_OK(Remove("/parent/directory", {.unchanged_since_version = FetchVersion()}));
+  EXPECT_EQ(GetReason(CreateDirectory("/parent/directory", version).status()),
+            ErrorReason::kFileChanged);
+  EXPECT_OK(CreateDirectory("/parent/directory", FetchVersion()));
+}
+
+TEST_P(DirectoryVersionTest, RemovalKeepsADirectoryWhoseUpdateIsPending) {
+  const ClientNode writer = cluster_->StartClient("writer");
+  ASSERT_OK(writer.RunTask(writer.core->CreateDirectory("/session", {})));
+  for (int round = 0; round < 40; ++round) {
+    const std::string path = StrFormat("/%d", round);
+    const FileId file_id = CreateDirectory(path).value().file_id;
+    const std::optional<uint64_t> version = FetchVersion();
+    const auto update = StartTask(writer.process->GetRuntime(),
+                                  writer.core->UpdateFile(FileReference::FromId(file_id),
+                                                          {.set_attributes = {{"marker", "1"}}}));
+    GetWorld().RunFor(round * 50us);
+
+    const absl::Status removal = Remove(path, {.purge = true, .unchanged_since_version = version});
+
+    EXPECT_NE(removal.ok(), writer.RunTask(update.TakeValue())->ok()) << round;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, DirectoryVersionTest,
+                         ::testing::Values(kFeatureLevel2, kFeatureLevel3));
+
 TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
   const ClientNode writer = cluster_->StartClient("writer");
   ASSERT_OK(writer.RunTask(writer.core->CreateDirectory("/session", {})));

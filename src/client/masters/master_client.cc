@@ -117,7 +117,9 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
 
 Task<absl::StatusOr<proto::MutationResponse>> MasterClient::SendMutation(
     const proto::MutationRequest& request, MasterCallOptions options) {
-  if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes) {
+  // Below feature level 3, the leader checks the version of a directory only outside a batch.
+  if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes ||
+      request.create_directory().has_unchanged_since_version()) {
     co_return co_await CallWithCredit(kMutateMethod, request, /*needs_leader=*/true, options);
   }
   CO_RETURN_IF_ERROR(ValidateStrings(request));
