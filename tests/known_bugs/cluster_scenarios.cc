@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "runtime/synchronization.h"
-#include "simulation/concurrent_writes.h"
 #include "simulation/control_fixture.h"
 #include "simulation/simulated_transfer.h"
 
@@ -186,27 +185,6 @@ TEST_F(ClusterScenario, ReadsOnFullLinksWithASilentRack) {
   for (const auto& [client, result] : reads)
     ASSERT_EQ(client.RunTask(result.TakeValue()), absl::OkStatus());
   RecordProperty("longest_pause_seconds", absl::StrCat(ToSeconds(longest_pause)));
-}
-
-// About one seed in fourteen has a ratio above 1.3.
-TEST(SlowDiskScenario, WritesToUniformlySlowDisks) {
-  SimulatedClusterOptions options;
-  options.master.chunk_bytes = 256 * kMiB;
-  double max_ratio = 0;
-  for (uint64_t seed = 1; seed <= 96; ++seed) {
-    SimulatedCluster cluster(seed, options);
-    SimulatedWorld& world = cluster.GetWorld();
-    const ScopedSimulationLog log(world.GetEvents(), spdlog::level::critical);
-    const ClientNode client = cluster.StartClient("client");
-    world.RunFor(5s);
-    for (const ServerNode& node : cluster.GetNodes()) {
-      if (!node.is_master) node.disks.front()->GetConditions().slowdown_factor = 30;
-    }
-    const Buffer data = Buffer::CopyFrom(world.GetRandom().GetBytes(8 * kMiB));
-    max_ratio = std::max(
-        max_ratio, MeasureSentByteRatio(client, world.GetHost("client").GetInterface(), 8, data));
-  }
-  RecordProperty("max_sent_byte_ratio", absl::StrCat(max_ratio));
 }
 
 }  // namespace

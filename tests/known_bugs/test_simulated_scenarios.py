@@ -74,10 +74,3 @@ def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario)
 def test_audit_at_level_2_reports_a_zeroed_end(measure_scenario):
     damaged_count = measure_scenario("AuditOfAZeroedEndOfAnOldOpenReplica", "damaged_count")
     check_promise(damaged_count == 1, "audit accepts a replica whose last record is zeroed")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_uniformly_slow_disks_cause_little_retransmission(measure_scenario):
-    """The limit is that of SlowWriteTest. Not strict, because most changes alter the schedules."""
-    ratio = measure_scenario("WritesToUniformlySlowDisks", "max_sent_byte_ratio")
-    check_promise(ratio < 1.3, f"a client sent {ratio} times the bytes of its files")

@@ -141,6 +141,8 @@ class DiskScheduler {
   uint32_t GetWaitingCount() const { return waiting_count_; }
   // The duration of the running operations and of the waiting client transfers.
   Duration GetExpectedWait(TimePoint now) const;
+  // The modelled duration of the running operations, however long they have already taken.
+  Duration GetRunningDuration() const { return EstimateDuration(running_cost_); }
   bool IsSpinning() const { return model_.GetSeekTime() >= options_.min_spinning_seek_time; }
   // True while the disk serves far below its rate. The length of its queue has no effect.
   bool IsSlow() const;

@@ -95,11 +95,12 @@ Task<absl::Status> WaitUnlessStalled(const ChainPosition& position, WaitUntil wa
   while (true) {
     TimePoint check_time = position.deadline;
     if (position.stall_timeout > Duration::zero()) {
+      // The expected wait of a spinning disk omits the operations that are overdue.
+      const Duration work_time = std::max(scheduler.GetExpectedWait(device.GetRuntime().GetTime()),
+                                          scheduler.GetRunningDuration());
       const Duration max_delay =
-          position.stall_timeout +
-          std::max(kMaxCachedTransferCount * transfer_time,
-                   kStallFactor * std::min(transfer_time, scheduler.GetExpectedWait(
-                                                              device.GetRuntime().GetTime())));
+          position.stall_timeout + std::max(kMaxCachedTransferCount * transfer_time,
+                                            kStallFactor * std::min(transfer_time, work_time));
       const Duration delay =
           std::min(device.GetLongestDelay(),
                    device.GetRuntime().GetTime() - scheduler.GetLastCompletionTime());

@@ -113,7 +113,9 @@ Task<> ChunkWriter::SendBurst() {
                                   context_.send_window.GetLimitBytes()});
   if (needs_credit_) byte_count = co_await AcquireCredit(byte_count);
   const uint64_t burst_end = sent_length_ + byte_count;
-  while (status_.ok() && refusal_.ok() && sent_length_ < burst_end) {
+  // A reply can lower `send_limit_` during each suspension.
+  const auto has_more_frames = [&] { return sent_length_ < std::min(burst_end, send_limit_); };
+  while (status_.ok() && refusal_.ok() && has_more_frames()) {
     const std::shared_ptr<ChunkFrame> frame =
         *std::ranges::lower_bound(frames_, sent_length_, {}, &ChunkFrame::offset);
     uint64_t bytes_in_flight = 0;
@@ -136,7 +138,7 @@ Task<> ChunkWriter::SendBurst() {
     proto::WriteChunkRequest request;
     request.set_is_fan_out(is_last_frame_fanned_out_);
     request.set_has_credit(has_credit_);
-    request.set_has_more_frames(sent_length_ < burst_end);
+    request.set_has_more_frames(has_more_frames());
     if (!request.has_more_frames()) ++unsynced_burst_count_;
     request.set_defers_sync(frame->may_defer_sync && sent_length_ < GetSendEnd() &&
                             unsynced_burst_count_ < bursts_per_sync_);

@@ -193,6 +193,24 @@ TEST_F(SlowWriteTest, UniformlySlowDisksCauseLittleRetransmission) {
   EXPECT_LT(WriteFilesConcurrently(8, 8 * kMiB), 1.3);
 }
 
+TEST(SlowDiskScheduleTest, UniformlySlowDisksCauseLittleRetransmission) {
+  SimulatedClusterOptions options;
+  options.master.chunk_bytes = 256 * kMiB;
+  for (uint64_t seed = 1; seed <= 32; ++seed) {
+    SimulatedCluster cluster(seed, options);
+    SimulatedWorld& world = cluster.GetWorld();
+    const ScopedSimulationLog log(world.GetEvents(), spdlog::level::critical);
+    const ClientNode client = cluster.StartClient("client");
+    world.RunFor(5s);
+    for (const ServerNode& node : cluster.GetNodes()) {
+      if (!node.is_master) node.disks.front()->GetConditions().slowdown_factor = 30;
+    }
+    const Buffer data = Buffer::CopyFrom(world.GetRandom().GetBytes(8 * kMiB));
+    EXPECT_LT(MeasureSentByteRatio(client, world.GetHost("client").GetInterface(), 8, data), 1.1)
+        << "seed=" << seed;
+  }
+}
+
 TEST_F(SlowWriteTest, ManyWritersCauseLittleRetransmission) {
   EXPECT_LT(WriteFilesConcurrently(64, 3 * kMiB), 1.1);
 }
