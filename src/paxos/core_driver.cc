@@ -8,6 +8,9 @@
 namespace rackfs::paxos {
 namespace {
 
+// The interval and the timeout of the disk probes of an idle master, in election timeouts.
+constexpr int kProbeIntervalFactor = 5;
+
 const char* DescribeRecovery(const Acceptor& acceptor) {
   if (acceptor.HasLostCommits()) return "holds-commits-that-the-leader-lacks";
   if (acceptor.IsRecovered()) return "recovered";
@@ -28,6 +31,7 @@ CoreDriver::CoreDriver(Runtime& runtime, RpcClient& rpc_client, LogStore& store,
   runtime.Spawn(RunTickLoop());
   runtime.Spawn(RunSendLoop());
   runtime.Spawn(RunWriteLoop());
+  runtime.Spawn(RunProbeLoop());
 }
 
 Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::ConsensusRequest request,
@@ -113,11 +117,31 @@ Task<> CoreDriver::RunWriteLoop() {
       spdlog::error("log write failed: name={} cause={}", options_.name, status.ToString());
     }
     core_.CompleteWrite(status.ok());
+    has_written_since_probe_ = true;
     NotifyChange();
     if (!status.ok()) {
       failures.Increment();
       co_await runtime_.Sleep(options_.settings.election_timeout / 2);
     }
+  }
+}
+
+// A failed or stalled probe only causes a log write, whose result decides the state of the disk.
+Task<> CoreDriver::RunProbeLoop() {
+  const Duration interval = kProbeIntervalFactor * options_.settings.election_timeout;
+  while (true) {
+    co_await runtime_.Sleep(interval);
+    if (std::exchange(has_written_since_probe_, false) || !core_.GetAcceptor().IsRecovered()) {
+      continue;
+    }
+    const auto probe = StartTask(runtime_, store_.ProbeDisk());
+    const std::optional<absl::Status> status =
+        co_await probe.TakeValue(runtime_.GetTime() + interval);
+    // The log of a full disk has a reserve, which empty records must not use up.
+    if (status && (status->ok() || GetReason(*status) == ErrorReason::kNoSpace)) continue;
+    core_.RequestWrite();
+    NotifyChange();
+    if (!status) co_await probe.TakeValue();
   }
 }
 

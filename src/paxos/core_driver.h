@@ -46,6 +46,7 @@ class CoreDriver {
   Task<> RunTickLoop();
   Task<> RunSendLoop();
   Task<> RunWriteLoop();
+  Task<> RunProbeLoop();
   Task<> SendRequest(OutgoingRequest outgoing);
   Task<absl::StatusOr<wire::ConsensusReply>> CallMember(Member recipient,
                                                         wire::ConsensusRequest request);
@@ -59,6 +60,7 @@ class CoreDriver {
   ConditionVariable change_;
   // Set at each tick. A follower that needs the commit index sooner gets it with a read vote.
   bool is_commit_announcement_due_ = false;
+  bool has_written_since_probe_ = false;
 
   // What was last logged, so that only changes are.
   std::string reported_state_;

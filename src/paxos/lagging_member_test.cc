@@ -87,6 +87,44 @@ TEST_F(MemberGroupTest, FollowerWithAFullDiskIsNeverUpToDate) {
   EXPECT_FALSE(world_.RunUntil(is_up_to_date, 5s));
 }
 
+TEST_F(MemberGroupTest, IdleFollowerIsNotUpToDateWhileItsDiskFails) {
+  StartGroup(1);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  const auto is_up_to_date = [&] {
+    const auto statuses = leader.node->GetMemberStatuses();
+    return std::ranges::find(statuses, follower.member, &MemberStatus::member)->IsUpToDate();
+  };
+  for (const DiskConditions& conditions :
+       {DiskConditions{.error_probability = 1}, {.is_read_only = true}, {.is_stalled = true}}) {
+    world_.RunFor(10s);
+    ASSERT_TRUE(is_up_to_date());
+    follower.disk.GetConditions() = conditions;
+    world_.RunFor(12s);
+    EXPECT_FALSE(is_up_to_date());
+    follower.disk.GetConditions() = {};
+  }
+}
+
+TEST_F(MemberGroupTest, IdleLeaderWithAFailedDiskStepsDown) {
+  StartGroup(1);
+  world_.RunFor(10s);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  leader.disk.GetConditions().error_probability = 1;
+  world_.RunFor(6s);
+  EXPECT_NE(&group_.WaitForLeader(), &leader);
+}
+
+TEST_F(MemberGroupTest, IdleMasterWithAFullDiskAppendsNoRecord) {
+  StartGroup(1);
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  follower.disk.GetConditions().is_full = true;
+  const std::string path = FindFiles(follower.disk, ".log").at(0);
+  const std::string content = follower.disk.ReadFile(path).value();
+  world_.RunFor(1min);
+  EXPECT_TRUE(follower.disk.ReadFile(path).value() == content);
+}
+
 TEST_F(MemberGroupTest, MasterOfAnotherGroupDoesNotBecomeAMember) {
   StartGroup(1);
   group_.ClearHistory();

@@ -61,6 +61,14 @@ Task<absl::Status> LogStore::TryAppend(const wire::LogRecord& record, LogIndex l
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> LogStore::ProbeDisk() {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                      co_await disk_.OpenFile(kProbePath, {.mode = OpenMode::kCreateOrTruncate,
+                                                           .use_direct_io = true}));
+  std::vector<Buffer> parts = {Buffer::AllocateZeroed(Buffer::kAlignment)};
+  co_return co_await file->WriteAndSync(0, std::move(parts));
+}
+
 Task<> LogStore::RemoveUnusedFiles(wire::Integrity initial_integrity) {
   (co_await disk_.RemoveFile(kIncomingSnapshotPath)).IgnoreError();
   if (durable_integrity_.value_or(initial_integrity) != wire::INTEGRITY_INTACT) co_return;

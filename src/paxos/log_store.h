@@ -26,6 +26,9 @@ class LogStore {
   // Makes `record`, whose last entry has `last_index`, durable. One call may be pending.
   Task<absl::Status> Append(wire::LogRecord record, LogIndex last_index);
 
+  // Writes and syncs a file that holds no state. May run concurrently with any other method.
+  Task<absl::Status> ProbeDisk();
+
   // Makes later appends also write TailCopies.
   void SetKeepsTailCopies(bool keeps_tail_copies) { keeps_tail_copies_ = keeps_tail_copies; }
 

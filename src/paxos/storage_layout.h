@@ -16,6 +16,7 @@ namespace rackfs::paxos {
 inline constexpr const char* kDirectoryPath = "paxos";
 inline constexpr const char* kIncomingSnapshotPath = "paxos/incoming-snapshot";
 inline constexpr const char* kReservePath = "paxos/reserve";
+inline constexpr const char* kProbePath = "paxos/probe";
 
 // No record is appended to a segment that has reached this length.
 inline constexpr uint64_t kMaxSegmentBytes = 16 * kMiB;

@@ -1,6 +1,7 @@
 #include <string>
 #include <vector>
 
+#include "paxos/storage_layout.h"
 #include "paxos/testing/group_test_fixture.h"
 
 namespace rackfs::paxos {
@@ -25,7 +26,9 @@ class StorageVerifierTest : public GroupTest {
 TEST_F(StorageVerifierTest, KeepsIntactFiles) {
   const std::vector<std::string> paths = masters_.front().disk.ListFiles();
   world_.RunFor(4 * settings_.verification_interval);
-  EXPECT_EQ(masters_.front().disk.ListFiles(), paths);
+  std::vector<std::string> later_paths = masters_.front().disk.ListFiles();
+  std::erase(later_paths, kProbePath);
+  EXPECT_EQ(later_paths, paths);
 }
 
 TEST_F(StorageVerifierTest, ReplacesFilesThatAreDamagedOnEveryMasterBeforeAPowerCut) {
