@@ -7,9 +7,14 @@ ever been drained and removed from it was a fault.
 
 **Cause.** The record of a disk stays. It counts as replaced only while a disk at its path works, and as removed only while it is marked as draining.
 
-**Fix.** A path of a server is at most one fault.
+**Fix.** A path of a server is at most one fault. Heartbeats name the configured paths without a working disk, and a cancellation for a server or rack keeps the
+mark of an absent disk whose path is not among them.
 
-**Test.** `ReportTest.FailedReplacementOfADiskIsOneFault` failed before the fix.
+**Rejected.** Sparing all failed disks would hide one that failed during the drain. Storing which drain marked a disk needs a feature level, and still cannot tell
+that failure from a removal.
 
-**What remains.** The cancellation, for which no fix was built (`cancelled_drain_reports_no_removed_disk`). The state does not record which drain
-marked a disk, so sparing all failed disks would hide a real fault. A fix needs that as a stored field. Draining the disk again ends the report.
+**Tests.** `ReportTest.FailedReplacementOfADiskIsOneFault`, `DrainTest.CancellationRestoresTheFaultOfAFailedDiskButNotOfARemovedOne` and
+`test_cancelled_drain_reports_no_removed_disk` failed before the fixes.
+
+**Cost and limits.** Three bytes in each heartbeat, and four for each failed disk. If the leader has never heard the server, or that runs an earlier release, its
+absent disks count as failed after a cancellation.

@@ -1,11 +1,15 @@
 #include "chunkserver/chunkserver.h"
 
+#include <set>
+#include <string_view>
+
 #include "chunkserver/disk_loader.h"
 #include "chunkserver/repair/fetch_service.h"
 #include "chunkserver/service/client_handlers.h"
 #include "chunkserver/service/heartbeat_sender.h"
 #include "chunkserver/service/leader_handlers.h"
 #include "chunkserver/service/write_handlers.h"
+#include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
@@ -31,18 +35,23 @@ void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   heartbeat.set_boot_id(server.boot_id);
   const Duration max_failing_balance = server.exchange.GetMasterView().max_failing_balance;
+  std::set<std::string_view> failed_paths(server.options.disk_directories.begin(),
+                                          server.options.disk_directories.end());
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
     disk->monitor.ExportMetrics();
     if (disk->monitor.HasFailed()) {
       if (disk->monitor.CheckResponsive().ok()) heartbeat.add_source_only_disk_ids(disk->id);
       continue;
     }
+    failed_paths.erase(disk->path);
     proto::DiskHealth& health = *heartbeat.add_disks();
     health = disk->monitor.GetHealth(max_failing_balance);
     health.set_disk_id(disk->id);
     health.set_bandwidth(disk->bandwidth);
     health.set_transfer_bandwidth(ComputeTransferBandwidth(disk->device));
   }
+  proto::Heartbeat::FailedPaths& checksums = *heartbeat.mutable_failed_paths();
+  for (const std::string_view path : failed_paths) checksums.add_crc32cs(ComputeCrc32c(path));
   for (const DiskId disk_id : server.peer_monitor.GetUnreachableDiskIds()) {
     heartbeat.add_unreachable_disk_ids(disk_id);
   }

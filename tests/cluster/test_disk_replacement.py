@@ -70,3 +70,23 @@ def test_mounted_disk_is_writable_until_its_inodes_are_exhausted(cluster, create
             (disk_directory / f"empty{index}").touch()
 
     wait_until(lambda: cluster.get_report("status")["writable_racks"] == 2)
+
+
+def test_cancelled_drain_reports_no_removed_disk(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1")
+    node = cluster.get_nodes(role="chunkserver")[0]
+    cluster.run_command("drain", node.name)
+    cluster.stop_nodes()
+    new_directory = Path(f"{node.data_directory}-new")
+    new_directory.mkdir()
+    config_file = Path(node.config_file)
+    config_file.write_text(config_file.read_text().replace(
+        f'{Path(node.data_directory).name}"]', f'{new_directory.name}"]'))
+    cluster.start_nodes()
+    assert str(new_directory).encode() in cluster.run_command("status", "--servers")
+    wait_until(lambda: not cluster.get_report("status")["faults"])
+
+    cluster.run_command("drain", node.rack)
+    cluster.run_command("drain", "--cancel", node.rack)
+
+    assert cluster.get_report("status")["faults"] == []

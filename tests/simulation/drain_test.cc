@@ -23,5 +23,35 @@ TEST_F(DrainTest, ConcurrentDrainsLeaveThreeRacks) {
   EXPECT_OK(WriteFile("/data/second"));
 }
 
+TEST_F(DrainTest, CancellationRestoresTheFaultOfAFailedDiskButNotOfARemovedOne) {
+  options_.disks_per_chunkserver = 3;
+  StartCluster(1);
+  ServerNode& node = cluster_->GetNode("chunkserver0-0");
+  const std::string removed_disk = node.GetName() + ":" + node.disk_directories.back();
+  const auto cancel_drain = [&](const std::string& target) {
+    proto::DrainRequest request;
+    request.set_target(target);
+    request.set_is_cancellation(true);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+  };
+  ASSERT_OK(Drain("rack0"));
+  GetWorld().RunFor(30s);
+  CutPower({&node});
+  node.disks.pop_back();
+  node.disk_directories.pop_back();
+  node.disks.front()->GetConditions().error_probability = 1;
+  StartNodes({&node});
+  GetWorld().RunFor(30s);
+  ASSERT_EQ(FetchStatus().faulty_disks(), 0);
+
+  cancel_drain("rack0");
+  const proto::ClusterStatus status = FetchStatus();
+  ASSERT_EQ(status.faults_size(), 1);
+  EXPECT_EQ(status.faults(0).disk_path(), node.disk_directories.front());
+
+  cancel_drain(removed_disk);
+  EXPECT_EQ(FetchStatus().faulty_disks(), 2);
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/strings/str_cat.h>
 
+#include "common/crc32c.h"
 #include "master/control/drain_diagnosis.h"
 
 namespace rackfs {
@@ -57,6 +58,16 @@ absl::StatusOr<absl::btree_set<DiskIndex>> ResolveDisks(const ServerTable& serve
     disks.insert(servers.GetServer(server).disks.begin(), servers.GetServer(server).disks.end());
   }
   return disks;
+}
+
+// True if the server reports that it lacks `disk_index` and is not configured to have it either.
+bool IsDiskRemoved(const LeaderContext& context, DiskIndex disk_index) {
+  const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
+  const auto heartbeat = context.liveness.GetHeartbeat(disk.server_index);
+  return disk.is_failed && heartbeat != nullptr && heartbeat->has_failed_paths() &&
+         heartbeat->boot_id() == context.GetServers().GetServerOfDisk(disk_index).boot_id &&
+         std::ranges::count(heartbeat->disks(), disk.disk_id, &proto::DiskHealth::disk_id) == 0 &&
+         std::ranges::count(heartbeat->failed_paths().crc32cs(), ComputeCrc32c(disk.path)) == 0;
 }
 
 absl::Status CheckRemainingRacks(const ServerTable& servers,
@@ -168,7 +179,14 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
   proto::ClusterCommand command;
   command.mutable_set_draining()->set_is_draining(is_draining);
   for (const DiskIndex disk : disks) {
-    if (context.GetServers().GetDisk(disk).is_draining == is_draining) continue;
+    const DiskRecord& record = context.GetServers().GetDisk(disk);
+    if (record.is_draining == is_draining) continue;
+    // The flag also acknowledges a removal, which only a cancellation for that disk revokes.
+    if (!is_draining && IsDiskRemoved(context, disk) &&
+        request.target() !=
+            absl::StrCat(context.GetServers().GetServerOfDisk(disk).name, ":", record.path)) {
+      continue;
+    }
     command.mutable_set_draining()->add_disk_ids(context.GetDiskId(disk));
   }
   if (command.set_draining().disk_ids().empty()) {
