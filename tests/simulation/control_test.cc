@@ -338,6 +338,25 @@ TEST_F(ControlTest, DeletionWaitsForItsDelayEvenIfTheClocksJump) {
   EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckDisksAreEmpty());
 }
 
+TEST_F(ControlTest, FailoversNeitherRestartNorShortenTheDeletionDelay) {
+  options_.master.control.deletion_delay = 1min;
+  StartCluster(8);
+  const auto run_term = [&] {
+    SimulatedProcess& leader = *cluster_->FindLeader()->process;
+    leader.Pause();
+    GetWorld().RunFor(4s);
+    leader.Resume();
+    GetWorld().RunFor(15s);
+  };
+  GetWorld().RunFor(1min);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
+  ASSERT_OK(client_.RunTask(client_.core->PurgeTrash("/data")));
+  for (int count = 0; count < 3; ++count) run_term();
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 8 * kReplicaCount);
+  run_term();
+  EXPECT_OK(InvariantChecker(*cluster_, faults_).CheckDisksAreEmpty());
+}
+
 class MasterRollbackTest : public ControlTest {
  protected:
   void SaveMasterDisks() {

@@ -145,6 +145,8 @@ void ClusterController::UpdateHistoryConfirmation() {
 
 Task<> ClusterController::FollowLeadership() {
   while (true) {
+    deletion_delay_tracker_.RecordAppliedIndex(runtime_.GetTime(),
+                                               master_.GetLog().GetAppliedIndex());
     UpdateTerm();
     // A leader that hears such a server later freezes the cluster.
     if (!is_history_confirmed_ || !superseding_server_name_.empty() ||
@@ -167,7 +169,8 @@ void ClusterController::UpdateTerm() {
   if (term_ != nullptr) return;
   if (const std::optional<Leadership> leadership = master_.GetLog().GetLeadership()) {
     term_ = std::make_shared<LeaderTerm>(
-        ControlEnvironment{runtime_, rpc_client_, master_, liveness_, bandwidths_, settings_},
+        ControlEnvironment{runtime_, rpc_client_, master_, liveness_, bandwidths_, settings_,
+                           deletion_delay_tracker_},
         *leadership);
     master_.SetClusterObserver(term_.get());
   }

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "master/control/background_queue.h"
 #include "master/control/control_settings.h"
+#include "master/control/inventory/deletion_delay_tracker.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
 #include "master/control/placement/disk_catalog.h"
@@ -24,6 +25,7 @@ struct ControlEnvironment {
   LivenessMonitor& liveness;
   const BandwidthSettings& bandwidths;
   const ControlSettings& settings;
+  const DeletionDelayTracker& deletion_delay_tracker;
 };
 
 // The consecutive failed requests to one chunkserver.

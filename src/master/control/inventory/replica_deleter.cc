@@ -14,6 +14,9 @@ constexpr size_t kMaxExaminedCount = 4096;
 // With kMaxBatchSize, this limits a disk to about 1,000 deletions per second.
 constexpr Duration kBatchInterval = 250ms;
 
+// A new leader first refreshes the servers and serves the requests that waited for the failover.
+constexpr Duration kFirstBatchDelay = 2s;
+
 }  // namespace
 
 ReplicaDeleter::ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker)
@@ -21,24 +24,14 @@ ReplicaDeleter::ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_c
       release_checker_(release_checker),
       queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return DeleteBatch(disk); }) {
   for (DiskIndex disk = 0; disk < context_.GetServers().GetDiskCount(); ++disk) {
-    if (!context_.GetState().GetPendingDeletions(disk).empty()) NoteDeletion(disk);
+    if (!context_.GetState().GetPendingDeletions(disk).empty()) {
+      queue_.Schedule(disk, kFirstBatchDelay);
+    }
   }
-  context_.Spawn(TrackLogAge());
 }
 
 void ReplicaDeleter::NoteDeletion(DiskIndex disk) {
   queue_.Schedule(disk, context_.settings.deletion_delay + GetPollInterval());
-}
-
-Task<> ReplicaDeleter::TrackLogAge() {
-  do {
-    log_samples_.emplace_back(context_.GetTime(), context_.master.GetLog().GetAppliedIndex());
-    while (!log_samples_.empty() &&
-           log_samples_.front().first + context_.settings.deletion_delay <= context_.GetTime()) {
-      due_log_index_ = log_samples_.front().second;
-      log_samples_.pop_front();
-    }
-  } while (co_await context_.Sleep(GetPollInterval() / 2));
 }
 
 Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
@@ -56,7 +49,7 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   proto::ClusterCommand command;
   proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
   completion.set_disk_id(request.disk_id());
-  completion.set_through_log_index(due_log_index_);
+  completion.set_through_log_index(context_.deletion_delay_tracker.GetDueIndex());
   if (!request.deletions().empty()) {
     CO_ASSIGN_OR_RETURN(
         const proto::ReplicaOutcomes reply,
@@ -86,7 +79,7 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
   for (size_t examined_count = 0; entry != deletions.end() && examined_count < kMaxExaminedCount &&
                                   static_cast<size_t>(request.deletions_size()) < max_count;
        ++entry, ++examined_count) {
-    if (entry->second.log_index > due_log_index_) continue;
+    if (entry->second.log_index > context_.deletion_delay_tracker.GetDueIndex()) continue;
     if (!release_checker_.CheckReleasable(disk, entry->first, entry->second)) {
       if (entry->second.length == 0) kept_chunk_ids.push_back(entry->first);
       continue;
@@ -108,10 +101,6 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     cursors_[disk] = entry->first;
   }
   return request;
-}
-
-Duration ReplicaDeleter::GetPollInterval() const {
-  return std::clamp<Duration>(context_.settings.deletion_delay / 16, 100ms, 1min);
 }
 
 }  // namespace rackfs

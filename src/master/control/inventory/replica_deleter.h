@@ -1,8 +1,6 @@
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -13,8 +11,7 @@
 
 namespace rackfs {
 
-// Executes the pending deletions of the log once they are ControlSettings::deletion_delay old on
-// this leader's monotonic clock. A new leader restarts the delay.
+// Executes the pending deletions of the log once the DeletionDelayTracker finds them due.
 class ReplicaDeleter {
  public:
   ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker);
@@ -23,7 +20,6 @@ class ReplicaDeleter {
   void NoteDeletion(DiskIndex disk);
 
  private:
-  Task<> TrackLogAge();
   Task<absl::Status> DeleteBatch(DiskIndex disk);
 
   // Advances the disk's cursor over its pending deletions and returns those that are due.
@@ -31,14 +27,10 @@ class ReplicaDeleter {
   proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count,
                                                std::vector<ChunkId>& kept_chunk_ids);
 
-  Duration GetPollInterval() const;
+  Duration GetPollInterval() const { return context_.deletion_delay_tracker.GetPollInterval(); }
 
   LeaderContext& context_;
   ReleaseChecker& release_checker_;
-  // The applied log index at times within the delay, oldest first.
-  std::deque<std::pair<TimePoint, LogIndex>> log_samples_;
-  // Deletions that were scheduled at or before this index are due.
-  LogIndex due_log_index_ = 0;
   absl::btree_map<DiskIndex, ChunkId> cursors_;
   WorkQueue<DiskIndex> queue_;
 };

@@ -1,0 +1,15 @@
+# Frequent failovers freed no space
+
+**Found by** a model that read the code, as a lead.
+
+**How it showed.** With a failover every 19 s and a `gc.deletion_delay` of a minute, the replicas of a purged file stayed on the disks.
+
+**Cause.** Only the leader measured the age of log entries, from the start of its term.
+
+**Fix.** Every master samples its applied index from the start of its process, and a new leader examines the pending deletions after 2 s.
+
+**Rejected.** A logged time would also outlast restarts, but a jump of the clocks could then shorten the delay.
+
+**What remains.** A master that has run for less than the delay deletes nothing as leader.
+
+**Test.** `ControlTest.FailoversNeitherRestartNorShortenTheDeletionDelay` failed before the fix.
