@@ -127,7 +127,7 @@ std::string FormatScrub(const proto::ClusterStatus::Scrub& scrub) {
   return absl::StrFormat("all data verified within %s (period %s), %s found",
                          FormatSeconds(scrub.oldest_unverified_age_seconds()),
                          FormatSeconds(scrub.period_seconds()),
-                         FormatCount(scrub.damaged_replicas_found(), "damaged replica"));
+                         FormatCount(scrub.damaged_replicas_found(), "damaged or missing replica"));
 }
 
 std::string FormatTeamLoad(const proto::ClusterStatus::TeamLoad& team) {
@@ -224,7 +224,8 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
   }
   if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
     return absl::StrFormat(
-        "DATA MAY BE %s: several racks have faults, and their chunks are still being counted.",
+        "DATA MAY BE %s: several racks have faulty or unchecked disks, and their chunks are still "
+        "being counted.",
         CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK");
   }
   if (chunks.single_replica() > 0) {

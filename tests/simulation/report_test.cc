@@ -4,15 +4,15 @@
 
 #include "master/control/cluster_controller.h"
 #include "protocol/cluster_status.h"
-#include "simulation/control_fixture.h"
 #include "simulation/report_checker.h"
+#include "simulation/restore_fixture.h"
 
 namespace rackfs {
 namespace {
 
 using testing::HasSubstr;
 
-class ReportTest : public ControlTest {
+class ReportTest : public RestoreTest {
  protected:
   absl::Status SetRepairRate(double rate) {
     return Administer(
@@ -49,6 +49,41 @@ TEST_F(ReportTest, ChunksOfSuspectServersAreUnavailableAndTheCheckerRejectsABett
   status.mutable_chunks()->set_max_missing_racks(2);
   const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
   EXPECT_THAT(checker.CheckStatus(status, state).ToString(), HasSubstr("better than the disks"));
+}
+
+TEST_F(ReportTest, FrozenClusterReportsRunningServersAsLiveAndAssuresNoChunk) {
+  StartCluster(8);
+  CreateBackup();
+  ASSERT_OK(WriteFile("/data/newer"));
+  GetWorld().RunFor(15s);
+  RestoreBackup();
+  GetWorld().RunFor(10s);
+
+  const proto::ClusterStatus status = FetchStatus();
+  EXPECT_EQ(status.chunkservers().live(), 10);
+  EXPECT_EQ(status.faults_size(), 0);
+  EXPECT_EQ(status.chunks().unavailable(), 0);
+  EXPECT_EQ(CountAssuredRacks(status.chunks()), 0);
+
+  CutPower(SelectNodes());
+  GetWorld().RunFor(7s);
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 8);
+}
+
+TEST_F(ReportTest, ChunksOfReconcilingDisksAreNeitherUnavailableNorAssured) {
+  StartCluster(8);
+  CreateBackup();
+  RestoreBackup();
+  // Prolongs the reconciliation, which stores the new stamp.
+  for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().sync_latency = 1s;
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(300ms);
+
+  const proto::ClusterStatus status = FetchStatus();
+  EXPECT_EQ(status.chunks().unavailable(), 0);
+  EXPECT_EQ(status.chunks().under_replicated(), 8);
+  EXPECT_EQ(CountAssuredRacks(status.chunks()), 0);
+  EXPECT_TRUE(WaitForRepair(0));
 }
 
 TEST_F(ReportTest, ObservationAgeRevealsAStoppedServerThatStillCountsAsLive) {

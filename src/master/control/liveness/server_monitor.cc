@@ -208,7 +208,11 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
   const ServerRecord& record = context_.GetServers().GetServer(server_index);
   if (!IsHeard(server_index)) return false;
   std::shared_ptr<const proto::Heartbeat> heartbeat = context_.liveness.GetHeartbeat(server_index);
-  const bool is_trusted = rollback_detector_.CheckStamp(record.name, heartbeat->highest_stamp());
+  // A frozen leader sends no commands, and the acceptance makes the stamps of its history valid.
+  const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
+  const bool is_trusted = rollback_detector_.CheckStamp(record.name, stamp) ||
+                          (!context_.GetState().GetFreezeReason().empty() &&
+                           stamp.history_id() == context_.GetState().GetHistoryId());
   if (!MatchesRegistration(context_.GetServers(), server_index, *heartbeat)) {
     registrar_.RequestRegistration(*heartbeat);
   }
@@ -247,6 +251,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
       std::ranges::count(server.heartbeat->source_only_disk_ids(), disk.disk_id) > 0;
   const bool is_working = view.is_reachable && server.is_live && !health->is_unhealthy();
   view.condition = GetCondition(disk_index, is_working);
+  view.is_reconciling = is_working && !disk.is_reconciled;
 
   // This drain is not logged, so it ends soon after the disk works again.
   const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&

@@ -36,6 +36,8 @@ struct DiskView {
   bool is_reachable = true;
   // The disk has failed, but its server still answers fetches from it.
   bool is_source_only = false;
+  // The disk works, and is suspect only because its inventory has not been compared yet.
+  bool is_reconciling = false;
   bool is_draining = false;
   // It is draining because it has kept failing, so its replicas are replaced as urgently as lost
   // ones.
@@ -75,7 +77,8 @@ struct DiskView {
   bool HasSameState(const DiskView& other) const {
     return condition == other.condition && is_reachable == other.is_reachable &&
            is_source_only == other.is_source_only && is_draining == other.is_draining &&
-           is_evacuated == other.is_evacuated && rack == other.rack;
+           is_evacuated == other.is_evacuated && is_reconciling == other.is_reconciling &&
+           rack == other.rack;
   }
 };
 

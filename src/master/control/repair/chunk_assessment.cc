@@ -27,6 +27,9 @@ class Assessor {
     } else if (healthy_rack_count > 0) {
       assessment.redundancy =
           healthy_rack_count == 1 ? Redundancy::kOneRack : Redundancy::kTwoRacks;
+    } else if (std::ranges::any_of(SelectGoodDisks(DiskCondition::kSuspect),
+                                   [&](DiskIndex disk) { return disks_[disk].is_reconciling; })) {
+      assessment.redundancy = Redundancy::kReconciling;
     } else {
       assessment.redundancy = IsLost() ? Redundancy::kLost : Redundancy::kNoLiveRack;
     }

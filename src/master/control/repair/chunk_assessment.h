@@ -106,12 +106,21 @@ struct ReplicaMove {
   DiskIndex destination = 0;
 };
 
-enum class Redundancy : uint8_t { kFull, kSurplus, kTwoRacks, kOneRack, kNoLiveRack, kLost };
-inline constexpr size_t kRedundancyCount = 6;
+enum class Redundancy : uint8_t {
+  kFull,
+  kSurplus,
+  kTwoRacks,
+  kOneRack,
+  kNoLiveRack,
+  kReconciling,
+  kLost
+};
+inline constexpr size_t kRedundancyCount = 7;
 
 struct ChunkAssessment {
   // Counts the racks with a good replica on a healthy disk. kLost also requires that no replica on
-  // a suspect disk and no merge of damaged replicas can restore the chunk.
+  // a suspect disk and no merge of damaged replicas can restore the chunk. kReconciling is like
+  // kNoLiveRack, but a reconciling disk lists a good replica.
   Redundancy redundancy = Redundancy::kFull;
   std::optional<RepairRequest> request;
 };

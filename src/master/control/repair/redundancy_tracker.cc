@@ -229,10 +229,15 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_lost(get_count(Redundancy::kLost));
   counts.set_unavailable(get_count(Redundancy::kNoLiveRack) + counts.lost());
 
-  uint64_t count =
-      get_count(Redundancy::kTwoRacks) + counts.single_replica() + counts.unavailable();
+  // The lost history of a frozen cluster may have deleted any replica.
+  const uint64_t unchecked_count = context_.GetState().GetFreezeReason().empty()
+                                       ? get_count(Redundancy::kReconciling)
+                                       : context_.GetChunks().GetChunkCount();
+  uint64_t count = get_count(Redundancy::kTwoRacks) + counts.single_replica() +
+                   counts.unavailable() + unchecked_count;
   counts.set_under_replicated(count);
-  counts.set_max_missing_racks(ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
+  counts.set_max_missing_racks(
+      unchecked_count > 0 ? kReplicaCount : ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
   for (const auto& [is_deferred, disk] : waiting_walks_) count += CountPossiblyDegradedChunks(disk);
   if (walk_) count += CountPossiblyDegradedChunks(walk_->disk);
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
