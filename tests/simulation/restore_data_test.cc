@@ -330,6 +330,18 @@ TEST_F(RestoreDataTest, CompactionKeepsTheChunksOfAMasterThatIsDown) {
   EXPECT_EQ(ReadText("/log"), log_text_);
 }
 
+TEST_F(RestoreDataTest, CompactionKeepsTheFirstBackupThatARecoveredStateLacks) {
+  StartWithFragmentedLog();
+  ServerNode& survivor = StopFollower();
+  CreateBackup();
+  RecoverFrom(survivor);
+  ASSERT_OK(AcceptRestore());
+  CompactLog();
+  GetWorld().RunFor(30s);
+  RestoreBackup();
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
 TEST_F(RestoreDataTest, CompactionAtLevel2WaitsForAMasterThatIsDown) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartWithFragmentedLog();

@@ -26,9 +26,12 @@ int64_t BackupHolds::GetLastBackupUnixMs() const {
   return is_finished ? progress_.start_unix_ms() : progress_.previous_start_unix_ms();
 }
 
-void BackupHolds::HoldChunk(ChunkId chunk_id) {
-  if (progress_.start_log_index() == 0) return;
-  SetHold(chunk_id, {progress_.start_log_index(), progress_.start_unix_ms()});
+void BackupHolds::HoldChunk(ChunkId chunk_id, int64_t epoch_start_unix_ms) {
+  if (progress_.start_log_index() != 0) {
+    SetHold(chunk_id, {progress_.start_log_index(), progress_.start_unix_ms()});
+  } else if (epoch_start_unix_ms != 0) {
+    SetHold(chunk_id, {0, epoch_start_unix_ms});
+  }
 }
 
 void BackupHolds::ReleaseChunk(ChunkId chunk_id) {

@@ -34,8 +34,9 @@ class BackupHolds {
   // Returns the start of the last finished backup, or zero. Level 1 forgets it at the next start.
   int64_t GetLastBackupUnixMs() const;
 
-  // Does nothing if no backup has ever been started.
-  void HoldChunk(ChunkId chunk_id);
+  // A lost history may have taken the first backup, up to `epoch_start_unix_ms`. Does nothing if
+  // that is zero and no backup has ever been started.
+  void HoldChunk(ChunkId chunk_id, int64_t epoch_start_unix_ms);
   void ReleaseChunk(ChunkId chunk_id);
   bool IsHeld(ChunkId chunk_id) const { return holds_.contains(chunk_id); }
 

@@ -220,7 +220,7 @@ void ClusterState::ReleaseMemberHold(ChunkId chunk_id) {
 }
 
 void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
-  backup_holds_.HoldChunk(chunk_id);
+  backup_holds_.HoldChunk(chunk_id, epoch_start_unix_ms_);
   if (HasFeatureLevel(kFeatureLevel3)) {
     member_holds_.SetHold(chunk_id, {log_index_, latest_time_unix_ms_});
   }
