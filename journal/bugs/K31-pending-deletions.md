@@ -12,4 +12,4 @@ charge a team for a dead disk. The leader adds those bytes to the team's overhea
 
 **Cost and limits.** A team can purge and rewrite at most twice its quota plus the allowance in each `gc.deletion_delay`. The first fix kept the notes out of
 snapshots, so a leader that had just loaded one allowed that amount once more. From level 3 each pending deletion stores the owner, and loading a snapshot
-rebuilds the notes; the test now reloads its state. A chunk with one completed deletion is then charged until the next. Below level 3 the format is frozen, and the gap remains.
+rebuilds the notes; the test now reloads its state. That had [a regression](t7-clients-2-freed-chunks-charged-after-restart.md). Below level 3 the format is frozen, and the gap remains.

@@ -140,6 +140,8 @@ TEST_F(QuotaChargeTest, PurgedChunksCountUntilOneReplicaIsDeleted) {
       StrFormat("cluster {complete_deletions {disk_id: 1 chunk_ids: %d through_log_index: 1000}}",
                 GetState().GetClusterState().GetPendingDeletions(0).begin()->first));
   EXPECT_EQ(CountAdmittedChunks().value(), 10);
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_OK(CountAdmittedChunks());
 }
 
 TEST_F(QuotaChargeTest, RemovedTeamsDoNotCountAgainstTheLimitOfTeams) {

@@ -192,6 +192,7 @@ class ClusterState {
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
   void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length,
                         TeamId owner = kAdministratorTeamId);
+  void ChargeLoadedDeletions();
   void ChargeDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length, TeamId owner);
   void PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index, PendingDeletion deletion);
   void ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index);

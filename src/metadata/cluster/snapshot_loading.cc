@@ -143,7 +143,6 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     if (deletion.disk_index() >= servers_.GetDiskCount()) return MakeMalformedError("deletion");
     PutPendingDeletion(deletion.chunk_id(), deletion.disk_index(),
                        {deletion.log_index(), deletion.length(), deletion.owner()});
-    ChargeDeletion(deletion.chunk_id(), deletion.disk_index(), deletion.length(), deletion.owner());
   }
   for (const Record::BackupHold& hold : record.backup_holds()) {
     backup_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
@@ -154,10 +153,28 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   return absl::OkStatus();
 }
 
+void ClusterState::ChargeLoadedDeletions() {
+  absl::btree_map<ChunkId, size_t> deletion_counts;
+  for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
+    for (const auto& [chunk_id, deletion] : GetPendingDeletions(index)) {
+      if (deletion.owner != kAdministratorTeamId) ++deletion_counts[chunk_id];
+    }
+  }
+  for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
+    for (const auto& [chunk_id, deletion] : GetPendingDeletions(index)) {
+      // With fewer deletions, one has ended, and with it the charge.
+      if (deletion.owner != kAdministratorTeamId && deletion_counts[chunk_id] >= kReplicaCount) {
+        ChargeDeletion(chunk_id, index, deletion.length, deletion.owner);
+      }
+    }
+  }
+}
+
 absl::Status ClusterState::FinishLoading() {
   if (chunks_.GetOwnerCount() != chunks_.GetRecords().GetSize())
     return MakeMalformedError("list of chunk owners");
   chunks_.BuildInventories(servers_.GetDiskCount());
+  ChargeLoadedDeletions();
   size_t open_replica_count = 0;
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     open_replica_count += chunks_.GetInventory(index).open_slots.size();
