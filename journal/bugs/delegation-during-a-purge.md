@@ -1,10 +1,22 @@
-# A delegation outlives a visible purge
+# A delegation outlived a visible purge
 
 **Found by** a model that checked a record of requests with a stricter checker. `GetCurrentState()` returned a state after a query had found the file purged,
 in 13 of 20 tries with a client timeout of 150 ms, and only before the purge was acknowledged.
 
-**Cause,** from the code. A purge recalls delegations after its commit, and delays only its acknowledgement. Why a short timeout widens that interval is unknown.
+**Cause.** A purge recalled delegations after its commit, and delayed only its acknowledgement. So did a withdrawn grant, a revoked key and a move between teams.
+The removal of a team, the end of a staging file and the expiry of the trash were left to the periodic sweep.
 
-**Status.** Open; no fix was tried. The recall would have to precede the commit.
+**Fix.** The leader names what such a mutation makes unreadable by a prefix, recalls those read rights before the proposal, and grants none until it is applied. It first waits for
+the moves that are already proposed, and later moves of the team recall their own files. Staging files, and files in their last minute in the trash, get no read right. The log is unchanged.
 
-**Test.** `test_delegation_ends_before_a_purge_is_visible` is an expected failure. It delays the recall by pausing the holder.
+**Rejected and failed.** Recalling all files of the team would let any stopped holder delay every purge. Making moves wait for the purge can starve them. The first version shared the conflicts
+of a sweep among its waiters, so a rename waited for the holder of another directory.
+
+**Test.** These failed before the fix: `ReadRightEndsBeforeAPurgeIsVisible`, `MoveIntoAWaitingPurgeEndsTheReadRight`, `PurgeThatFollowsAnUnappliedRename`,
+`ReadRightEndsBeforeALossOfAccessIsVisible`, `StagingFileHasNoReadRight` and `ReadRightEndsBeforeTheFileLeavesTheTrash`.
+
+**Cost.** While delegations exist, a purge waits for the moves in the log, and that of a tree or of the trash for a second sweep. A stopped holder now delays the commit, not only the reply,
+and meanwhile also the renames and removals of its files.
+
+**Limits,** from the code. A `trash.lifetime` of a few seconds ends before the sweep. A purge by a relative path can miss a right that is granted between the application of a rename
+of its directory and its own, if both are in the log together. The sweep then ends it as before.

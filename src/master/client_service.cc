@@ -150,13 +150,13 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
   // Below level 3 it changes no replicated state, and informs metadata::EmptiedDirectories.
   if (removes_empty_parents) mutation.mutable_remove()->set_removes_empty_parents(true);
+  const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
+  CO_ASSIGN_OR_RETURN(auto change,
+                      co_await delegations_.RevokeReadRights(principal, mutation, permit));
   if (condition) {
     CO_RETURN_IF_ERROR(
         co_await removal_checker_.WaitForConflicts(command, *condition, context.deadline));
   }
-  const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
-  CO_ASSIGN_OR_RETURN(auto change,
-                      co_await delegations_.RevokeReadRights(principal, mutation, permit));
 
   // No audited operation of such a key can take effect.
   const bool is_read_only = IsReadOnlyKey(principal.key_id);

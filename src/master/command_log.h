@@ -31,6 +31,8 @@ class CommandLog : public MasterContext {
   // The time that a command proposed now would carry.
   int64_t GetCommandTimeMs() const { return liveness_.GetClusterTime().earliest_ms; }
 
+  Duration GetTrashLifetime() const { return trash_lifetime_; }
+
   // True from the start of restored masters, or the detection of a rollback, until its acceptance.
   bool IsRollbackPending() const;
 

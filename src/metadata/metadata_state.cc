@@ -305,6 +305,24 @@ bool MetadataState::HasWriteAccess(const Principal& principal, FileId file_id) c
                                   proto::ACCESS_LEVEL_WRITE);
 }
 
+bool MetadataState::HasTeamWriteAccess(TeamId caller, TeamId owner) const {
+  return tables_->teams.HasAccess(caller, owner, proto::ACCESS_LEVEL_WRITE);
+}
+
+metadata::ReadScopeChange MetadataState::FindReadScopeChange(
+    TeamId caller, const proto::MutationRequest& mutation) const {
+  return metadata::FindReadScopeChange(*tables_, caller, mutation);
+}
+
+std::vector<std::string> MetadataState::ListReadRightNames(const Principal& holder,
+                                                           FileId file_id) const {
+  return metadata::ListReadRightNames(*tables_, holder, file_id);
+}
+
+bool MetadataState::MayExpire(FileId file_id, int64_t deletion_unix_ms) const {
+  return metadata::MayExpire(*tables_, file_id, deletion_unix_ms);
+}
+
 std::vector<TeamId> MetadataState::ListGrantees(TeamId team_id) const {
   std::vector<TeamId> grantee_ids;
   for (const auto& [grantee_id, level] : tables_->teams[team_id].grants) {

@@ -15,6 +15,7 @@
 #include "common/identifiers.h"
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/memory_budget.h"
+#include "metadata/read_scopes.h"
 #include "paxos/state_machine.h"
 #include "proto/command.pb.h"
 #include "proto/master.pb.h"
@@ -124,6 +125,12 @@ class MetadataState : public StateMachine {
 
   // `principal` must be authenticated.
   bool HasWriteAccess(const Principal& principal, FileId file_id) const;
+  bool HasTeamWriteAccess(TeamId caller, TeamId owner) const;
+  // See metadata/read_scopes.h for the next three.
+  metadata::ReadScopeChange FindReadScopeChange(TeamId caller,
+                                                const proto::MutationRequest& mutation) const;
+  std::vector<std::string> ListReadRightNames(const Principal& holder, FileId file_id) const;
+  bool MayExpire(FileId file_id, int64_t deletion_unix_ms) const;
   // Returns the teams to which `team_id` has granted access.
   std::vector<TeamId> ListGrantees(TeamId team_id) const;
 

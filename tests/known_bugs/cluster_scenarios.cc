@@ -51,30 +51,6 @@ TEST_F(ClusterScenario, WriteBesideAnUnresponsiveReader) {
                                 owner, owner.core->AppendRecord("/owner/file", record))));
 }
 
-Task<> PurgeFile(ClientCore& client, std::string path) {
-  EXPECT_OK(co_await client.Remove(path, {.purge = true}));
-}
-
-TEST_F(ClusterScenario, DelegationDuringAPurge) {
-  StartCluster(1);
-  const auto file = client_.RunTask(client_.core->WriteFile({.path = "/file"}, Buffer())).value();
-  const ClientNode holder = cluster_->StartClient("holder", 150ms);
-  const auto delegation =
-      holder.RunTask(holder.core->AcquireDelegation(file.file_id, [] {})).value();
-  delegation->ConfirmVersion(delegation->GetLatestState().version);
-  GetWorld().RunFor(1s);
-  ASSERT_TRUE(delegation->GetCurrentState().has_value());
-
-  holder.process->Pause();
-  client_.process->GetRuntime().Spawn(PurgeFile(*client_.core, "/file"));
-  GetWorld().RunFor(100ms);
-  const bool is_purged =
-      absl::IsNotFound(client_.RunTask(client_.core->GetFileInfo("/file")).status());
-
-  RecordProperty("is_stale", is_purged && delegation->GetCurrentState().has_value() ? 1 : 0);
-  GetWorld().RunFor(5s);
-}
-
 TEST_F(ClusterScenario, RenameBesideAnUnresponsiveReader) {
   StartCluster(1);
   const ClientNode owner = cluster_->StartClient("owner", 60s, CreateTeam("owner"));

@@ -39,12 +39,6 @@ def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, opera
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_delegation_ends_before_a_purge_is_visible(measure_scenario):
-    check_promise(not measure_scenario("DelegationDuringAPurge", "is_stale"),
-                  "GetCurrentState() returned a state of a purged file")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
     """The tolerance is that of test_overload.py."""
     percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")

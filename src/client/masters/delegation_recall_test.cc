@@ -49,6 +49,18 @@ class DelegationRecallTest : public ClientCoreTest {
     }
   }
 
+  // Waits until the leader refuses a query of the file by `principal`.
+  void ExpectNoUnreadableState(const Holder& holder, FileId file_id, Duration timeout,
+                               const Principal& principal = {.is_server = true}) {
+    proto::QueryRequest query;
+    query.mutable_get_file_info()->mutable_file()->set_file_id(file_id);
+    const auto is_readable = [&] {
+      return cluster_.FindLeader()->master->GetState()->Query(principal, query).ok();
+    };
+    ASSERT_TRUE(world_.RunUntil([&] { return !is_readable(); }, timeout));
+    EXPECT_FALSE(holder.delegation->GetCurrentState());
+  }
+
   ClientNode reader_ = StartTeam("reader");
   ClientNode owner_ = StartTeam("owner");
   ClientNode holder_ = cluster_.StartClient("holder");
@@ -97,6 +109,91 @@ TEST_F(DelegationRecallTest, PurgeEndsTheReadRight) {
   const auto holder = HoldFile(holder_, CreateFile("/file"));
   ASSERT_OK(RunTask(core_.Remove("/file", {.purge = true})));
   EXPECT_FALSE(holder->delegation->GetCurrentState());
+}
+
+TEST_F(DelegationRecallTest, ReadRightEndsBeforeAPurgeIsVisible) {
+  for (const std::string_view kind : {"file", "tree", "trash"}) {
+    SCOPED_TRACE(kind);
+    ASSERT_OK(RunTask(core_.CreateDirectory("/owner/a/b", {.create_parents = true})));
+    const FileId file_id = CreateFile("/owner/a/b/file");
+    if (kind == "trash") ASSERT_OK(RunTask(core_.Remove("/owner/a", {.recursive = true})));
+    const auto holder = HoldFile(holder_, file_id);
+    ASSERT_TRUE(holder->delegation->GetCurrentState());
+    holder_.process->Pause();
+    if (kind == "trash") {
+      StartInBackground(core_.PurgeTrash("/owner"));
+    } else {
+      StartInBackground(core_.Remove(kind == "file" ? "/owner/a/b/file" : "/owner/a",
+                                     {.recursive = kind == "tree", .purge = true}));
+    }
+    ExpectNoUnreadableState(*holder, file_id, 2s);
+    holder_.process->Resume();
+    world_.RunFor(1s);
+  }
+}
+
+TEST_F(DelegationRecallTest, MoveIntoAWaitingPurgeEndsTheReadRight) {
+  ClientNode paused = cluster_.StartClient("paused");
+  ASSERT_OK(RunTask(core_.CreateDirectory("/purged", {})));
+  ASSERT_OK(RunTask(core_.CreateDirectory("/moved", {})));
+  const auto old_holder = HoldFile(paused, CreateFile("/purged/file"));
+  const FileId file_id = CreateFile("/moved/file");
+  const auto holder = HoldFile(holder_, file_id);
+  paused.process->Pause();
+  StartInBackground(core_.Remove("/purged", {.recursive = true, .purge = true}));
+  world_.RunFor(100ms);
+  ASSERT_OK(RunTask(core_.Rename("/moved", "/purged/moved", {})));
+  ExpectNoUnreadableState(*holder, file_id, 2s);
+}
+
+TEST_F(DelegationRecallTest, PurgeThatFollowsAnUnappliedRename) {
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_OK(RunTask(core_.CreateDirectory("/purged", {})));
+    const FileId file_id = CreateFile("/file");
+    const auto holder = HoldFile(holder_, file_id);
+    const auto rename = StartInBackground(core_.Rename("/file", "/purged/file", {}));
+    world_.RunFor(200us + round * 50us);
+    const auto purge =
+        StartInBackground(core_.Remove("/purged", {.recursive = true, .purge = true}));
+    ExpectNoUnreadableState(*holder, file_id, 1s);
+    ASSERT_OK(WaitForResult(rename));
+    ASSERT_OK(WaitForResult(purge));
+  }
+}
+
+TEST_F(DelegationRecallTest, ReadRightEndsBeforeALossOfAccessIsVisible) {
+  for (const std::string kind : {"grant", "key", "move", "removal"}) {
+    SCOPED_TRACE(kind);
+    const AccessKey key = RunTask(core_.CreateTeam(kind)).value();
+    ClientNode client = cluster_.StartClient(kind, 10s, {key.access_key, key.secret_key});
+    const Principal principal = ParseIdentity(key.access_key).value();
+    ASSERT_OK(RunTask(core_.SetGrant("owner", kind, AccessLevel::kRead)));
+    const FileId file_id = CreateFile("/owner/" + kind);
+    const auto holder = HoldFile(client, file_id);
+    ASSERT_TRUE(holder->delegation->GetCurrentState());
+    client.process->Pause();
+    if (kind == "grant") StartInBackground(core_.SetGrant("owner", kind, AccessLevel::kNone));
+    if (kind == "key") StartInBackground(core_.RevokeAccessKey(kind, principal.key_id));
+    if (kind == "move") StartInBackground(core_.Rename("/owner/move", "/reader/move", {}));
+    if (kind == "removal") StartInBackground(core_.RemoveTeam(kind));
+    ExpectNoUnreadableState(*holder, file_id, 2s, principal);
+  }
+}
+
+TEST_F(DelegationRecallTest, RefusedPurgeRecallsNothing) {
+  ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kRead)));
+  const auto holder = HoldFile(owner_, CreateFile("/owner/file"));
+  owner_.process->Pause();
+  const TimePoint start_time = world_.GetTime();
+  EXPECT_TRUE(absl::IsPermissionDenied(
+      reader_.RunTask(reader_.core->Remove("/owner/file", {.purge = true}))));
+  EXPECT_LT(world_.GetTime() - start_time, kDelegationPollDelay);
+}
+
+TEST_F(DelegationRecallTest, StagingFileHasNoReadRight) {
+  const FileId file_id =
+      RunTask(core_.CreateStagingFile({.target = {.path = "/file"}})).value().file_id;
+  EXPECT_FALSE(HoldFile(holder_, file_id)->delegation->GetCurrentState());
 }
 
 TEST_F(DelegationRecallTest, MoveToAnotherTeamEndsTheReadRight) {
@@ -151,6 +248,31 @@ TEST_F(DelegationRecallTest, DirectoryChangesAreIncompleteAfterAWithdrawal) {
   const uint64_t version = list_changes(0).version;
   ASSERT_OK(RunTask(core_.SetGrant("owner", "reader", AccessLevel::kNone)));
   EXPECT_TRUE(list_changes(version).is_incomplete);
+}
+
+class DelegationExpiryTest : public ClientCoreTest {
+ protected:
+  DelegationExpiryTest() : ClientCoreTest(MakeExpiryOptions()) {}
+
+  static SimulatedClusterOptions MakeExpiryOptions() {
+    SimulatedClusterOptions options;
+    options.master.trash_lifetime = 70s;
+    return options;
+  }
+};
+
+TEST_F(DelegationExpiryTest, ReadRightEndsBeforeTheFileLeavesTheTrash) {
+  const FileId file_id = RunTask(core_.OpenOrCreateFile("/file")).value().file_id;
+  const auto delegation = RunTask(core_.AcquireDelegation(file_id, [] {})).value();
+  ASSERT_OK(RunTask(core_.Remove("/file", {})));
+  world_.RunFor(5s);
+  EXPECT_TRUE(delegation->GetCurrentState());
+
+  proto::QueryRequest query;
+  query.mutable_get_file_info()->mutable_file()->set_file_id(file_id);
+  const MetadataState& state = *cluster_.FindLeader()->master->GetState();
+  ASSERT_TRUE(world_.RunUntil([&] { return !state.Query({.is_server = true}, query).ok(); }, 80s));
+  EXPECT_FALSE(delegation->GetCurrentState());
 }
 
 class ExpectedDirectoryTest : public ClientCoreTest {

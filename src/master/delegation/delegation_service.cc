@@ -24,8 +24,10 @@ constexpr Duration kGroupIdleTimeout = 10s;
 // Bounds the work for a path that is renamed continuously. The client repeats the mutation.
 constexpr int kMaxResolutionCount = 8;
 constexpr Duration kRebindingTimeout = 1s;
-// A sweep without a request finds the files that have expired from the trash.
+// A sweep without a request finds the files that are about to expire from the trash.
 constexpr Duration kSweepInterval = 3s;
+// Covers that interval, the sweep and the lifetime of a delegation.
+constexpr Duration kExpiryMargin = 1min;
 constexpr size_t kSweepBatchCount = 128;
 constexpr Duration kSweepBatchDelay = 2ms;
 
@@ -81,8 +83,7 @@ Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::Hand
   for (const auto& confirmation : request.confirmations()) {
     const auto file = ApplyConfirmation(context.principal, key, confirmation);
     AddFile(confirmation.delegation_id(), file, response);
-    response.mutable_files()->rbegin()->set_has_read_right(file.ok() &&
-                                                           !pending_changes_.HasChange(*file));
+    response.mutable_files()->rbegin()->set_has_read_right(file.ok() && MayGrantReadRight(context.principal, *file));
   }
   NotifyHolder(key);
   if (request.poll().epoch() == epoch) {
@@ -153,9 +154,26 @@ absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
       confirmation.version() == 0 && !table_.HasDelegation(key, confirmation.delegation_id());
   RETURN_IF_ERROR(table_.ConfirmVersion(
       key, confirmation.delegation_id(), file.file_id(),
-      is_first_grant ? file.version() : confirmation.version(), !pending_changes_.HasChange(file),
+      is_first_grant ? file.version() : confirmation.version(), MayGrantReadRight(principal, file),
       log_.GetState().HasWriteAccess(principal, confirmation.file_id())));
   return file;
+}
+
+bool DelegationService::MayGrantReadRight(const Principal& principal,
+                                          const proto::FileInfo& file) const {
+  return !pending_changes_.HasChange(file) && ListPendingScopes(principal, file.file_id()).empty() &&
+         !MayExpireSoon(file.file_id());
+}
+
+std::vector<std::string> DelegationService::ListPendingScopes(const Principal& principal,
+                                                              FileId file_id) const {
+  if (!pending_changes_.HasScopes()) return {};
+  return pending_changes_.ListScopes(log_.GetState().ListReadRightNames(principal, file_id));
+}
+
+bool DelegationService::MayExpireSoon(FileId file_id) const {
+  return log_.GetState().MayExpire(
+      file_id, log_.GetCommandTimeMs() - ToMilliseconds(log_.GetTrashLifetime() - kExpiryMargin));
 }
 
 Task<> DelegationService::AnswerPoll(Principal principal, HolderKey key,
@@ -184,15 +202,18 @@ Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::Revoke
   std::vector<Target> targets;
   AddTargets(mutation, targets);
   CO_ASSIGN_OR_RETURN(auto records, co_await RecallTargets(principal, std::move(targets), permit));
+  CO_RETURN_IF_ERROR(co_await RecallScopes(principal, mutation, records, permit));
   PendingChanges::Record rebinding = pending_changes_.AddRebinding(principal, mutation);
-  co_return PendingChange(
-      this, [this, records = std::move(records), rebinding = std::move(rebinding)](void*) mutable {
-        records.clear();
-        if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
-      });
+  PendingChanges::Record move = metadata::IsMove(mutation) ? pending_changes_.AddMove() : nullptr;
+  co_return PendingChange(this, [this, records = std::move(records), rebinding = std::move(rebinding),
+                                 move = std::move(move)](void*) mutable {
+    records.clear();
+    if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
+    if (std::exchange(move, nullptr)) move_end_.NotifyAll();
+  });
 }
 
-// A batch has neither rebindings nor changes of readability.
+// A batch has no rebindings, moves or changes of readability.
 Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::RevokeReadRights(
     const Principal& principal, std::span<const std::string_view> mutations,
     FairQueue::Permit& permit) {
@@ -282,6 +303,68 @@ Task<absl::StatusOr<std::vector<PendingChanges::Record>>> DelegationService::Rec
   }
   co_return WithReason(absl::UnavailableError("the path of the write is being renamed repeatedly"),
                        ErrorReason::kOverloaded);
+}
+
+Task<absl::Status> DelegationService::RecallScopes(Principal principal,
+                                                   const proto::MutationRequest& mutation,
+                                                   std::vector<PendingChanges::Record>& records,
+                                                   FairQueue::Permit& permit) {
+  if (IsReadOnlyKey(principal.key_id)) co_return absl::OkStatus();
+  const MetadataState& state = log_.GetState();
+  const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
+  const auto is_writable = [&](TeamId team_id) {
+    return team_id == kAdministratorTeamId || state.HasTeamWriteAccess(caller, team_id);
+  };
+  metadata::ReadScopeChange change = state.FindReadScopeChange(caller, mutation);
+  if (change.scopes.empty() ||
+      (!change.ending_team_id && !pending_changes_.HasEndingTeam(is_writable))) {
+    co_return absl::OkStatus();
+  }
+  const std::optional<Leadership> leadership = log_.GetLog().GetLeadership();
+  std::set<std::string> recalled_names;
+  for (int count = 0; count < kMaxResolutionCount; ++count) {
+    if (change.ending_team_id) {
+      records.push_back(pending_changes_.AddEndingTeam(*change.ending_team_id));
+    }
+    // Later moves recall their own files.
+    const uint64_t move_number = pending_changes_.GetLastMoveNumber();
+    while (pending_changes_.HasMoveUpTo(move_number)) co_await move_end_.Wait();
+    change = state.FindReadScopeChange(caller, mutation);
+    std::vector<Change> files;
+    std::vector<std::string> large_scopes;
+    for (const metadata::ReadScope& scope : change.scopes) {
+      // A relative path gets another name if its directory has moved during a wait.
+      if (!recalled_names.insert(scope.name).second) continue;
+      records.push_back(pending_changes_.AddScope(scope.name));
+      if (scope.has_many_files) large_scopes.push_back(scope.name);
+      if (scope.file_id != 0 && MayBeDelegated(scope.file_id)) files.push_back({scope.file_id});
+    }
+    if (!files.empty()) co_await RecallFiles(files, permit);
+    if (!large_scopes.empty()) co_await RecallLargeScopes(std::move(large_scopes), permit);
+    CO_RETURN_IF_ERROR(CheckLeadership(leadership));
+    change = state.FindReadScopeChange(caller, mutation);
+    if (std::ranges::all_of(change.scopes, [&](const metadata::ReadScope& scope) {
+          return recalled_names.contains(scope.name);
+        })) {
+      co_return absl::OkStatus();
+    }
+  }
+  co_return WithReason(absl::UnavailableError("the path is being renamed repeatedly"),
+                       ErrorReason::kOverloaded);
+}
+
+Task<> DelegationService::RecallLargeScopes(std::vector<std::string> names,
+                                            FairQueue::Permit& permit) {
+  permit.reset();
+  const std::shared_ptr<const Sweep> sweep = RequestSweep();
+  while (!sweep->is_complete) co_await sweep_end_.Wait();
+  std::vector<DelegationTable::Conflict> conflicts;
+  for (const std::string& name : names) {
+    const auto scope = sweep->scope_conflicts.find(name);
+    if (scope == sweep->scope_conflicts.end()) continue;
+    conflicts.insert(conflicts.end(), scope->second.begin(), scope->second.end());
+  }
+  co_await WaitForConflicts(conflicts, permit);
 }
 
 Task<> DelegationService::RecallDelegations(SessionId session_id,
@@ -441,13 +524,18 @@ Task<> DelegationService::RunSweeps() {
     for (auto entry = table_.FindNextDelegation({}); entry;
          entry = table_.FindNextDelegation(*entry)) {
       const HolderKey& key = entry->holder;
-      const auto file = GetFileInfo({key.is_server, key.team_id, key.key_id}, entry->file_id);
+      const Principal principal = {key.is_server, key.team_id, key.key_id};
+      const auto file = GetFileInfo(principal, entry->file_id);
+      const std::vector<std::string> scopes = ListPendingScopes(principal, entry->file_id);
+      const bool ends_read_right = !file.ok() || !scopes.empty() || MayExpireSoon(entry->file_id);
       const DelegationTable::Conflict conflict = {key, entry->delegation_id,
-                                                  file.ok() ? file->version() : 0};
+                                                  ends_read_right ? 0 : file->version()};
       // A new grant adds the directory changes of the grantor to the tree of the root.
-      if ((!file.ok() || metadata::IsRootId(entry->file_id)) && table_.RecallDelegation(conflict)) {
+      if ((ends_read_right || metadata::IsRootId(entry->file_id)) &&
+          table_.RecallDelegation(conflict)) {
         NotifyHolder(key);
         if (!file.ok()) sweep->conflicts.push_back(conflict);
+        for (const std::string& scope : scopes) sweep->scope_conflicts[scope].push_back(conflict);
       }
       if (++count % kSweepBatchCount == 0) co_await runtime_.Sleep(kSweepBatchDelay);
     }

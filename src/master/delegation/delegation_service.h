@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -30,8 +31,8 @@ class DelegationService {
   // no deadline, after which it could still be chosen.
   using PendingChange = std::shared_ptr<void>;
 
-  // Each returns once a mutation, or those of a batch, may be proposed, which must follow without a
-  // suspension. Releases `permit` if it waits. The arguments must outlive the call.
+  // Each returns once a mutation, or those of a batch, may be proposed, which for a write must
+  // follow without a suspension. Releases `permit` if it waits. The arguments must outlive the call.
   Task<absl::StatusOr<PendingChange>> RevokeReadRights(const Principal& principal,
                                                        const proto::MutationRequest& mutation,
                                                        FairQueue::Permit& permit);
@@ -71,6 +72,8 @@ class DelegationService {
     bool is_complete = false;
     // The read rights of files that their holders can no longer read.
     std::vector<DelegationTable::Conflict> conflicts;
+    // The read rights in each pending scope.
+    std::map<std::string, std::vector<DelegationTable::Conflict>> scope_conflicts;
   };
 
   // A group that this leadership has added to the replicated state, or is adding.
@@ -92,6 +95,10 @@ class DelegationService {
   Task<> AnswerPoll(Principal principal, HolderKey key, proto::DelegationRequest::Poll poll,
                     proto::DelegationResponse& response);
 
+  bool MayGrantReadRight(const Principal& principal, const proto::FileInfo& file) const;
+  std::vector<std::string> ListPendingScopes(const Principal& principal, FileId file_id) const;
+  bool MayExpireSoon(FileId file_id) const;
+
   bool HasGroups() const;
   bool MayBeDelegated(FileId file_id) const;
   static void AddTargets(const proto::MutationRequest& mutation, std::vector<Target>& targets);
@@ -102,6 +109,13 @@ class DelegationService {
   // Recalls the read rights of `targets`, and returns the records that prevent new ones.
   Task<absl::StatusOr<std::vector<PendingChanges::Record>>> RecallTargets(
       Principal principal, std::vector<Target> targets, FairQueue::Permit& permit);
+  // Recalls the read rights that `mutation` ends, or that it could move into the scope of a pending
+  // mutation that ends them. Adds the records that prevent new ones to `records`.
+  Task<absl::Status> RecallScopes(Principal principal, const proto::MutationRequest& mutation,
+                                  std::vector<PendingChanges::Record>& records,
+                                  FairQueue::Permit& permit);
+  // Takes the names of pending scopes.
+  Task<> RecallLargeScopes(std::vector<std::string> names, FairQueue::Permit& permit);
   Task<> RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit);
 
   // Waits for the recalls of `conflicts`, which have begun, and for those of an earlier leader.
@@ -124,6 +138,7 @@ class DelegationService {
   DelegationTable table_;
   PendingChanges pending_changes_;
   ConditionVariable rebinding_end_{runtime_};
+  ConditionVariable move_end_{runtime_};
   bool is_sweeping_ = false;
   std::shared_ptr<Sweep> next_sweep_;
   ConditionVariable sweep_end_{runtime_};

@@ -13,8 +13,8 @@ std::string GetLastComponent(std::string_view path) {
   return std::string(path.substr(path.rfind('/') + 1));
 }
 
-template <typename Key>
-PendingChanges::Record AddCount(std::map<Key, size_t>& counts, const Key& key) {
+template <typename Key, typename Compare>
+PendingChanges::Record AddCount(std::map<Key, size_t, Compare>& counts, const Key& key) {
   const auto entry = counts.try_emplace(key).first;
   ++entry->second;
   return {&counts, [&counts, entry](void* /*unused*/) {
@@ -55,6 +55,36 @@ bool PendingChanges::HasRebinding(std::string_view path,
     return (rebinding.name.empty() || std::ranges::count(components, rebinding.name) > 0) &&
            is_selected(rebinding.principal);
   });
+}
+
+PendingChanges::Record PendingChanges::AddScope(const std::string& name) {
+  return AddCount(counts_by_scope_, name);
+}
+
+std::vector<std::string> PendingChanges::ListScopes(
+    const std::vector<std::string>& right_names) const {
+  std::vector<std::string> scopes;
+  for (const std::string_view name : right_names) {
+    for (size_t size = 1; size <= name.size(); ++size) {
+      if (name[size - 1] == '/' && counts_by_scope_.contains(name.substr(0, size))) {
+        scopes.emplace_back(name.substr(0, size));
+      }
+    }
+  }
+  return scopes;
+}
+
+PendingChanges::Record PendingChanges::AddEndingTeam(TeamId team_id) {
+  return AddCount(counts_by_ending_team_, team_id);
+}
+
+bool PendingChanges::HasEndingTeam(absl::FunctionRef<bool(TeamId)> is_selected) const {
+  return std::ranges::any_of(counts_by_ending_team_,
+                             [&](const auto& entry) { return is_selected(entry.first); });
+}
+
+PendingChanges::Record PendingChanges::AddMove() {
+  return AddCount(counts_by_move_, ++last_move_number_);
 }
 
 }  // namespace rackfs

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -36,6 +37,23 @@ class PendingChanges {
   bool HasRebinding(std::string_view path,
                     absl::FunctionRef<bool(const Principal&)> is_selected) const;
 
+  // Takes the name of a metadata::ReadScope.
+  Record AddScope(const std::string& name);
+  bool HasScopes() const { return !counts_by_scope_.empty(); }
+  // Returns the scopes that contain one of `right_names`.
+  std::vector<std::string> ListScopes(const std::vector<std::string>& right_names) const;
+
+  // Takes metadata::ReadScopeChange::ending_team_id.
+  Record AddEndingTeam(TeamId team_id);
+  bool HasEndingTeam(absl::FunctionRef<bool(TeamId)> is_selected) const;
+
+  // For a mutation with metadata::IsMove(). Moves are numbered from 1.
+  Record AddMove();
+  uint64_t GetLastMoveNumber() const { return last_move_number_; }
+  bool HasMoveUpTo(uint64_t move_number) const {
+    return !counts_by_move_.empty() && counts_by_move_.begin()->first <= move_number;
+  }
+
  private:
   struct Rebinding {
     Principal principal;
@@ -46,6 +64,10 @@ class PendingChanges {
   std::map<FileId, size_t> counts_by_file_;
   std::map<std::string, size_t> counts_by_name_;
   std::list<Rebinding> rebindings_;
+  std::map<std::string, size_t, std::less<>> counts_by_scope_;
+  std::map<TeamId, size_t> counts_by_ending_team_;
+  std::map<uint64_t, size_t> counts_by_move_;
+  uint64_t last_move_number_ = 0;
 };
 
 }  // namespace rackfs
