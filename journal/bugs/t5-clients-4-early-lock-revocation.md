@@ -4,6 +4,12 @@
 
 **Cause.** The client times the writer's whole wait, and the masters store no age of a lock.
 
-**Open.** No fix was built. Restarting the wait whenever the holder changes or has write access would let a reader block the owner without a bound.
+**Fix.** The leader adds the blocking session to a refusal, and prefers one without write access. The wait starts again only after a refusal that writers alone caused, so their locks do not hide
+that of a reader. The field is not in the log, so this works at level 2.
 
-**Test.** `wait_for_another_lock_does_not_revoke_a_reader` is an expected failure.
+**Rejected.** Restarting the wait whenever the reported holder changes or has write access would let a reader block the owner without a bound. Adding up the time of all readers revokes a new lock
+at once after a long wait.
+
+**Test.** `test_wait_for_another_lock_does_not_revoke_a_reader` and `LockRevocationTest.WaitForAnotherLockDoesNotRevokeAReader` failed before the fix. `OtherLocksDoNotProlongTheLockOfAReader` covers the bound.
+
+**Limits.** Readers whose locks overlap share one wait, or they could take turns without a bound. Masters and clients of 0.2.0 keep the old rule.

@@ -178,10 +178,13 @@ class ClientCore {
     TimePoint revocation_time;
     TimePoint refusal_time;
     uint64_t conflicting_owner = 0;
+    // Nonzero if only sessions with write access caused the last refusal.
+    uint64_t writer_session_id = 0;
   };
 
-  // Returns true if `lock` has been blocked for the timeout.
-  bool RecordRefusal(const FileReference& file, const FileLock& lock, uint64_t conflicting_owner);
+  // Returns true if `lock` has been blocked by sessions without write access for the timeout.
+  bool RecordRefusal(const FileReference& file, const FileLock& lock,
+                     const proto::MutationResponse& refusal);
 
   // Precedes a copy. Reads the ranges that have no good replica, and returns the error if that
   // fails.

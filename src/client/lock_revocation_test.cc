@@ -24,6 +24,13 @@ class LockRevocationTest : public ClientCoreTest {
                 .conflicting_lock;
   }
 
+  void ExpectRefusals(Duration duration) {
+    for (const TimePoint end_time = world_.GetTime() + duration; world_.GetTime() < end_time;) {
+      ASSERT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+      world_.RunFor(500ms);
+    }
+  }
+
   static constexpr const char* kPath = "/writer/file";
   ClientNode writer_ = StartTeam("writer");
   ClientNode reader_ = StartTeam("reader");
@@ -64,6 +71,31 @@ TEST_F(LockRevocationTest, OldRefusalDoesNotRevokeANewLock) {
     ASSERT_TRUE(TryLocking(reader_, LockMode::kShared, owner));
     EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
   }
+}
+
+TEST_F(LockRevocationTest, WaitForAnotherLockDoesNotRevokeAReader) {
+  ClientNode other = cluster_.StartClient("other");
+  // The reader's first lock ends long before its second.
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  ASSERT_TRUE(TryLocking(other, LockMode::kShared));
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kUnlocked));
+  ExpectRefusals(2 * kWriterTimeout);
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  ASSERT_TRUE(TryLocking(other, LockMode::kUnlocked));
+
+  ExpectRefusals(kWriterTimeout - 1s);
+  world_.RunFor(1s);
+  EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
+}
+
+TEST_F(LockRevocationTest, OtherLocksDoNotProlongTheLockOfAReader) {
+  ClientNode other = cluster_.StartClient("other");
+  ASSERT_TRUE(TryLocking(other, LockMode::kShared));
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  ExpectRefusals(kWriterTimeout);
+  ASSERT_TRUE(TryLocking(other, LockMode::kUnlocked));
+  EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
 }
 
 }  // namespace

@@ -207,7 +207,8 @@ uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRo
 Duration ClientCore::GetTimeout() const { return context_->config.timeout; }
 
 bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
-                               uint64_t conflicting_owner) {
+                               const proto::MutationResponse& refusal) {
+  const uint64_t conflicting_owner = refusal.conflicting_lock().owner();
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
   const auto [entry, is_new] =
       refused_locks_.try_emplace({file.path, file.file_id, lock.first_byte, lock.mode});
@@ -216,11 +217,18 @@ bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
   const Duration interval = now - std::exchange(refused.refusal_time, now);
   const bool is_same_owner =
       std::exchange(refused.conflicting_owner, conflicting_owner) == conflicting_owner;
-  if (is_new ||
+  // The wait for a writer's lock counts only if that same session then loses its write access.
+  const proto::LockBlocker& blocker = refusal.lock_blocker();
+  const bool has_writer_left =
+      refused.writer_session_id != 0 && refused.writer_session_id != blocker.session_id();
+  if (blocker.session_id() != 0) {
+    refused.writer_session_id = blocker.has_write_access() ? blocker.session_id() : 0;
+  }
+  if (is_new || has_writer_left ||
       (interval > kMaxLockPollInterval && (!is_same_owner || interval > 2 * GetTimeout()))) {
     refused.revocation_time = context_->GetDeadline();
   }
-  return now >= refused.revocation_time;
+  return refused.writer_session_id == 0 && now >= refused.revocation_time;
 }
 
 Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLock lock,
@@ -239,7 +247,7 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   encoded.set_last_byte(lock.last_byte);
   CO_ASSIGN_OR_RETURN(auto response, co_await context_->session.ApplyMutation(request));
   if (!options.is_test && response.has_conflicting_lock() &&
-      RecordRefusal(file, lock, response.conflicting_lock().owner())) {
+      RecordRefusal(file, lock, response)) {
     operation.set_revokes_readers(true);
     CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
   }

@@ -167,6 +167,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     if (!is_read_only) WriteAuditRecord(log_.GetState(), principal, *operation);
   }
   const SessionId session_id = mutation.session_id();
+  std::optional<proto::SetLock> lock_request;
+  if (mutation.has_set_lock()) lock_request = mutation.set_lock();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
   const absl::Status refusal =
       condition ? removal_checker_.CheckCondition(command, *condition) : absl::OkStatus();
@@ -190,6 +192,10 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
   }
   CO_RETURN_IF_ERROR(response.status());
+  if (lock_request && response->has_conflicting_lock()) {
+    *response->mutable_lock_blocker() =
+        log_.GetState().FindLockBlocker(caller, session_id, *lock_request);
+  }
   co_await delegations_.RecallDelegations(session_id, *response, permit);
   if (changes_readability && result.ok()) co_await delegations_.RecallUnreadableFiles(permit);
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())

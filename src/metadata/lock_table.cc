@@ -50,6 +50,12 @@ std::vector<Lock> ApplyChange(std::span<const Lock> locks, const Lock& change) {
   return result;
 }
 
+bool HasWriteAccess(const Tables& tables, SessionId session_id, TeamId owner_id) {
+  const Session& session = *tables.sessions.FindSession(session_id);
+  return !session.is_read_only &&
+         tables.teams.HasAccess(session.team_id, owner_id, proto::ACCESS_LEVEL_WRITE);
+}
+
 }  // namespace
 
 absl::Status ValidateLock(const Lock& lock) {
@@ -158,6 +164,20 @@ absl::Status LockTable::CheckLimits(TeamId team_id, FileId file_id, size_t added
       file_count, file_limit, team_count, kMaxTeamLocks));
 }
 
+proto::LockBlocker FindLockBlocker(const Tables& tables, TeamId caller, SessionId session_id,
+                                   const proto::SetLock& request) {
+  proto::LockBlocker blocker;
+  const auto file = ResolveFile(tables, caller, request.file(), proto::ACCESS_LEVEL_READ);
+  if (!file.ok()) return blocker;
+  for (const auto& [holder_id, lock] : tables.locks.FindConflicts(
+           session_id, tables.inodes.GetFileId(file->slot), request.lock())) {
+    blocker.set_session_id(holder_id);
+    blocker.set_has_write_access(HasWriteAccess(tables, holder_id, file->team_id));
+    if (!blocker.has_write_access()) break;
+  }
+  return blocker;
+}
+
 absl::Status Mutation::SetLock(const proto::SetLock& request) {
   RETURN_IF_ERROR(ValidateLock(request.lock()));
   FileId file_id = request.file().file_id();
@@ -174,9 +194,7 @@ absl::Status Mutation::SetLock(const proto::SetLock& request) {
     owner_id = file.team_id;
   }
   const auto has_write_access = [&](SessionId session_id) {
-    const Session& session = *tables_.sessions.FindSession(session_id);
-    return !session.is_read_only &&
-           tables_.teams.HasAccess(session.team_id, owner_id, proto::ACCESS_LEVEL_WRITE);
+    return HasWriteAccess(tables_, session_id, owner_id);
   };
   LockTable& locks = tables_.locks;
   response_.set_session_id(session_id_);

@@ -55,4 +55,10 @@ class LockTable {
 // Returns InvalidArgument unless the mode is known and the range has at least one byte.
 absl::Status ValidateLock(const proto::FileLock& lock);
 
+struct Tables;
+
+// For the leader, after `request` of `session_id` has been refused.
+proto::LockBlocker FindLockBlocker(const Tables& tables, TeamId caller, SessionId session_id,
+                                   const proto::SetLock& request);
+
 }  // namespace rackfs::metadata

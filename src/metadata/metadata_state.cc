@@ -309,6 +309,11 @@ bool MetadataState::HasTeamWriteAccess(TeamId caller, TeamId owner) const {
   return tables_->teams.HasAccess(caller, owner, proto::ACCESS_LEVEL_WRITE);
 }
 
+proto::LockBlocker MetadataState::FindLockBlocker(TeamId caller, SessionId session_id,
+                                                  const proto::SetLock& request) const {
+  return metadata::FindLockBlocker(*tables_, caller, session_id, request);
+}
+
 metadata::ReadScopeChange MetadataState::FindReadScopeChange(
     TeamId caller, const proto::MutationRequest& mutation) const {
   return metadata::FindReadScopeChange(*tables_, caller, mutation);

@@ -126,6 +126,9 @@ class MetadataState : public StateMachine {
   // `principal` must be authenticated.
   bool HasWriteAccess(const Principal& principal, FileId file_id) const;
   bool HasTeamWriteAccess(TeamId caller, TeamId owner) const;
+  // See metadata::FindLockBlocker().
+  proto::LockBlocker FindLockBlocker(TeamId caller, SessionId session_id,
+                                     const proto::SetLock& request) const;
   // See metadata/read_scopes.h for the next three.
   metadata::ReadScopeChange FindReadScopeChange(TeamId caller,
                                                 const proto::MutationRequest& mutation) const;

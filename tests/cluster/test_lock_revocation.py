@@ -1,15 +1,10 @@
-"""Limits of the revocation of locks (docs/mount.md)."""
+"""The revocation of locks (docs/mount.md)."""
 
 import contextlib
 import fcntl
 import time
 
-import pytest
-
-from broken_promise import BrokenPromiseError, check_promise
 from mounts import run_mount
-
-pytestmark = pytest.mark.known_bug
 
 TIMEOUT_SECONDS = 5
 
@@ -21,7 +16,6 @@ def try_exclusive_lock(file):
     return False
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_wait_for_another_lock_does_not_revoke_a_reader(add_team, tmp_path):
     (owner_name, owner), (reader_name, reader) = add_team(), add_team()
     owner.run_command("team", "grant", owner_name, reader_name, "read")
@@ -41,4 +35,4 @@ def test_wait_for_another_lock_does_not_revoke_a_reader(add_team, tmp_path):
         fcntl.flock(first_holder, fcntl.LOCK_UN)
         is_revoked = try_exclusive_lock(writer)
         fcntl.flock(second_holder, fcntl.LOCK_UN)
-    check_promise(not is_revoked, "the reader lost its lock before the writer's timeout")
+    assert not is_revoked
