@@ -142,6 +142,7 @@ class Client {
 
   // If `options.key` exists, returns that file with its content and attributes. From feature level
   // 2 it gets a new id then, and again when it is published, so earlier writers fail with NotFound.
+  // From level 3, `options.is_part` leaves a file with attributes unchanged.
   Future<absl::StatusOr<FileInfo>> CreateStagingFile(StagingOptions options);
   // Lists the team's staging files that have a key, in key order.
   Future<absl::StatusOr<ListPage>> ListStagingFiles(ListOptions options = {});

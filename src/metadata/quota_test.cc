@@ -72,6 +72,22 @@ TEST_F(QuotaChargeTest, StagedReplacementCountsAsAFileOnlyIfItAddsOne) {
   EXPECT_THAT(PublishPart(response.file().file_id(), 0), HasReason(ErrorReason::kQuotaExceeded));
 }
 
+TEST_F(QuotaChargeTest, OnlyAPartWithoutAttributesGetsANewId) {
+  const auto create_part = [&] {
+    return Mutate("create_staging_file {target {path: '/a/object'} key: 'key' is_part: true}")
+        .value()
+        .file();
+  };
+  const FileId first_id = create_part().file_id();
+  const FileId second_id = create_part().file_id();
+  EXPECT_NE(second_id, first_id);
+  ASSERT_OK_AND_ASSIGN(
+      const auto update,
+      Mutate(StrFormat("update_file {file {file_id: %d} set_attributes {key: 'etag'}}", second_id)));
+
+  EXPECT_EQ(create_part().SerializeAsString(), update.file().SerializeAsString());
+}
+
 TEST_F(QuotaChargeTest, ReplacedPartIsChargedAsTrash) {
   ASSERT_OK_AND_ASSIGN(const FileId first_id, StagePart(90));
   ASSERT_OK_AND_ASSIGN(const FileId second_id, StagePart(90, first_id));

@@ -37,6 +37,11 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   const bool has_level_2 = tables_.cluster.HasFeatureLevel(kFeatureLevel2);
   if (const auto entry = indexes.keyed_staging.find({caller_, request.key()});
       entry != indexes.keyed_staging.end()) {
+    // The writer of a finished part still needs its id, to pass the quota check or to discard it.
+    if (request.is_part() && tables_.inodes[entry->second].attributes != nullptr) {
+      SetResultFile(entry->second);
+      return absl::OkStatus();
+    }
     const InodeSlot slot = has_level_2 ? tree_.ReissueStagingFile(entry->second) : entry->second;
     tree_.TouchStagingFile(slot);
     SetResultFile(slot);

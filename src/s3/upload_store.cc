@@ -182,7 +182,9 @@ absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& u
     ASSIGN_OR_RETURN(const FileInfo file,
                      CreateKeyedFile(client, upload, {.key = std::move(key), .is_part = true}));
     if (const std::optional<int64_t> time = FindDigestTime(file)) {
-      // It finished after the listing, and its digest is bound to the earlier modification time.
+      // It finished after the listing. Below feature level 3 it has a new id and modification time
+      // nevertheless, and its digest is bound to the earlier time.
+      if (*time == file.modification_time_unix_ns) continue;
       const FileUpdate update{.modification_time_unix_ns = time};
       RETURN_IF_ERROR(
           client.UpdateFile(FileReference::FromId(file.file_id), update).Get().status());
