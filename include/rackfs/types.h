@@ -156,6 +156,8 @@ struct PublishOptions {
   // For the S3 gateway: the namespace version at which a recent lookup found `path` absent. Fails
   // with ErrorReason::kFileChanged if it may have been created and removed since.
   std::optional<uint64_t> absent_since_version;
+  // Only a removal that the masters still know fails `absent_since_version`, so it may be old.
+  bool ignores_evicted_removals = false;
 };
 
 // Makes ListDirectory() descend, so that one page is one state of the whole tree. Names and sort

@@ -30,6 +30,7 @@ proto::PublishOptions EncodePublishOptions(const PublishOptions& options) {
   if (options.expected_file_id) encoded.set_expected_file_id(*options.expected_file_id);
   if (options.expected_version) encoded.set_expected_version(*options.expected_version);
   if (options.absent_since_version) encoded.set_absent_since_version(*options.absent_since_version);
+  encoded.set_ignores_evicted_removals(options.ignores_evicted_removals);
   EncodeAttributes(options.attributes, *encoded.mutable_attributes());
   if (options.modification_time_unix_ns) {
     encoded.set_modification_time_unix_ns(*options.modification_time_unix_ns);

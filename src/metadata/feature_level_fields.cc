@@ -46,6 +46,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.DiscardStagingFiles.required_file_id",
     "rackfs.proto.MaintainNamespace.replicated_log_index",
     "rackfs.proto.PublishOptions.absent_since_version",
+    "rackfs.proto.PublishOptions.ignores_evicted_removals",
     "rackfs.proto.Remove.expected_file_id",
     "rackfs.proto.Remove.removes_empty_parents",
     "rackfs.proto.Remove.unchanged_since_version",

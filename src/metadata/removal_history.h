@@ -32,8 +32,10 @@ class RemovalHistory {
   void AddRemoval(TeamId team_id, const PathComponents& path, uint64_t version);
   void AddRemoval(Removal removal);
 
-  // Returns false only if neither `path` nor an ancestor has a removal above `version`.
-  bool MayHaveRemoval(TeamId team_id, const PathComponents& path, uint64_t version) const;
+  // Returns false only if neither `path` nor an ancestor has a removal above `version`, or with
+  // `ignores_evicted` none that is still in the history.
+  bool MayHaveRemoval(TeamId team_id, const PathComponents& path, uint64_t version,
+                      bool ignores_evicted = false) const;
 
   // Oldest first.
   const std::deque<Removal>& GetRemovals() const { return removals_; }

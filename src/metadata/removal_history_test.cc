@@ -89,6 +89,20 @@ TEST_F(OlderVersionTest, RaiseToLevel3RefusesEarlierVersions) {
   EXPECT_OK(PublishIfAbsent(LookUpAbsentPath()));
 }
 
+TEST_F(OlderVersionTest, PublicationCanIgnoreEvictedRemovals) {
+  const uint64_t version = LookUpAbsentPath();
+  ASSERT_OK(PutFile("/other", 1));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_FALSE(GetState().HasStayedAbsent(kAdministratorTeamId, {"/file", version, false}));
+  EXPECT_TRUE(GetState().HasStayedAbsent(kAdministratorTeamId, {"/file", version, true}));
+
+  ApplyText("cluster {raise_feature_level {feature_level: 3}}");
+  EXPECT_THAT(PublishIfAbsent(version), HasReason(ErrorReason::kFileChanged));
+  EXPECT_OK(Mutate(StrFormat(
+      "commit {create {path: '/file' absent_since_version: %d ignores_evicted_removals: true}}",
+      version)));
+}
+
 TEST_F(OlderVersionTest, MasterThatLoadedASnapshotRefusesEarlierDirectoryVersions) {
   ASSERT_OK(Mutate("create_directory {path: '/top'}"));
   const uint64_t version = FetchDirectoryVersion();

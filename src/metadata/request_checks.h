@@ -39,6 +39,7 @@ absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
 struct AbsentPath {
   std::string path;
   uint64_t version = 0;
+  bool ignores_evicted_removals = false;
 };
 
 // For the leader below feature level 3. Also returns false if this master cannot tell.

@@ -13,6 +13,7 @@
 #include "client/write/small_file_writer.h"
 #include "common/coverage_probe.h"
 #include "common/crc32c.h"
+#include "common/namespace_version.h"
 
 namespace rackfs {
 namespace {
@@ -52,13 +53,20 @@ Task<absl::Status> FailWriter(std::shared_ptr<StreamWriter> writer, absl::Status
   co_return absl::OkStatus();
 }
 
-// Returns zero if `path` is missing.
-Task<absl::StatusOr<FileId>> FindFileId(TransferExecutor& executor, std::string path) {
+// Adds the condition that `target.path` keeps its present file, or stays absent. `target` must
+// outlive the call.
+Task<absl::Status> ExpectPresentEntry(TransferExecutor& executor, PublishOptions& target) {
   const absl::StatusOr<FileInfo> file =
-      co_await executor.StartOperation(executor.GetCore().GetFileInfo(std::move(path)));
-  if (absl::IsNotFound(file.status())) co_return 0;
-  CO_RETURN_IF_ERROR(file.status());
-  co_return file->file_id;
+      co_await executor.StartOperation(executor.GetCore().GetFileInfo(target.path));
+  if (!file.ok() && !absl::IsNotFound(file.status())) co_return file.status();
+  target.expected_file_id = file.ok() ? file->file_id : 0;
+  const std::optional<uint64_t> version = GetDetail(file.status(), ErrorDetail::kNamespaceVersion);
+  if (version && !IsLogIndexVersion(*version) && !target.absent_since_version) {
+    target.absent_since_version = version;
+    // An upload can outlast the history of removals.
+    target.ignores_evicted_removals = true;
+  }
+  co_return absl::OkStatus();
 }
 
 // The hash is not a CRC32C, which misses every change of a block that contains its own CRC32C.
@@ -296,9 +304,8 @@ Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSo
   Upload upload(context, source);
   // The upload may be suspended and repeated.
   if (target.overwrite && !target.expected_file_id) {
-    const absl::StatusOr<FileId> file_id = co_await FindFileId(context.executor, target.path);
-    if (!file_id.ok()) co_return upload.DescribeInputState(file_id.status());
-    target.expected_file_id = *file_id;
+    const absl::Status status = co_await ExpectPresentEntry(context.executor, target);
+    if (!status.ok()) co_return upload.DescribeInputState(status);
   }
   if (const std::optional<uint64_t> size = source.GetDescription().size) {
     if (!source_identity.empty() && *size >= context.options.min_resumable_bytes) {

@@ -86,6 +86,18 @@ TEST_F(UploadPublicationTest, DelayedUploadDoesNotReplaceANewerFile) {
   }
 }
 
+TEST_F(UploadPublicationTest, DelayedUploadDoesNotRecreateARemovedPath) {
+  for (const size_t size : {size_t{100}, size_t{kMiB}}) {
+    const auto upload = StartStalledUpload(size);
+    ASSERT_OK(RunTask(core_.OpenOrCreateFile("/file")));
+    ASSERT_OK(RunTask(core_.Remove("/file", {.purge = true})));
+    SetDisksStalled(false);
+
+    EXPECT_EQ(GetReason(WaitForResult(upload).status()), ErrorReason::kFileChanged);
+    EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo("/file")).status()));
+  }
+}
+
 class StoppedUploadTest : public UploadPublicationTest,
                           public testing::WithParamInterface<size_t> {};
 
