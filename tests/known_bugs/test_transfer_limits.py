@@ -1,9 +1,12 @@
-"""A change of its destination that `get` does not detect."""
+"""Changes of their destination that `get` and `put` do not detect."""
+
+import subprocess
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import COMMAND_TIMEOUT_SECONDS
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
+from test_older_levels import start_released_cluster
 from traced_commands import TracedCommands
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
@@ -22,3 +25,13 @@ def test_download_without_exchange_keeps_a_newer_file(shared_cluster, directory,
         download.wait(COMMAND_TIMEOUT_SECONDS)
 
     check_promise(destination.read_bytes() == b"newer", "get replaced the newer local file")
+
+
+def test_overwrite_under_masters_of_0_2_0_recreates_no_removed_path(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    with cluster.start_command("put", "--overwrite", "-", "/file", stdin=subprocess.PIPE) as put:
+        # This exceeds the capacity of the pipe, and `put` reads only after its lookup.
+        put.stdin.write(bytes(4 * MIB))
+        cluster.write_file("/file", b"newer")
+        cluster.run_command("rm", "/file")
+    check_promise("file" not in cluster.list_names("/"), "put recreated the removed path")
