@@ -150,3 +150,26 @@ def test_damaged_log_snapshot_and_manifest_are_repaired_from_peers(cluster):
         assert not state["is_damaged"]
     cluster.start_nodes("--except-rack", masters[-1].rack)
     workload.verify_results()
+
+
+def test_append_after_the_removal_of_open_replica_files_is_durable(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1",
+                        settings={"chunk.idle_timeout": "1h"})
+    suffix = generate_bytes(1000, "suffix")
+    with cluster.start_command("append", "-", "/file", stdin=subprocess.PIPE) as appender:
+        appender.stdin.write(CONTENT)
+        appender.stdin.flush()
+        wait_until(lambda: cluster.try_command("cat", "/file").stdout == CONTENT)
+        replica_files = list(cluster.directory.glob("*/*/replicas/*"))
+        assert len(replica_files) == 3
+        for path in replica_files[:2]:
+            path.unlink()
+        appender.stdin.write(suffix)
+    assert appender.returncode == 0
+
+    cluster.stop_nodes()
+    holders = {path.parent for path in cluster.directory.glob("*/*/replicas/*")
+               if suffix in path.read_bytes()}
+    assert len(holders) == 3
+    cluster.start_nodes()
+    assert cluster.read_file("/file") == CONTENT + suffix

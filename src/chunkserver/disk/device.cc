@@ -30,7 +30,8 @@ Device::Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options
     : runtime_(runtime), disk_(disk), queue_(runtime, options), directory_sync_mutex_(runtime, 1) {}
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
-  const OpenOptions options{.mode = mode, .use_direct_io = true};
+  const OpenOptions options{
+      .mode = mode, .use_direct_io = true, .requires_link = mode != OpenMode::kReadOnly};
   auto file = co_await Run(disk_.OpenFile(path, options));
   if (!IsEnoent(file.status())) co_return file;
   CO_RETURN_IF_ERROR(co_await CheckReadable());

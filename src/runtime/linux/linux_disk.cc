@@ -52,6 +52,15 @@ absl::Status CheckResult(int64_t result, std::string_view operation, std::string
 
 bool IsAligned(uint64_t value) { return value % Buffer::kAlignment == 0; }
 
+// Returns nullopt if the file system does not report the count.
+std::optional<uint32_t> FindLinkCount(const FileDescriptor& descriptor) {
+  struct statx attributes{};
+  const int result = statx(descriptor.GetValue(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+                           STATX_NLINK, &attributes);
+  if (result < 0 || (attributes.stx_mask & STATX_NLINK) == 0) return std::nullopt;
+  return attributes.stx_nlink;
+}
+
 // The blocking operations of an open file. Thread-safe.
 struct BlockingFile {
   // Applies also where the file system has refused direct I/O, so that misuse fails everywhere.
@@ -100,12 +109,15 @@ struct BlockingFile {
   }
 
   absl::Status SyncData() const {
-    return CheckResult(fdatasync(descriptor.GetValue()), "sync", path);
+    RETURN_IF_ERROR(CheckResult(fdatasync(descriptor.GetValue()), "sync", path));
+    if (!requires_link || FindLinkCount(descriptor) != 0U) return absl::OkStatus();
+    return MakeSystemError(absl::StatusCode::kNotFound, ENOENT, "sync", path);
   }
 
   FileDescriptor descriptor;
   std::string path;
   bool use_direct_io;
+  bool requires_link;
 };
 
 // The locked root directory. Thread-safe.
@@ -150,7 +162,10 @@ absl::StatusOr<std::shared_ptr<BlockingFile>> OpenBlockingFile(const RootDirecto
       errno != EINVAL) {
     return MakeDiskError("enable direct I/O on", full_path);
   }
-  return std::make_shared<BlockingFile>(std::move(descriptor), full_path, options.use_direct_io);
+  // A FUSE file system can report a link count of zero for every file.
+  const bool requires_link = options.requires_link && FindLinkCount(descriptor) > 0U;
+  return std::make_shared<BlockingFile>(std::move(descriptor), full_path, options.use_direct_io,
+                                        requires_link);
 }
 
 absl::StatusOr<std::vector<DirectoryEntry>> ReadDirectory(const RootDirectory& root,

@@ -83,6 +83,9 @@ class SimulatedDisk::FileHandle final : public File,
     }
     node_->inode.CompleteSync(change_count);
     ++disk_.counters_.sync_count;
+    if (options_.requires_link && !node_->is_linked) {
+      co_return MakeSimulatedDiskError(ENOENT, path_);
+    }
     co_return absl::OkStatus();
   }
 
