@@ -288,6 +288,12 @@ Task<absl::StatusOr<proto::ReplicaOutcomes>> RepairJob::WaitForReply(
   };
   while (!outcomes_ && !is_reply_due()) {
     CO_RETURN_IF_ERROR(server_.fence.CheckStamp(request.stamp()));
+    if (const absl::Status status = disk_.monitor.CheckResponsive();
+        is_cancelled_ && !status.ok()) {
+      // The job starts no further fetch, so the leader can reuse its rate.
+      co_await request_limiter_.WaitUntilIdle(deadline_);
+      co_return status;
+    }
     co_await state_change_.Wait();
   }
   if (outcomes_ || !is_early) co_await request_limiter_.WaitUntilIdle(deadline_);

@@ -44,7 +44,7 @@ class RepairJob {
   // Waits for the state that `request` asks for. The transfer ends only when its bytes have had
   // their time at the rate of the job, so that consecutive jobs do not exceed that rate either.
   // Returns FailedPrecondition once a newer ballot than that of `request` has paused or resumed the
-  // job.
+  // job, and Unavailable if a stalled disk keeps a cancelled job from ending.
   Task<absl::StatusOr<proto::ReplicaOutcomes>> WaitForReply(
       const proto::RepairReplicasRequest& request);
 

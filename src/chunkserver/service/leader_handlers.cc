@@ -273,13 +273,19 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> job
                                              Message<proto::RepairReplicasRequest> request) {
   const proto::RepairReplicasRequest& header = request.header;
   CO_RETURN_IF_ERROR(ValidatePacedRequest(header));
-  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   std::shared_ptr<RepairJob> job;
+  if (header.cancels_job()) {
+    // A cancellation changes no file, so it also works on a stalled disk.
+    CO_RETURN_IF_ERROR(server.fence.AcceptStamp(header.stamp()));
+    job = jobs->FindJob(header);
+    if (job != nullptr) job->Cancel();
+    co_return Message<proto::ReplicaOutcomes>();
+  }
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   if (header.chunks().empty()) {
     job = jobs->FindJob(header);
     if (job == nullptr) co_return Message<proto::ReplicaOutcomes>();
     job->Resume(header.stamp(), header.bytes_per_second());
-    if (header.cancels_job()) job->Cancel();
   } else {
     job = std::make_shared<RepairJob>(server, *disk, header, context.deadline);
     jobs->StartJob(job, RepairChunks(server, *job, context.deadline));

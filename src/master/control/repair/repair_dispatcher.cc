@@ -173,6 +173,17 @@ bool RepairDispatcher::IsBlockedByDestination(const RepairTask& task) const {
                                     GetMinCapacity(task.resources));
 }
 
+bool RepairDispatcher::ShouldReplaceDestination(const RepairTask& task) const {
+  // Later attempts wait, so that a copy also ends if every disk stalls during each attempt.
+  if (!context_.IsActive() || task.request.expiry_count > 0) return false;
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const auto get_rack = [&](DiskIndex disk) { return catalog.GetDisk(disk).rack; };
+  return catalog.GetDisk(*task.destination).is_unhealthy &&
+         std::ranges::any_of(catalog.GetWritableRacks(), [&](RackIndex rack) {
+           return std::ranges::count(task.request.kept_disks, rack, get_rack) == 0;
+         });
+}
+
 Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, RemoteRepairJob& job,
                                       Task<OutcomesByChunk> execution, TimePoint expiry_time) {
   const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
@@ -185,8 +196,9 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
     if (task.is_concurrent) check_time = std::clamp(end_time, now + kRaiseInterval, check_time);
     outcomes = co_await promise.TakeValue(check_time);
     if (outcomes) break;
-    if (IsBlockedByDestination(task)) {
-      // A stalled disk refuses the cancellation, so the chunks do not wait for it. The rates do.
+    task.has_expired = ShouldReplaceDestination(task);
+    if (task.has_expired || IsBlockedByDestination(task)) {
+      // The cancellation may fail, so the chunks do not wait for it. The rates do.
       co_await FinishCopies(task, task_id, FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY));
       while (!co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval)) {
         if (context_.IsActive()) co_await job.CancelJob();

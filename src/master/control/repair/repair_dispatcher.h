@@ -57,6 +57,10 @@ class RepairDispatcher {
   // True if the destination of `task` is not healthy, and a new task would be much faster.
   bool IsBlockedByDestination(const RepairTask& task) const;
 
+  // True if the destination of `task` reports a stall or errors, another rack or disk can replace
+  // it, and no earlier attempt for its chunks has expired.
+  bool ShouldReplaceDestination(const RepairTask& task) const;
+
   // Ends the task with the result of `execution`, which must wait for `job`. Cancels the job once a
   // restart is faster, and then omits the outcomes that the cancellation causes. Concurrent copies
   // are due together, so a late one delays the repair; it gets the rate that the others release.

@@ -27,7 +27,7 @@ struct RepairTask {
   double rate_fraction = 1;
   // Part of a plan of concurrent copies. Its rate may be raised while it runs.
   bool is_concurrent = false;
-  // Set when the task has run until its timeout.
+  // Set when the task has run until its timeout, or until its destination stalled.
   bool has_expired = false;
 
   Duration GetNominalDuration() const {
