@@ -25,5 +25,6 @@ each failover, and use up the threads that protect `O_APPEND`.
 
 **Hundreds of files.** A log of the extensions showed two causes. With 300 files on a loaded machine, delegations lapse again about a second after their return. The lock was then released although that second extension had only just
 ended, and the kernel still had its size. The mount now synchronizes again in that case. It also checks for a lapse after a write's wait for the size, and counts every locking probe of such a file as a long task; those two alone
-left 2 of 4 runs failing. With all three, 2 of 6 runs of `many_files_fail_appends.py` had errors (12 in 36,924 appends), against 6 of 6 (32 in 39,082). No test shows these changes. The other cause remains: when probes
+left 2 of 4 runs failing. With all three, 2 of 6 runs of `many_files_fail_appends.py` had errors (12 in 36,924 appends), against 6 of 6 (32 in 39,082). In `KernelSizesTest`, `ProbeFromBeforeAnExtensionDoesNotEndASynchronization` and
+`BlockedProbesOfAppendedFilesLeaveThreadsForOtherProbes` each failed 10 of 10 runs without their change. No test shows the two checks in `FileSystem`, which need a kernel and a lapse between two of its statements. The other cause remains: when probes
 queue for 300 ms, the size is extended without the lock, because waiting longer would give a false end of file.
