@@ -3,7 +3,7 @@
 **Found by** a model that followed [a lead](t3-core-1-lost-destination-blocks-repair.md) in the simulator.
 
 **How it showed.** A copy of 10 s whose destination stalled ended after 38 s, and the repair after 48 s. The reported 91 s were a wrong guess at the effect: in traces, the first repair
-had long ended, and the last tasks replaced the stalled disk's own replicas, which starts after a minute. A stalled source was already left after one fetch timeout.
+had long ended, and the last tasks replaced the stalled disk's own replicas, which starts after a minute. A stalled source was already left after one or two fetch timeouts.
 
 **Cause.** The leader left an unhealthy destination only for tasks at a reduced rate. The stalled disk also refused the cancellation, so the task kept its rate on the source, which may be the only one.
 

@@ -54,8 +54,8 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       fence_file(device, server.fence),
       monitor(device, fence_file, server.fence, path, server.options.settings,
               {.verify_identity = [this] { return VerifyIdentity(); }}),
-      store(device, id, server.findings, monitor.GetCorruptionScore(),
-            server.limits.replica_cache) {}
+      store(device, id, server.findings, monitor.GetCorruptionScore(), server.limits.replica_cache),
+      interrupted_copies(server.runtime, store) {}
 
 Task<absl::Status> ServedDisk::LoadState() {
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());

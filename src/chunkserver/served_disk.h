@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include "chunkserver/disk/disk_monitor.h"
+#include "chunkserver/repair/interrupted_copy_table.h"
 #include "chunkserver/replica/replica_store.h"
 #include "chunkserver/replica/replica_writer.h"
 #include "chunkserver/resource_limits.h"
@@ -62,6 +63,7 @@ struct ServedDisk {
   FenceFile fence_file;
   DiskMonitor monitor;
   ReplicaStore store;
+  InterruptedCopyTable interrupted_copies;
   bool is_writing_identity = false;
   bool is_identity_stored = true;
 };

@@ -264,6 +264,33 @@ TEST_F(RepairFailureTest, CopyFromSlowSourcesEnds) {
   EXPECT_EQ(ListReplicas(SelectHolders()).size(), kReplicaCount);
 }
 
+// Stands for heavy packet loss, with which TCP pauses for longer than the timeout of a fetch.
+TEST_F(RepairFailureTest, RepairEndsOverConnectionsThatKeepPausing) {
+  options_ = {.rack_count = 5, .chunkservers_per_rack = 1};
+  options_.bandwidth.host_bandwidth = 2'000'000;
+  options_.master.control.scrub_period = 24h;
+  StartCluster(1);
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
+  ASSERT_EQ(holders.size(), kReplicaCount);
+  CutPower({holders.front()});
+  // A copy takes over two seconds, and the connections work for 40 s in total.
+  for (int count = 0; count < 40; ++count) {
+    for (const ServerNode* sender : SelectNodes()) {
+      for (const ServerNode* receiver : SelectNodes()) {
+        GetWorld().GetNetwork().PartitionOneWay(sender->GetName(), receiver->GetName());
+      }
+    }
+    GetWorld().RunFor(24s);
+    GetWorld().GetNetwork().HealPartitions();
+    GetWorld().RunFor(1s);
+  }
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  GetWorld().RunFor(1min);
+  ExpectFullRedundancy();
+  EXPECT_EQ(SelectHolders().size(), kReplicaCount);
+}
+
 TEST_F(RepairFailureTest, FullClusterRepairsInPlace) {
   options_.rack_count = 3;
   StartCluster(48);

@@ -48,7 +48,8 @@ class StalledCopyTest : public ControlTest {
 
 TEST_F(StalledCopyTest, StalledSourceIsReplaced) {
   GetDisk(StartRepair(1).source_disk_ids(0)).GetConditions().is_stalled = true;
-  EXPECT_TRUE(WaitForCopy(kDetectionTime + kCopyTime));
+  // A fetch that times out is repeated once.
+  EXPECT_TRUE(WaitForCopy(kDetectionTime + options_.chunkserver.stall_timeout + kCopyTime));
 }
 
 TEST_F(StalledCopyTest, DestinationThatStallsAfterTheLastFetchIsReplaced) {

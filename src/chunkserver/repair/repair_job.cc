@@ -16,6 +16,7 @@ static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
 
 // Bounds the time for which a slow job holds the buffer of a batch.
 constexpr uint64_t kMaxBatchSeconds = 3;
+constexpr Duration kMaxResumableBatchTime = 1s;
 
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
@@ -27,6 +28,8 @@ constexpr uint64_t kContinuationSlotCount = 3;
 // on a disk of 250 kB/s. A healthy source with a round trip of 2 ms still delivers 60 MB/s.
 constexpr uint64_t kSlowSourcePieceBytes = 8 * kKiB;
 constexpr uint64_t kSlowSourceRunningBytes = 16 * kSlowSourcePieceBytes;
+// A failed attempt keeps only whole records. Their headers take 3% of the file.
+constexpr uint64_t kSlowSourceRecordBytes = 128 * kKiB;
 
 RateLimit GetRequestLimit(const ChunkserverSettings& settings,
                           const proto::RepairReplicasRequest& request) {
@@ -66,6 +69,10 @@ struct RepairJob::Copy {
   absl::Status status;
   // A deque, because running fetches refer to its elements.
   std::deque<RecordHeader> headers;
+  // The complete records are written even after an error, for a later attempt.
+  bool is_resumable = false;
+  // The chunk offsets of the records that are in the file.
+  absl::btree_set<uint32_t> written_offsets;
 
   Record GetLastRecord() const { return headers.empty() ? Record() : headers.back().record; }
 };
@@ -79,7 +86,7 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
       request_limiter_(server.runtime, GetRequestLimit(server.options.settings, request_)),
       record_bytes_(std::clamp(
           std::min(std::bit_floor(request_.bytes_per_second()), disk.device.GetTransferBytes()),
-          kBlockBytes, kMaxRecordBytes)),
+          kBlockBytes, request_.expects_slow_sources() ? kSlowSourceRecordBytes : kMaxRecordBytes)),
       piece_bytes_(
           std::min({request_.expects_slow_sources() ? kSlowSourcePieceBytes : record_bytes_,
                     ChoosePieceBytes(request_limiter_), ChoosePieceBytes(server.ingress_cap)})),
@@ -113,7 +120,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
                          .placement_index = request_.placement_log_index(),
                          .length = static_cast<uint32_t>(committed.length()),
                          .is_sealed = true};
-  const std::string path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom());
+  TemporaryCopy temporary{.path = FormatTemporaryPath(name.chunk_id, server_.runtime.GetRandom())};
   RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, request_limiter_,
                         deadline_);
   sources.SetContinuationSlots(continuation_slots_);
@@ -136,7 +143,9 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   ReplicaName complete_name = name;
   complete_name.length = static_cast<uint32_t>(content.length());
 
-  absl::Status status = co_await BuildReplica(content, sources, path);
+  if (auto copy = disk_.interrupted_copies.TakeCopy(content)) temporary = *std::move(copy);
+  const std::string path = temporary.path;
+  absl::Status status = co_await BuildReplica(content, sources, temporary);
   if (status.ok()) status = co_await InstallCompleteReplica(content, path, complete_name);
   if (status.ok()) co_return status;
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
@@ -153,7 +162,7 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     size.set_chunk_id(name.chunk_id);
     size.set_file_bytes(file_bytes);
   }
-  co_await disk_.store.RemoveObsoleteFile(path);
+  co_await disk_.interrupted_copies.KeepOrRemoveCopy(content, std::move(temporary));
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());
 }
@@ -322,12 +331,19 @@ absl::Status RepairJob::CheckActive() const {
 }
 
 Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
-                                           std::string path) {
+                                           TemporaryCopy& temporary) {
+  std::deque<RecordHeader> prefix = std::exchange(temporary.records, {});
+  const bool is_resumed = !prefix.empty();
   Device& device = disk_.device;
   ReplicaFile replica{
       .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
-  replica.initial_failed_flush_count = device.GetFailedFlushCount();
-  CO_ASSIGN_OR_RETURN(replica.file, co_await device.OpenFile(path, OpenMode::kCreateOrTruncate));
+  if (!is_resumed) {
+    temporary.initial_failed_flush_count = device.GetFailedFlushCount();
+    CO_ASSIGN_OR_RETURN(temporary.file,
+                        co_await device.OpenFile(temporary.path, OpenMode::kCreateOrTruncate));
+  }
+  replica.initial_failed_flush_count = temporary.initial_failed_flush_count;
+  replica.file = std::move(temporary.file);
   if (replica.length > record_bytes_) {
     // Batches are written in any order; this keeps them contiguous on the device.
     const uint64_t header_bytes = replica.length / record_bytes_ * kSectorBytes;
@@ -338,6 +354,14 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   for (size_t attempt = 1;; ++attempt) {
     Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime),
               TaskGroup(server_.runtime)};
+    // Only a chunk whose attempts keep failing is worth the space, which must not be the reserve.
+    copy.is_resumable =
+        (is_resumed || request_.expects_slow_sources()) && !request_.may_use_reserve();
+    copy.headers = std::exchange(prefix, {});
+    for (const RecordHeader& header : copy.headers)
+      copy.written_offsets.insert(header.record.chunk_offset);
+    remaining_bytes_ -= std::min(
+        remaining_bytes_, EstimateFileBytes(replica.chunk_id, copy.GetLastRecord().GetChunkEnd()));
     absl::Status status = co_await FetchRecords(copy, replica);
     if (status.ok()) status = co_await CheckStoredChecksums(replica, committed);
     if (status.ok()) {
@@ -346,8 +370,17 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
       state_change_.NotifyAll();
     }
     co_await copy.batch_writes.Join();
+    const bool is_unreadable = absl::IsDataLoss(copy.status) && !sources.HasSkippedSource();
+    const bool is_disk_error =
+        absl::IsInternal(copy.status) || absl::IsResourceExhausted(copy.status);
+    if (copy.is_resumable && !copy.status.ok() && !is_unreadable && !is_disk_error) {
+      temporary.records = co_await TruncateToWrittenPrefix(copy);
+      temporary.file = replica.file;
+    }
     CO_RETURN_IF_ERROR(copy.status);
     if (status.ok()) break;
+    // The source of an earlier attempt may be at fault.
+    if (is_resumed) co_return absl::UnavailableError(status.message());
     if (attempt >= sources.GetSourceCount()) co_return status;
     sources.RotateSources();
   }
@@ -356,6 +389,19 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(replica.index.GetFileEnd(), {index})));
   CO_RETURN_IF_ERROR(co_await device.SyncFile(*replica.file));
   co_return device.CheckFlushesSince(replica.initial_failed_flush_count);
+}
+
+Task<std::deque<RecordHeader>> RepairJob::TruncateToWrittenPrefix(Copy& copy) {
+  const auto is_written = [&](const RecordHeader& header) {
+    return copy.written_offsets.contains(header.record.chunk_offset);
+  };
+  copy.headers.erase(std::ranges::find_if_not(copy.headers, is_written), copy.headers.end());
+  if (copy.headers.empty()) co_return std::deque<RecordHeader>();
+  // The next attempt can have another record size, and so a shorter file.
+  const absl::Status status =
+      co_await disk_.device.Run(copy.file.Truncate(copy.GetLastRecord().GetFileEnd()));
+  if (!status.ok()) copy.headers.clear();
+  co_return std::move(copy.headers);
 }
 
 uint64_t RepairJob::ChooseBatchBytes() const {
@@ -387,6 +433,8 @@ Task<> RepairJob::StartBatch(Copy& copy, uint64_t chunk_length) {
   const uint64_t end = std::min(start + ChooseBatchBytes(), chunk_length);
   // Acquired at once, because jobs with incomplete batches would otherwise deadlock.
   Semaphore::Permit buffer_permit = co_await disk_.repair_buffers.Acquire(end - start, deadline_);
+  // Nothing is written after the deadline, so a slow source must not fill one batch until then.
+  const TimePoint write_time = server_.runtime.GetTime() + kMaxResumableBatchTime;
   std::vector<PendingRecord> records;
   for (uint64_t offset = start; offset < end && copy.status.ok(); offset += record_bytes_) {
     const Record record = {
@@ -394,6 +442,7 @@ Task<> RepairJob::StartBatch(Copy& copy, uint64_t chunk_length) {
         .chunk_offset = static_cast<uint32_t>(offset),
         .length = static_cast<uint32_t>(std::min(record_bytes_, end - offset))};
     co_await StartRecord(copy, records.emplace_back(&copy.headers.emplace_back(record)));
+    if (copy.is_resumable && server_.runtime.GetTime() >= write_time) break;
   }
   copy.batch_fetches.Spawn(FinishBatch(copy, std::move(records), std::move(buffer_permit)));
 }
@@ -414,22 +463,31 @@ Task<> RepairJob::StartRecord(Copy& copy, PendingRecord& pending) {
 Task<> RepairJob::FinishBatch(Copy& copy, std::vector<PendingRecord> records,
                               Semaphore::Permit buffer_permit) {
   RecordBatch batch(copy.chunk_id);
+  std::vector<uint32_t> record_offsets;
+  bool is_consecutive = true;
   for (const auto& [header, pieces] : records) {
     std::vector<Buffer> parts;
     for (const auto& pending_piece : pieces) {
       absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
       if (piece.ok()) parts.push_back(*std::move(piece));
     }
-    if (copy.status.ok())
-      header->checksums = batch.AddRecord(header->record, Buffer::Concatenate(parts));
+    if (!copy.status.ok() && !copy.is_resumable) continue;
+    const Buffer data = Buffer::Concatenate(parts);
+    is_consecutive &= data.size() == header->record.length;
+    if (!is_consecutive) continue;
+    header->checksums = batch.AddRecord(header->record, data);
+    record_offsets.push_back(header->record.chunk_offset);
   }
-  if (copy.status.ok())
-    copy.batch_writes.Spawn(WriteBatch(copy, std::move(batch), std::move(buffer_permit)));
+  if (!copy.status.ok() && !copy.is_resumable) co_return;
+  copy.batch_writes.Spawn(
+      WriteBatch(copy, std::move(batch), std::move(record_offsets), std::move(buffer_permit)));
 }
 
-Task<> RepairJob::WriteBatch(Copy& copy, RecordBatch batch,
+Task<> RepairJob::WriteBatch(Copy& copy, RecordBatch batch, std::vector<uint32_t> record_offsets,
                              [[maybe_unused]] Semaphore::Permit buffer_permit) {
-  copy.status.Update(co_await batch.WriteRecords(server_, disk_, copy.file, deadline_));
+  const absl::Status status = co_await batch.WriteRecords(server_, disk_, copy.file, deadline_);
+  if (status.ok()) copy.written_offsets.insert(record_offsets.begin(), record_offsets.end());
+  copy.status.Update(status);
 }
 
 }  // namespace rackfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,8 +59,13 @@ class RepairJob {
   absl::Status CheckActive() const;
   // Pauses until Resume() if the stamp is superseded, and returns CheckActive().
   Task<absl::Status> WaitUntilActive();
+  // Continues after the records of `temporary`, and leaves those there that a later attempt can
+  // continue. `sources` and `temporary` must outlive the call.
   Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
-                                  std::string path);
+                                  TemporaryCopy& temporary);
+  // Truncates the file of the failed `copy` after its first consecutive written records, and
+  // returns those.
+  Task<std::deque<RecordHeader>> TruncateToWrittenPrefix(Copy& copy);
   Task<absl::Status> InstallReplica(ReplicaStore::Installation installation);
   // Reads the file back before it replaces another one.
   Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
@@ -85,7 +91,8 @@ class RepairJob {
   Task<> StartRecord(Copy& copy, PendingRecord& pending);
   Task<> FinishBatch(Copy& copy, std::vector<PendingRecord> records,
                      Semaphore::Permit buffer_permit);
-  Task<> WriteBatch(Copy& copy, RecordBatch batch, Semaphore::Permit buffer_permit);
+  Task<> WriteBatch(Copy& copy, RecordBatch batch, std::vector<uint32_t> record_offsets,
+                    Semaphore::Permit buffer_permit);
 
   ServerContext& server_;
   ServedDisk& disk_;

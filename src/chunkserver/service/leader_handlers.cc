@@ -170,6 +170,9 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
                            ? kMaxListedReplicaCount
                            : std::min<size_t>(header.limit(), kMaxListedReplicaCount);
   Message reply{disk->store.ListReplicas(header.start_after_chunk_id(), limit)};
+  for (const ChunkId chunk_id : disk->interrupted_copies.ListChunkIds()) {
+    reply.header.add_interrupted_chunk_ids(chunk_id);
+  }
   reply.header.set_boot_id(server.boot_id);
   co_return reply;
 }
@@ -197,17 +200,22 @@ Reply<proto::ReplicaOutcomes> SealReplicas(ServerContext& server, RequestContext
   co_return co_await SyncOutcomes(*disk, std::move(reply));
 }
 
+Task<absl::Status> DeleteReplica(ServedDisk* disk,
+                                 proto::DeleteReplicasRequest::Deletion deletion) {
+  const absl::Status status = co_await disk->store.DeleteReplica(
+      deletion.chunk_id(), deletion.deletion_log_index(),
+      deletion.has_max_length() ? deletion.max_length() : UINT64_MAX);
+  co_await disk->interrupted_copies.RemoveCopy(deletion.chunk_id());
+  co_return status;
+}
+
 Reply<proto::ReplicaOutcomes> DeleteReplicas(ServerContext& server, RequestContext context,
                                              Message<proto::DeleteReplicasRequest> request) {
   const proto::DeleteReplicasRequest& header = request.header;
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   ItemRunner runner(server, header.stamp(), context.deadline, "deletion");
-  const auto delete_replica = [disk](const proto::DeleteReplicasRequest::Deletion& deletion) {
-    return disk->store.DeleteReplica(
-        deletion.chunk_id(), deletion.deletion_log_index(),
-        deletion.has_max_length() ? deletion.max_length() : UINT64_MAX);
-  };
-  auto reply = co_await runner.RunItems(header.deletions(), kDeleteConcurrency, delete_replica);
+  auto reply = co_await runner.RunItems(header.deletions(), kDeleteConcurrency,
+                                        std::bind_front(DeleteReplica, disk));
   auto synced_reply = co_await SyncOutcomes(*disk, std::move(reply));
   co_await disk->monitor.RefreshSpace();
   co_return synced_reply;

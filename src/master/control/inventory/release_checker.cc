@@ -57,8 +57,10 @@ Task<absl::Status> ReleaseChecker::DropAbsentReplicas(DiskIndex disk,
     }
     const ChunkId last_chunk_id = page.has_more() ? *page.chunk_ids().rbegin() : UINT64_MAX;
     for (; chunk_id != chunk_ids.end() && *chunk_id <= last_chunk_id; ++chunk_id) {
-      if (!std::ranges::binary_search(page.chunk_ids(), *chunk_id))
+      if (!std::ranges::binary_search(page.chunk_ids(), *chunk_id) &&
+          std::ranges::count(page.interrupted_chunk_ids(), *chunk_id) == 0) {
         completion.add_chunk_ids(*chunk_id);
+      }
     }
   }
   if (completion.chunk_ids().empty()) co_return absl::OkStatus();

@@ -1,0 +1,106 @@
+#include <functional>
+#include <utility>
+
+#include "chunkserver/testing.h"
+
+namespace rackfs {
+namespace {
+
+class InterruptedCopyTest : public ChunkserverTest {
+ protected:
+  // Copies `chunk` from `source` to the third server.
+  int CopyChunk(const TestChunk& chunk, const TestNode& source, uint64_t bytes_per_second,
+                Duration timeout) {
+    auto request = MakeRepairRequest(third_, {chunk}, {&source}, bytes_per_second);
+    request.set_placement_log_index(12);
+    request.set_expects_slow_sources(true);
+    request.set_may_use_reserve(may_use_reserve_);
+    const Duration initial_timeout = std::exchange(timeout_, timeout);
+    const auto reply = Await(Call(kRepairReplicasMethod, third_, request));
+    timeout_ = initial_timeout;
+    return reply.ok() ? reply->header.outcomes(0) : kRetry;
+  }
+
+  // Copies about a third of a chunk of 1 MiB, in records of 64 KiB.
+  void InterruptCopy(const TestChunk& chunk, const TestNode& source) {
+    ASSERT_EQ(CopyChunk(chunk, source, 100'000, 4s), kRetry);
+    world_.RunFor(1s);
+  }
+
+  void ExpectDurableReplica() {
+    CyclePower(third_);
+    EXPECT_EQ(Await(Verify(third_, chunk_)), kOk);
+    EXPECT_TRUE(HasContent(third_, chunk_));
+  }
+
+  const TestChunk chunk_ = WriteSealedChunk({&first_}, kMiB - 1000);
+  bool may_use_reserve_ = false;
+};
+
+TEST_F(InterruptedCopyTest, AttemptsThatEachTimeOutCompleteTheCopy) {
+  int attempt_count = 1;
+  while (CopyChunk(chunk_, first_, 100'000, 4s) != kOk) ASSERT_LT(++attempt_count, 8);
+  EXPECT_GT(attempt_count, 2);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, AttemptsAdvanceIfTheSourceIsFarSlowerThanTheRate) {
+  first_.host->GetInterface().egress.bytes_per_second = 50'000;
+  int attempt_count = 1;
+  while (CopyChunk(chunk_, first_, 20 * kMiB, 12s) != kOk) ASSERT_LT(++attempt_count, 8);
+  EXPECT_GT(attempt_count, 1);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, ContinuesWithAnotherRecordSize) {
+  InterruptCopy(chunk_, first_);
+  const uint64_t initial_bytes = third_.disk->GetCounters().written_bytes;
+  ASSERT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
+  EXPECT_LT(third_.disk->GetCounters().written_bytes - initial_bytes, kMiB * 7 / 8);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {
+  // A source serves a short replica without comparing it with the committed CRC.
+  const TestChunk other = WriteChunk({&second_}, {chunk_.id, MakeChunk(kMiB / 2).data});
+  ASSERT_EQ(Await(Seal(second_, other)), kOk);
+  InterruptCopy(chunk_, second_);
+  ASSERT_NE(third_.FindReplicaPath(chunk_), "");
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, FailedFlushBetweenAttemptsDiscardsThePrefix) {
+  InterruptCopy(chunk_, first_);
+  third_.disk->GetConditions().failing_sync_count = 1;
+  world_.RunFor(30s);
+  ASSERT_EQ(third_.disk->GetConditions().failing_sync_count, 0);
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, DeletionRestartAndExpiryRemoveTheFile) {
+  const std::function<void()> removals[] = {
+      [&] { EXPECT_EQ(Await(Delete(third_, chunk_, /*deletion_index=*/11)), kOk); },
+      [&] { CyclePower(third_); }, [&] { world_.RunFor(61min); }};
+  for (const auto& remove_copy : removals) {
+    InterruptCopy(chunk_, first_);
+    ASSERT_NE(third_.FindReplicaPath(chunk_), "");
+    remove_copy();
+    EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+  }
+}
+
+TEST_F(InterruptedCopyTest, KeepsNothingInTheReserve) {
+  may_use_reserve_ = true;
+  InterruptCopy(chunk_, first_);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+}
+
+}  // namespace
+}  // namespace rackfs
