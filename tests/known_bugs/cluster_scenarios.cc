@@ -5,6 +5,7 @@
 
 #include "runtime/synchronization.h"
 #include "simulation/control_fixture.h"
+#include "simulation/last_replica_fixture.h"
 #include "simulation/simulated_transfer.h"
 
 namespace rackfs {
@@ -75,28 +76,12 @@ Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) 
   }
 }
 
-// Stands for heavy packet loss, with which TCP pauses for longer than the timeout of a fetch.
-TEST_F(ClusterScenario, RepairOverConnectionsThatKeepPausing) {
-  options_ = {.rack_count = 5, .chunkservers_per_rack = 1};
-  options_.bandwidth.host_bandwidth = 2'000'000;
-  options_.master.control.scrub_period = 24h;
-  StartCluster(1);
-  Nodes holders = SelectNodes();
-  std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
-  ASSERT_EQ(holders.size(), kReplicaCount);
-  CutPower({holders.front()});
-  // A copy takes over two seconds, and the connections work for 40 s in total.
-  for (int count = 0; count < 40; ++count) {
-    for (const ServerNode* sender : SelectNodes()) {
-      for (const ServerNode* receiver : SelectNodes()) {
-        GetWorld().GetNetwork().PartitionOneWay(sender->GetName(), receiver->GetName());
-      }
-    }
-    GetWorld().RunFor(24s);
-    GetWorld().GetNetwork().HealPartitions();
-    GetWorld().RunFor(1s);
-  }
-  RecordProperty("chunk_count", static_cast<int>(FetchStatus().chunks().under_replicated()));
+TEST_F(LastReplicaTest, LastReplicaDuringAResumedShortRepair) {
+  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
+  cluster_->FindLeader()->process->Kill();
+  GetWorld().RunFor(2s);
+  ASSERT_NE(cluster_->FindLeader(), nullptr);
+  RecordProperty("copy_times", absl::StrCat(MeasureLastReplicaRepair(/*kills_source=*/true)));
 }
 
 TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {

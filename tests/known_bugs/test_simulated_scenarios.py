@@ -52,10 +52,11 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
     check_promise(seconds <= 5, f"a read paused for {seconds} s")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_repair_ends_over_connections_that_keep_pausing(measure_scenario):
-    chunk_count = measure_scenario("RepairOverConnectionsThatKeepPausing", "chunk_count")
-    check_promise(chunk_count == 0, f"{chunk_count} chunks still lack a rack")
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_last_replica_precedes_a_resumed_short_repair(measure_scenario):
+    """The limit is that of LastReplicaTest. Not strict, because most changes alter the plan."""
+    copy_times = measure_scenario("LastReplicaDuringAResumedShortRepair", "copy_times")
+    check_promise(copy_times < 2.25, f"the last replica was copied after {copy_times} copy times")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)

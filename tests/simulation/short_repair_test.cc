@@ -1,5 +1,6 @@
 // Repairs that last only a few copy times, and whose copies therefore run concurrently.
 #include "simulation/control_fixture.h"
+#include "simulation/last_replica_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -42,6 +43,22 @@ TEST_F(ShortRepairTest, LateCopyGetsTheRateOfThoseThatHaveEnded) {
   EXPECT_LE(MeasureRackRepair(), 0);
   EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
   ExpectFullRedundancy();
+}
+
+// Detection and cancellation take less than one copy time.
+constexpr double kMaxCopyTimes = 2.25;
+
+TEST_F(LastReplicaTest, ChunkWhoseSourceIsLostPrecedesTheConcurrentCopies) {
+  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
+  EXPECT_LT(MeasureLastReplicaRepair(/*kills_source=*/true), kMaxCopyTimes);
+}
+
+TEST_F(LastReplicaTest, SlowCopyOfALastReplicaRestartsWithinTheCap) {
+  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
+  ObserveLinks();
+  EXPECT_LT(MeasureLastReplicaRepair(/*kills_source=*/false), kMaxCopyTimes);
+  EXPECT_TRUE(WaitForRepair(options_.chunkservers_per_rack + 1));
+  EXPECT_LE(observer_.GetPeakUtilization(), 0.25);
 }
 
 }  // namespace

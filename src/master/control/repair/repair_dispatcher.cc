@@ -1,6 +1,7 @@
 #include "master/control/repair/repair_dispatcher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/metrics.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kLossPollInterval = 10ms;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr Duration kRaiseInterval = 50ms;
+// Lets every task of a plan be checked and cancelled.
+constexpr Duration kPreemptionTime = 2 * kSupervisionInterval;
 
 // A restart discards the progress of a task, and its successor may have to wait for bandwidth.
 constexpr double kMinRestartSpeedup = 2;
@@ -29,6 +32,11 @@ Duration GetTaskTimeout(const RepairTask& task) {
   return GetTransferTimeout(task.byte_count * (may_replace ? 2 : 1), task.chunk_ids.size(),
                             task.bytes_per_second) *
          (1 << std::min(request.expiry_count, kMaxTimeoutDoublingCount));
+}
+
+// A task that needs more than this time to end would be much faster at the full rate.
+double GetMinRestartSeconds(const RepairTask& task) {
+  return kMinRestartSpeedup * static_cast<double>(task.byte_count) / GetMinCapacity(task.resources);
 }
 
 // A chunkserver stops early enough for its reply to arrive in time.
@@ -51,6 +59,8 @@ Task<> RepairDispatcher::Run() {
       AdoptLoggedTasks();
       adoption_time = context_.GetTime() + kAdoptionInterval;
     }
+    // A last replica would otherwise start at the rate of the first cancelled copy.
+    if (!co_await context_.Sleep(preemption_end_time_ - context_.GetTime())) break;
     is_pass_requested_ = false;
     if (!context_.IsFrozen() && co_await WaitForRelatedLosses()) co_await RunPass();
     if (!is_pass_requested_) co_await change_.Wait(context_.GetTime() + kIdlePassInterval);
@@ -82,8 +92,11 @@ Task<> RepairDispatcher::RunPass() {
   RepairScheduler& scheduler = dependencies_.scheduler;
   const std::vector<RackIndex> racks = scheduler.StartPass(context_.GetTime(), GetRateFractions());
   const TimePoint end_time = context_.GetTime() + RepairScheduler::GetPassInterval(racks.size());
-  if (running_repair_count_ == 0) {
+  // Ordinary tasks follow a preemption, so that repeated ones cannot prevent all progress.
+  if (!std::exchange(has_preempted_plan_, false) && running_repair_count_ == 0) {
+    plan_end_time_ = context_.GetTime();
     for (RepairTask& task : scheduler.CreateConcurrentTasks()) {
+      plan_end_time_ = std::max(plan_end_time_, context_.GetTime() + task.GetNominalDuration());
       BeginTask(task);
       context_.Spawn(CopyReplicas(std::move(task)));
     }
@@ -133,8 +146,7 @@ void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& ou
 
 bool RepairDispatcher::IsRestartFaster(const RepairTask& task, TimePoint end_time) const {
   if (!context_.IsActive()) return false;
-  const double min_seconds =
-      kMinRestartSpeedup * static_cast<double>(task.byte_count) / GetMinCapacity(task.resources);
+  const double min_seconds = GetMinRestartSeconds(task);
   const double remaining_seconds = ToSeconds(end_time - context_.GetTime());
   if (remaining_seconds <= min_seconds) return false;
   const RepairScheduler::RateFractions fractions = GetRateFractions();
@@ -147,6 +159,24 @@ bool RepairDispatcher::IsRestartFaster(const RepairTask& task, TimePoint end_tim
     return (has_lost_rack || fraction > task.rate_fraction) &&
            fraction * remaining_seconds > min_seconds;
   });
+}
+
+bool RepairDispatcher::CheckPreemption(const RepairTask& task, TimePoint end_time) {
+  const TimePoint now = context_.GetTime();
+  if (now >= std::max(plan_end_time_, preemption_end_time_) || !context_.IsActive() ||
+      ToSeconds(end_time - now) <= GetMinRestartSeconds(task)) {
+    return false;
+  }
+  const bool has_last_replica = std::ranges::any_of(task.chunk_ids, [&](ChunkId chunk_id) {
+    return dependencies_.tracker.FindPriority(chunk_id) == RepairPriority::kLastReplica;
+  });
+  if (!task.is_concurrent && !has_last_replica) return false;
+  if (now < plan_end_time_ && (has_last_replica || dependencies_.scheduler.HasLastReplica())) {
+    plan_end_time_ = now;
+    preemption_end_time_ = now + kPreemptionTime;
+    has_preempted_plan_ = true;
+  }
+  return now < preemption_end_time_;
 }
 
 bool RepairDispatcher::RaiseRate(RepairTask& task) {
@@ -209,7 +239,7 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
         context_.IsActive() && RaiseRate(task)) {
       co_await job.SendRate();
     }
-    if (!IsRestartFaster(task, end_time)) continue;
+    if (!CheckPreemption(task, end_time) && !IsRestartFaster(task, end_time)) continue;
     is_cancelled = true;
     co_await job.CancelJob();
   }

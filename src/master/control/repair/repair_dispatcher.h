@@ -50,6 +50,10 @@ class RepairDispatcher {
   // earlier. `end_time` is the nominal end of `task`.
   bool IsRestartFaster(const RepairTask& task, TimePoint end_time) const;
 
+  // Starts the preemption of the running plan if it delays a last replica. Returns true during that
+  // preemption if `task` is slow, and belongs to the plan or copies a last replica.
+  bool CheckPreemption(const RepairTask& task, TimePoint end_time);
+
   // Adds free rate to both rates of `task`, and returns false if too little is free. The new rate
   // is not logged: a later leader resumes the job at the old one.
   bool RaiseRate(RepairTask& task);
@@ -88,6 +92,11 @@ class RepairDispatcher {
   size_t running_repair_count_ = 0;
   uint64_t running_byte_count_ = 0;
   TimePoint latest_nominal_end_time_;
+  // The nominal end of the concurrent copies, or the start of their preemption.
+  TimePoint plan_end_time_;
+  // No pass starts before this time.
+  TimePoint preemption_end_time_;
+  bool has_preempted_plan_ = false;
   absl::btree_set<LogIndex> owned_task_ids_;
   // A task of this term up to this index is in `owned_task_ids_` unless its proposal seemed to
   // fail.

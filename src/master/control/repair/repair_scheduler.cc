@@ -104,8 +104,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
 }
 
 bool RepairScheduler::MayPlanCopies() const {
-  return queue_.GetByteCount(RepairPriority::kRepair) > 0 &&
-         queue_.GetByteCount(RepairPriority::kLastReplica) == 0 &&
+  return queue_.GetByteCount(RepairPriority::kRepair) > 0 && !HasLastReplica() &&
          queue_.GetChunkCount() <= kMaxPlannedChunkCount;
 }
 

@@ -68,6 +68,8 @@ class RepairScheduler {
   // True if the waiting chunks may be a short repair, for which CreateConcurrentTasks() has a plan.
   bool MayPlanCopies() const;
 
+  bool HasLastReplica() const { return queue_.GetByteCount(RepairPriority::kLastReplica) > 0; }
+
   // Call at the start of a pass, unless a repair is running. Like CreateTask(), but for the copies
   // of PlanConcurrentCopies().
   std::vector<RepairTask> CreateConcurrentTasks();
