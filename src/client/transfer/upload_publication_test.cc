@@ -135,6 +135,18 @@ TEST_F(UploadPublicationTest, WriterDoesNotAcknowledgeTheBytesOfARemovedFile) {
   }
 }
 
+TEST_F(UploadPublicationTest, FlushCommitsAfterARefusedPublication) {
+  const std::shared_ptr<StreamWriter> writer = core_.CreateFile({.path = "/file"});
+  ASSERT_OK(RunTask(writer->Write(GenerateData(100))));
+  const auto refusal = RunTask(writer->PublishFile({.path = "/file", .expected_file_id = 1}));
+  ASSERT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+
+  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file, RunTask(writer->Flush()));
+
+  EXPECT_EQ(staging_file.size, 100);
+  EXPECT_EQ(RunTask(writer->Close({})).value().size, 100);
+}
+
 TEST_F(UploadPublicationTest, FlushFailsIfTheStagingFileWasDiscarded) {
   const auto writer = core_.CreateFile({.path = "/file"});
   WriteInBackground(*writer);

@@ -79,6 +79,7 @@ class FileStreamWriter : public StreamWriter,
     const Semaphore::Permit turn = co_await call_order_.Acquire();
     if (!IsNewFile()) co_return absl::InvalidArgumentError("only a new file can be published");
     absl::StatusOr<FileInfo> result = co_await Publish(std::move(target));
+    is_publishing_ = false;
     // After a restore of the masters, no other condition would succeed either.
     if (GetReason(result.status()) == ErrorReason::kFileChanged &&
         !pipeline_->CheckCommittedBytes().ok()) {
