@@ -85,6 +85,8 @@ struct ClientContext {
   size_t pending_frame_count = 0;
   WriteHealth write_health{runtime};
   ReadHealth read_health{runtime, config.rack};
+  // When a replica last answered a request of CheckFile().
+  TimePoint verification_time = TimePoint::min();
   ChunkPool chunk_pool{*this};
   // Held by each report of a damaged replica that is in flight.
   Semaphore damage_reports{runtime, 16};

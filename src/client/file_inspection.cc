@@ -25,6 +25,14 @@ struct ExtentPart {
   FileRange range;
 };
 
+// What the replicas of a part, or one of them, have shown.
+struct PartCheck {
+  std::vector<ReplicaProblem> problems;
+  // Set if a problem is only that a replica without a known fault has not answered. The cause can
+  // then be the client, its link or the load.
+  absl::Status missing_answer;
+};
+
 // Returns the next parts, of at most `max_length` bytes each, and advances `offset` past them.
 Task<absl::StatusOr<std::vector<ExtentPart>>> TakeParts(ExtentCache& extents, uint64_t& offset,
                                                         uint64_t end, uint64_t max_length) {
@@ -82,7 +90,7 @@ Task<absl::StatusOr<uint32_t>> ComputePartChecksum(ExtentReader& replicas, Exten
 
 // Asks one replica for `part`, which with `verify_data` it reads from its disk. Returns the file
 // ranges that it cannot supply.
-Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPart part,
+Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part,
                                                 size_t replica_index, bool verify_data) {
   const ReplicaInfo replica = DecodeReplicaInfo(part.extent->replicas(replica_index));
   const auto make_problem = [&](FileRange range, std::string description) {
@@ -90,10 +98,14 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
   };
   // A damaged replica, or one on an unhealthy disk, may still be intact in part.
   if (replica.state != "good" && replica.state != "damaged" && replica.state != "unhealthy") {
-    co_return std::vector{make_problem(part.range, replica.state)};
+    co_return PartCheck{{make_problem(part.range, replica.state)}};
   }
   const uint64_t chunk_offset = GetChunkOffset(part);
-  const TimePoint deadline = context.GetDeadline();
+  const TimePoint start_time = context.runtime.GetTime();
+  // The other verifications of this client can be the load that is refused.
+  const auto get_deadline = [&] {
+    return std::max(start_time, context.verification_time) + context.config.timeout;
+  };
   absl::StatusOr<proto::CheckRangeResponse> response;
   Backoff backoff;
   int failure_count = 0;
@@ -102,10 +114,15 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
                                           {chunk_offset, part.range.length}, verify_data);
     if (!IsOverloaded(response.status())) ++failure_count;
   } while (IsRetryable(response.status()) && failure_count < kMaxVerificationAttemptCount &&
-           co_await backoff.WaitForRetry(context.runtime, response.status(), deadline));
-  if (!response.ok()) {
-    co_return std::vector{make_problem(part.range, std::string(response.status().message()))};
+           co_await backoff.WaitForRetry(context.runtime, response.status(), get_deadline()));
+  if (const absl::Status& error = response.status(); !error.ok()) {
+    const bool is_transient = IsRetryable(error) || GetReason(error) == ErrorReason::kTokenExpired;
+    const bool has_known_fault =
+        replica.state == "unhealthy" || part.extent->replicas(replica_index).is_suspect();
+    co_return PartCheck{{make_problem(part.range, std::string(error.message()))},
+                        is_transient && !has_known_fault ? error : absl::OkStatus()};
   }
+  context.verification_time = context.runtime.GetTime();
   std::vector<ReplicaProblem> problems;
   for (const proto::ByteRange& damage : response->damaged_ranges()) {
     const uint64_t start = std::max(damage.offset(), chunk_offset);
@@ -121,13 +138,13 @@ Task<std::vector<ReplicaProblem>> VerifyReplica(ClientContext& context, ExtentPa
   if (response->has_damaged_metadata()) {
     problems.push_back(make_problem({part.range.offset, 0}, "damaged record header or index"));
   }
-  co_return problems;
+  co_return PartCheck{std::move(problems)};
 }
 
-Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPart part,
-                                               bool verify_data) {
-  std::vector<ReplicaProblem> problems;
-  std::vector<Task<std::vector<ReplicaProblem>>> verifications;
+Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
+  PartCheck check;
+  std::vector<ReplicaProblem>& problems = check.problems;
+  std::vector<Task<PartCheck>> verifications;
   for (int index = 0; index < part.extent->replicas_size(); ++index) {
     const proto::ReplicaLocation& replica = part.extent->replicas(index);
     const ReplicaInfo info = DecodeReplicaInfo(replica);
@@ -139,9 +156,12 @@ Task<std::vector<ReplicaProblem>> FindProblems(ClientContext& context, ExtentPar
     }
   }
   for (const auto& found : co_await WaitForAll(context.runtime, std::move(verifications))) {
-    problems.insert(problems.end(), found.begin(), found.end());
+    problems.insert(problems.end(), found.problems.begin(), found.problems.end());
+    if (!found.missing_answer.ok() && !IsOverloaded(check.missing_answer)) {
+      check.missing_answer = found.missing_answer;
+    }
   }
-  co_return problems;
+  co_return check;
 }
 
 // Adds the ranges of `part` whose intact replicas are in fewer than three racks to `check`.
@@ -172,6 +192,19 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
     }
     start = end;
   }
+}
+
+// Returns the missing answer of a part if it is a refusal, or if a range would count as lost.
+absl::Status CheckIsReportable(const std::vector<ExtentPart>& parts,
+                               const std::vector<PartCheck>& results) {
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const absl::Status& error = results[index].missing_answer;
+    if (error.ok()) continue;
+    FileCheck check;
+    ClassifyRanges(parts[index], results[index].problems, check);
+    if (IsOverloaded(error) || !check.lost_ranges.empty()) return error;
+  }
+  return absl::OkStatus();
 }
 
 // Extends a recent problem if `problem` continues it.
@@ -265,19 +298,41 @@ Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckO
                                                                /*include_replica_details=*/true));
   FileCheck check{.file = extents->GetFileInfo()};
   const uint64_t max_length = options.verify_data ? kMaxVerifiedBytes : kToEndOfFile;
+  // A batch with missing answers is repeated with the masters' current knowledge. They are reported
+  // as problems only if two reportable attempts in a row have some.
+  bool had_reportable_attempt = false;
+  std::optional<TimePoint> deadline;
+  Backoff backoff;
   for (uint64_t offset = 0; offset < check.file.size;) {
     CO_ASSIGN_OR_RETURN(const auto parts, co_await TakeCurrentParts(*context_, extents, offset,
                                                                     check.file.size, max_length));
     if (parts.empty()) break;
-    std::vector<Task<std::vector<ReplicaProblem>>> tasks;
+    std::vector<Task<PartCheck>> tasks;
     tasks.reserve(parts.size());
     for (const ExtentPart& part : parts) {
       tasks.push_back(FindProblems(*context_, part, options.verify_data));
     }
     const auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
+    const absl::Status error = CheckIsReportable(parts, results);
+    const bool is_answered = std::ranges::all_of(
+        results, [](const PartCheck& result) { return result.missing_answer.ok(); });
+    if (!is_answered && !(error.ok() && had_reportable_attempt)) {
+      had_reportable_attempt = error.ok();
+      if (!deadline) deadline = context_->GetDeadline();
+      if (!error.ok() && !co_await backoff.WaitForRetry(context_->runtime, error, *deadline)) {
+        co_return MakeTimeoutError(context_->config.timeout,
+                                   AddContext(error, "a replica could not be verified"));
+      }
+      for (const ExtentPart& part : parts) extents->InvalidateExtent(part.extent);
+      offset = parts.front().range.offset;
+      continue;
+    }
+    had_reportable_attempt = false;
+    deadline.reset();
     for (size_t index = 0; index < parts.size(); ++index) {
-      ClassifyRanges(parts[index], results[index], check);
-      for (const ReplicaProblem& problem : results[index]) AppendProblem(problem, check.problems);
+      const std::vector<ReplicaProblem>& problems = results[index].problems;
+      ClassifyRanges(parts[index], problems, check);
+      for (const ReplicaProblem& problem : problems) AppendProblem(problem, check.problems);
     }
     // Verification is slow enough for tokens and locations to become stale.
     if (options.verify_data) extents->InvalidateExtent(parts.back().extent);

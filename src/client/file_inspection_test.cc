@@ -77,6 +77,48 @@ TEST_F(FileInspectionTest, VerificationReachesTheEndOfAFileThatIsBeingOverwritte
   EXPECT_THAT(check->lost_ranges, ElementsAre(FileRange{200'000, kBlockBytes}));
 }
 
+TEST_F(FileInspectionTest, VerificationBlamesNoReplicaForAPartitionOfTheClient) {
+  for (const ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) world_.GetNetwork().Partition({"client"}, {node.host->GetName()});
+  }
+  EXPECT_TRUE(IsRetryable(RunTask(core_.CheckFile("/file", {.verify_data = true})).status()));
+
+  const auto result = StartInBackground(core_.CheckFile("/file", {.verify_data = true}));
+  world_.RunFor(20s);
+  world_.GetNetwork().HealPartitions();
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check, WaitForResult(result));
+  EXPECT_THAT(check.problems, IsEmpty());
+}
+
+TEST_F(FileInspectionTest, VerificationReportsOneServerThatOnlyTheClientCannotReach) {
+  const ReplicaInfo replica = LocateExtents("/file").at(0).replicas.at(0);
+  world_.GetNetwork().Partition({"client"}, {replica.server_name});
+
+  ASSERT_OK_AND_ASSIGN(const FileCheck check,
+                       RunTask(core_.CheckFile("/file", {.verify_data = true})));
+
+  EXPECT_EQ(check.problems.at(0).replica.server_name, replica.server_name);
+  EXPECT_THAT(check.lost_ranges, IsEmpty());
+}
+
+TEST_F(FileInspectionTest, VerificationsThatOverloadTheDisksFindNoProblem) {
+  const std::vector<ConcatenationSource> sources(16, {"/file", {0, kMiB}});
+  ASSERT_OK(RunTask(core_.Concatenate(sources, {.path = "/long"})));
+  for (const ServerNode& node : cluster_.GetNodes()) {
+    if (!node.is_master) node.disks.front()->GetConditions().bytes_per_second = 3'000'000;
+  }
+  std::vector<Promise<absl::StatusOr<FileCheck>>> results;
+  results.reserve(16);
+  while (results.size() < 16) {
+    results.push_back(StartInBackground(core_.CheckFile("/long", {.verify_data = true})));
+  }
+  for (const auto& result : results) {
+    ASSERT_OK_AND_ASSIGN(const FileCheck check, WaitForResult(result));
+    EXPECT_THAT(check.problems, IsEmpty());
+  }
+}
+
 TEST_F(FileInspectionTest, CheckReportsReplicasOnASilentServer) {
   const ReplicaInfo replica = LocateExtents("/file").at(0).replicas.at(0);
   world_.GetHost(replica.server_name).CutPower();
