@@ -45,6 +45,7 @@ class FileStreamWriter : public StreamWriter,
       co_await context_.WaitForBandwidth(slice.size());
       std::shared_ptr<Semaphore::Permit> reservation = co_await UseReservation(slice.size());
       Semaphore::Permit permit = co_await ReserveMemory(slice.size() + kBufferOverheadBytes);
+      FailOnFalseCondition();
       if (!status_.ok()) break;
       if (written_bytes_ == committed_bytes_) commit_time_ = GetTime() + kCommitDelay;
       written_bytes_ += slice.size();
@@ -57,11 +58,15 @@ class FileStreamWriter : public StreamWriter,
 
   Task<absl::StatusOr<FileInfo>> Flush() override {
     const Semaphore::Permit turn = co_await call_order_.Acquire();
-    co_return co_await CommitAll();
+    const absl::StatusOr<FileInfo> result = co_await CommitAll();
+    FailOnFalseCondition();
+    CO_RETURN_IF_ERROR(status_);
+    co_return result;
   }
 
   Task<absl::StatusOr<FileInfo>> Close(Attributes attributes) override {
     const Semaphore::Permit turn = co_await call_order_.Acquire();
+    FailOnFalseCondition();
     absl::StatusOr<FileInfo> result;
     if (auto* new_file = std::get_if<NewFileTarget>(&target_)) {
       for (auto& [key, value] : attributes) new_file->options.attributes[key] = std::move(value);
@@ -84,6 +89,9 @@ class FileStreamWriter : public StreamWriter,
     if (GetReason(result.status()) == ErrorReason::kFileChanged &&
         !pipeline_->CheckCommittedBytes().ok()) {
       result = MakeInterruptedUploadError(result.status());
+    } else if (GetReason(result.status()) == ErrorReason::kFileChanged && !status_.ok()) {
+      result = absl::FailedPreconditionError(
+          absl::StrFormat("the writer has already failed: %s", status_.message()));
     }
     if (GetReason(result.status()) != ErrorReason::kFileChanged) {
       Fail(result.ok() ? absl::FailedPreconditionError("the writer is closed") : result.status());
@@ -112,6 +120,10 @@ class FileStreamWriter : public StreamWriter,
   bool IsNewFile() const { return std::holds_alternative<NewFileTarget>(target_); }
   bool IsAppendTargetMissing() const {
     return std::holds_alternative<AppendTarget>(target_) && file_.file_id == 0;
+  }
+
+  void FailOnFalseCondition() {
+    if (!condition_status_.ok()) Fail(condition_status_);
   }
 
   uint64_t GetWindowBytes() const {
@@ -322,14 +334,25 @@ class FileStreamWriter : public StreamWriter,
     co_return absl::OkStatus();
   }
 
-  Task<absl::Status> CreateStagingFile() {
+  Task<absl::StatusOr<proto::MutationResponse>> SendStagingRequest(PublishOptions target) {
     proto::MutationRequest request;
-    *request.mutable_create_staging_file()->mutable_target() =
-        EncodePublishOptions(std::get<NewFileTarget>(target_).options);
+    *request.mutable_create_staging_file()->mutable_target() = EncodePublishOptions(target);
     // A staging file whose reply is lost is empty, and is discarded with the session.
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context_.session.ApplyMutation(
-                                                 std::move(request), {.is_continuation = true}));
-    file_ = DecodeFileInfo(response.file());
+    co_return co_await context_.session.ApplyMutation(std::move(request),
+                                                      {.is_continuation = true});
+  }
+
+  Task<absl::Status> CreateStagingFile() {
+    const PublishOptions& target = std::get<NewFileTarget>(target_).options;
+    auto response = co_await SendStagingRequest(target);
+    if (GetReason(response.status()) == ErrorReason::kFileChanged) {
+      condition_status_ = response.status();
+      response = co_await SendStagingRequest(
+          {.path = target.path, .overwrite = true, .create_parents = true});
+      if (!response.ok()) co_return condition_status_;
+    }
+    CO_RETURN_IF_ERROR(response.status());
+    file_ = DecodeFileInfo(response->file());
     has_staging_file_ = true;
     co_return absl::OkStatus();
   }
@@ -373,6 +396,8 @@ class FileStreamWriter : public StreamWriter,
   Semaphore call_order_;
   ConditionVariable state_change_;
   absl::Status status_;
+  // The refusal of a new file's conditions. The content is kept for PublishFile(), which has others.
+  absl::Status condition_status_;
 
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;

@@ -86,6 +86,51 @@ TEST_F(FileStreamWriterTest, IdleWritersDoNotExhaustTheOpenChunksOfTheSession) {
   }
 }
 
+class ConditionalWriterTest : public FileStreamWriterTest {
+ protected:
+  // Starts a writer whose condition is false, and gives it `content_`.
+  void SetUp() override {
+    WriteRandomFile("/file", 10);
+    current_target_.expected_file_id = RunTask(core_.GetFileInfo("/file")).value().file_id;
+    writer_ = core_.CreateFile(stale_target_);
+    ASSERT_OK(RunTask(writer_->Write(content_)));
+  }
+
+  ErrorReason PublishStaleTarget() {
+    return GetReason(RunTask(writer_->PublishFile(stale_target_)).status());
+  }
+
+  const PublishOptions stale_target_ = {.path = "/file", .overwrite = true, .expected_file_id = 0};
+  PublishOptions current_target_ = stale_target_;
+  const Buffer content_ = GenerateData(100);
+  std::shared_ptr<StreamWriter> writer_;
+};
+
+TEST_F(ConditionalWriterTest, PublicationCanBeRepeatedAfterABackgroundCommit) {
+  world_.RunFor(2s);
+
+  EXPECT_EQ(PublishStaleTarget(), ErrorReason::kFileChanged);
+  ASSERT_OK(RunTask(writer_->PublishFile(current_target_)));
+  ExpectContent("/file", content_.GetView());
+}
+
+TEST_F(ConditionalWriterTest, WriteReportsTheFalseConditionAndEndsTheWriter) {
+  world_.RunFor(2s);
+
+  EXPECT_EQ(GetReason(RunTask(writer_->Write(content_))), ErrorReason::kFileChanged);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunTask(writer_->PublishFile(current_target_)).status()));
+}
+
+TEST_F(ConditionalWriterTest, FlushAfterARefusedPublicationCommits) {
+  writer_ = core_.CreateFile(current_target_);
+  ASSERT_OK(RunTask(writer_->Write(content_)));
+  EXPECT_EQ(PublishStaleTarget(), ErrorReason::kFileChanged);
+
+  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file, RunTask(writer_->Flush()));
+
+  EXPECT_EQ(staging_file.size, content_.size());
+}
+
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
   std::set<ChunkId> chunk_ids;
   for (int index = 0; index < 20; ++index) {
