@@ -15,3 +15,9 @@ that to all writers once more than 512 take turns; with the fix, the first 512 s
 **Cost.** Beyond 512 open writers, a flush can start a new extent.
 
 **Test.** `FileStreamWriterTest.IdleWritersDoNotExhaustTheOpenChunksOfTheSession` timed out before the fix.
+
+## At a quota
+
+A model that tested the mount hit the same limits with 1,300 slowly written files under a quota of 10 GiB. The bound did not fix that: the background commits
+begin together, so all writers need a chunk at once. A writer that the quota refuses now waits for another active writer of its client to return one, and fails
+if none does for 2 s. A real refusal can be late by that time. `LargeChunkTest.WritersShareTheOpenChunksThatTheQuotaAllows` failed before.

@@ -22,15 +22,20 @@ constexpr size_t kMaxIdleLeaseCount = 512;
 
 constexpr Duration kReleaseDelay = 20ms;
 
+// A writer at the quota fails if no other writer of the client returns a chunk for this long.
+constexpr Duration kLeaseReturnTimeout = 2s;
+
 }  // namespace
 
 ChunkLease::~ChunkLease() {
   writer->SetObserver(nullptr);
   if (!is_sealed) pool.ReturnChunk(std::move(writer));
+  --pool.lease_count_;
+  pool.lease_end_.NotifyAll();
 }
 
 ChunkPool::ChunkPool(ClientContext& context)
-    : context_(context), allocation_end_(context.runtime), idle_leases_(context.runtime, kMaxIdleLeaseCount), chunk_capacity_(kMaxChunkBytes) {}
+    : context_(context), allocation_end_(context.runtime), lease_end_(context.runtime), idle_leases_(context.runtime, kMaxIdleLeaseCount), chunk_capacity_(kMaxChunkBytes) {}
 
 Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64_t byte_count,
                                                                           TimePoint deadline) {
@@ -39,6 +44,7 @@ Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64
       if (chunk->GetDurableLength() == 0 && chunks_.size() < batch_size_ / 2) {
         StartAllocation(context_.GetDeadline());
       }
+      ++lease_count_;
       co_return std::make_shared<ChunkLease>(*this, std::move(chunk));
     }
     // The margin lets an allocation that fails at the deadline report its cause.
@@ -51,10 +57,20 @@ Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64
       co_return MakeTimeoutError(context_.config.timeout,
                                  absl::UnavailableError("the masters do not allocate chunks"));
     }
-    if (!IsRetryable(allocation_status_) || context_.runtime.GetTime() >= deadline) {
+    if (GetReason(allocation_status_) == ErrorReason::kQuotaExceeded) {
+      const absl::Status refusal = allocation_status_;
+      if (!co_await WaitForReturnedChunk(deadline)) co_return refusal;
+    } else if (!IsRetryable(allocation_status_) || context_.runtime.GetTime() >= deadline) {
       CO_RETURN_IF_ERROR(allocation_status_);
     }
   }
+}
+
+Task<bool> ChunkPool::WaitForReturnedChunk(TimePoint deadline) {
+  if (!chunks_.empty()) co_return true;
+  if (lease_count_ <= idle_leases_.GetAcquiredCount()) co_return false;
+  co_return co_await lease_end_.Wait(
+      std::min(deadline, context_.runtime.GetTime() + kLeaseReturnTimeout));
 }
 
 std::shared_ptr<ChunkWriter> ChunkPool::TakeChunk(uint64_t byte_count) {

@@ -51,6 +51,8 @@ class ChunkPool {
  private:
   friend struct ChunkLease;
 
+  // Returns false if the pool is empty and no active writer ends a lease in time.
+  Task<bool> WaitForReturnedChunk(TimePoint deadline);
   std::shared_ptr<ChunkWriter> TakeChunk(uint64_t byte_count);
   void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
   void StartAllocation(TimePoint deadline);
@@ -61,6 +63,9 @@ class ChunkPool {
 
   ClientContext& context_;
   ConditionVariable allocation_end_;
+  ConditionVariable lease_end_;
+  // Includes the idle leases.
+  size_t lease_count_ = 0;
   Semaphore idle_leases_;
   // Taken from the front. Partly used chunks come first, the most recently used at the front.
   std::deque<std::shared_ptr<ChunkWriter>> chunks_;

@@ -86,6 +86,21 @@ TEST_F(FileStreamWriterTest, IdleWritersDoNotExhaustTheOpenChunksOfTheSession) {
   }
 }
 
+TEST_F(LargeChunkTest, WritersShareTheOpenChunksThatTheQuotaAllows) {
+  ASSERT_OK_AND_ASSIGN(const AccessKey key, RunTask(core_.CreateTeam("team")));
+  ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = kGiB})));
+  const ClientNode client = cluster_.StartClient("member", 60s, {key.access_key, key.secret_key});
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  for (int index = 0; index < 2500; ++index) {
+    writers.push_back(client.core->CreateFile({.path = absl::StrFormat("/team/file%d", index)}));
+    ASSERT_OK(client.RunTask(writers.back()->Write(GenerateData(10))));
+  }
+  // All background commits begin together.
+  world_.RunFor(5s);
+
+  for (const auto& writer : writers) ASSERT_OK(client.RunTask(writer->Flush()));
+}
+
 class ConditionalWriterTest : public FileStreamWriterTest {
  protected:
   // Starts a writer whose condition is false, and gives it `content_`.
