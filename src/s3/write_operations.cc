@@ -100,6 +100,9 @@ absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& ta
       GetReason(content.status()) == ErrorReason::kFileChanged) {
     return MakePreconditionError();
   }
+  if (IsMissingEntry(content.status())) {
+    RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  }
   RETURN_IF_ERROR(content.status());
   RETURN_IF_ERROR(PublishWrittenFile(context, target, writer, *content));
   return content->digest;

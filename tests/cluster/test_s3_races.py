@@ -194,6 +194,21 @@ def test_put_does_not_recreate_a_bucket_that_is_deleted_during_its_body(shared_c
     assert gateway.send_request("HEAD", f"/{bucket}")[0] == 404
 
 
+def test_put_reports_a_bucket_that_is_deleted_before_its_first_commit(gateway, bucket):
+    def generate_body():
+        yield b"x"
+        time.sleep(SETTLE_SECONDS)
+        assert gateway.send_request("DELETE", f"/{bucket}")[0] == 204
+        yield bytes(MIB)
+        time.sleep(3 * SETTLE_SECONDS)
+        yield b"x"
+
+    response = gateway.send_request("PUT", f"/{bucket}/key", generate_body(),
+                                    {"Content-Length": str(MIB + 2)})
+
+    assert response == (404, b"NoSuchBucket")
+
+
 def test_concurrent_writes_of_one_directory_key_all_succeed(gateway, bucket):
     target = f"/{bucket}/parent/key/"
 
