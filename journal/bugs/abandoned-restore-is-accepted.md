@@ -13,4 +13,5 @@ restore. The check is repeated after the wait.
 
 **Test.** `RestoreDataTest.AbandonedRestoreIsNotAccepted` and `AbandonedRestoreIsNotAcceptedWhileTheChunkserversStart` failed before the fix.
 
-**Cost.** A restore with a slow clock needs the option, and so a client of this release. `RestoreOnAHostWithASlowClockCanBeAccepted` now passes it.
+**Cost.** A restore with a slow clock needs the option, and so a client of this release. `RestoreOnAHostWithASlowClockCanBeAccepted` passed it. The option was
+[later replaced](t7-operator-2-override-keeps-lower-epoch.md).

@@ -122,8 +122,7 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       CO_RETURN_IF_ERROR(CheckNotFrozen());
       co_return co_await controller_.SetMaintenance(request.maintenance());
     case proto::AdministrationRequest::kAcceptRestore:
-      co_return co_await controller_.AcceptRestore(
-          request.accept_restore().overrides_later_restore());
+      co_return co_await controller_.AcceptRestore();
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
       Member member{change.new_name(), change.new_address(), change.new_rack()};
@@ -147,6 +146,7 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       *command.mutable_update_background_policy() = request.update_background_policy();
       break;
     case proto::AdministrationRequest::kStartBackup:
+      CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
       // The acceptance would count it as finished even if it fails.
       if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3))
         CO_RETURN_IF_ERROR(CheckNotFrozen());

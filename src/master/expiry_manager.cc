@@ -121,13 +121,16 @@ Task<> ExpiryManager::SealIdleChunks() {
 }
 
 uint64_t ExpiryManager::GetEffectiveLifetimeMs(Duration lifetime) const {
-  // These outlast a restart of this master. The restore epoch is the Unix time of the restore.
-  const int64_t logged_time_ms =
-      std::max(static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000,
-               log_.GetClusterState().GetEpochStartUnixMs());
-  const int64_t age_ms = log_.GetCommandTimeMs() - logged_time_ms;
-  const bool is_suspended = (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
-                            (logged_time_ms != 0 && std::abs(age_ms) < ToMilliseconds(lifetime));
+  // The logged times outlast a restart of this master. The restore epoch is the Unix time of the
+  // restore, unless an earlier one had a fast clock.
+  const auto is_recent = [&](int64_t logged_time_ms) {
+    return logged_time_ms != 0 &&
+           std::abs(log_.GetCommandTimeMs() - logged_time_ms) < ToMilliseconds(lifetime);
+  };
+  const bool is_suspended =
+      (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
+      is_recent(static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000) ||
+      is_recent(log_.GetClusterState().GetEpochStartUnixMs());
   return is_suspended ? UINT64_MAX : ToMilliseconds(lifetime);
 }
 

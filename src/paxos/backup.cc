@@ -184,7 +184,13 @@ Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::stri
   co_return co_await disk.SyncDirectory(directory.empty() ? "." : directory);
 }
 
-absl::Status ValidateNewGroup(const PaxosOptions& options) {
+absl::Status ValidateNewGroup(const PaxosOptions& options, uint64_t min_restore_epoch) {
+  // An epoch has 32 bits, and later restores need greater ones.
+  constexpr uint64_t kMaxRequestedEpoch = 4'000'000'000;
+  if (min_restore_epoch > kMaxRequestedEpoch) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "min_restore_epoch is too large: actual=%d max=%d", min_restore_epoch, kMaxRequestedEpoch));
+  }
   RETURN_IF_ERROR(ValidateMembers(options.initial_members));
   if (Membership{.members = options.initial_members}.HasMember(options.name)) {
     return absl::OkStatus();
@@ -193,15 +199,26 @@ absl::Status ValidateNewGroup(const PaxosOptions& options) {
       absl::StrFormat("restored master must be one of the new members: name=%s", options.name));
 }
 
-// Appends the chosen entry that starts a new restore epoch. The clock makes the epochs of two
-// restores from one backup differ.
+// Returns an epoch above `previous_epoch`. The clock makes the epochs of two restores from one
+// backup differ, also if it is far behind the clock that chose `previous_epoch`.
+uint64_t ChooseRestoreEpoch(uint64_t previous_epoch, int64_t time_unix_ms) {
+  constexpr uint64_t kMaxClockSkewSeconds = 60;
+  constexpr uint64_t kOffsetPeriodSeconds = 3600;
+  const uint64_t time_unix_seconds = std::max<int64_t>(time_unix_ms, 0) / 1000;
+  if (time_unix_seconds + kMaxClockSkewSeconds < previous_epoch) {
+    return previous_epoch + 1 + time_unix_seconds % kOffsetPeriodSeconds;
+  }
+  return std::max(previous_epoch + 1, time_unix_seconds);
+}
+
+// Appends the chosen entry that starts a new restore epoch.
 Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
                                                  const PaxosOptions& options, StoredState state,
                                                  RestoreCommandBuilder build_command,
-                                                 bool is_backup) {
-  const uint64_t restore_epoch =
-      std::max(GetRestoreEpoch(state.acceptor.promised_ballot) + 1,
-               static_cast<uint64_t>(std::max<int64_t>(runtime.GetUnixTimeMs(), 0)) / 1000);
+                                                 bool is_backup, uint64_t min_restore_epoch) {
+  const uint64_t restore_epoch = std::max(
+      min_restore_epoch,
+      ChooseRestoreEpoch(GetRestoreEpoch(state.acceptor.promised_ballot), runtime.GetUnixTimeMs()));
   wire::ControlEntry control;
   *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
   *control.mutable_membership() = Encode(Membership{.members = options.initial_members});
@@ -226,7 +243,8 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
-                                              LineageParser parse_lineage, Duration timeout, BackupValidator validate_backup) {
+                                              LineageParser parse_lineage, Duration timeout,
+                                              BackupValidator validate_backup) {
   CO_ASSIGN_OR_RETURN(
       const paxos::BackupOrigin previous,
       co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage));
@@ -274,8 +292,9 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
 Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
                                                  std::string backup_path, Disk& disk,
                                                  PaxosOptions options,
-                                                 RestoreCommandBuilder build_command) {
-  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
+                                                 RestoreCommandBuilder build_command,
+                                                 uint64_t min_restore_epoch) {
+  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options, min_restore_epoch));
   CO_ASSIGN_OR_RETURN(
       paxos::StoredState state,
       co_await paxos::LoadStoredState(runtime, disk, options.cluster_id, options.name, nullptr));
@@ -304,13 +323,15 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
   state.acceptor.log.Reset(info.last, info.membership);
   state.acceptor.promised_ballot = std::max(state.acceptor.promised_ballot, info.last.ballot);
   co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
-                                              std::move(build_command), /*is_backup=*/true);
+                                              std::move(build_command), /*is_backup=*/true,
+                                              min_restore_epoch);
 }
 
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
                                                    PaxosOptions options, bool allow_damage,
-                                                   RestoreCommandBuilder build_command) {
-  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options));
+                                                   RestoreCommandBuilder build_command,
+                                                   uint64_t min_restore_epoch) {
+  CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options, min_restore_epoch));
   CO_ASSIGN_OR_RETURN(
       paxos::StoredState state,
       co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id, options.name));
@@ -324,7 +345,8 @@ Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
         absl::StrFormat("data directory holds no master state: name=%s", options.name));
   }
   co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
-                                              std::move(build_command), /*is_backup=*/false);
+                                              std::move(build_command), /*is_backup=*/false,
+                                              min_restore_epoch);
 }
 
 }  // namespace rackfs

@@ -61,19 +61,22 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
 // A restore makes `disk`, the directory of the stopped master `options.name`, the seed of a new
 // group with the members `options.initial_members`, and returns the new Leadership::restore_epoch.
 // Run it for exactly one master, and empty the directories of the other members. The group starts
-// once all members run. Masters of the old group and of the new one refuse each other.
+// once all members run. Masters of the old group and of the new one refuse each other. The epoch
+// is at least `min_restore_epoch`, which orders it after a restore that the state does not know.
 
 // Restores from the file `backup_path` of `backup_disk`. Returns FailedPrecondition if `disk`
 // already holds a master's state, or if the backup belongs to another cluster.
 Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
                                                  std::string backup_path, Disk& disk,
                                                  PaxosOptions options,
-                                                 RestoreCommandBuilder build_command = nullptr);
+                                                 RestoreCommandBuilder build_command = nullptr,
+                                                 uint64_t min_restore_epoch = 0);
 
 // Restores from the state that `disk` holds, including entries that were not yet chosen. Returns
 // DataLoss if it is damaged, unless `allow_damage` is set, and FailedPrecondition if it is empty.
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
                                                    PaxosOptions options, bool allow_damage,
-                                                   RestoreCommandBuilder build_command = nullptr);
+                                                   RestoreCommandBuilder build_command = nullptr,
+                                                   uint64_t min_restore_epoch = 0);
 
 }  // namespace rackfs

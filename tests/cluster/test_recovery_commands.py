@@ -54,3 +54,33 @@ def test_failed_recovery_formats_no_directory(cluster, tmp_path):
                    ["restore", tmp_path / "damaged"]):
         cluster.get_error("master-state", *action, "--config", master.config_file)
         assert not (Path(master.data_directory) / "paxos").exists()
+
+
+def test_restore_after_one_with_a_later_epoch_needs_the_named_option(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    masters = cluster.get_nodes(role="master")
+    master_config = ("--config", masters[0].config_file)
+    cluster.write_file("/file", b"content")
+    cluster.run_command("master-state", "backup", tmp_path / "backup", *master_config)
+
+    def restore_backup(*options):
+        cluster.stop_nodes()
+        for master in masters:
+            shutil.rmtree(master.data_directory)
+            Path(master.data_directory).mkdir()
+        cluster.run_command("master-state", "restore", tmp_path / "backup", *options,
+                            *master_config)
+        assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+
+    restore_backup("--min-restore-epoch", 3_900_000_000)
+    cluster.run_command("accept-restore")
+    cluster.write_file("/given-up", b"content")
+    restore_backup()
+    assert "--min-restore-epoch 3900000001" in cluster.get_error("accept-restore")
+    restore_backup("--min-restore-epoch", 3_900_000_001)
+    cluster.run_command("accept-restore")
+
+    assert cluster.list_names("/") == ["file"]
+    cluster.stop_nodes()
+    assert "too large" in cluster.get_error("master-state", "recover", "--min-restore-epoch",
+                                            2**32, *master_config)

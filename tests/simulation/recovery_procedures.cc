@@ -34,21 +34,21 @@ Task<absl::Status> RunBackup(SimulatedProcess& process, RpcClient& rpc_client, P
 
 // Recovers from the data directory if `backup_name` is empty.
 Task<absl::Status> SeedDirectory(Runtime& runtime, std::string directory, PaxosOptions options,
-                                 std::string backup_name) {
+                                 std::string backup_name, uint64_t min_restore_epoch) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
   if (backup_name.empty()) {
     co_return (co_await RestoreFromSurvivor(runtime, *disk, options, /*allow_damage=*/false,
-                                            metadata::BuildRestoreCommand))
+                                            metadata::BuildRestoreCommand, min_restore_epoch))
         .status();
   }
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> input, runtime.OpenDisk(kBackupDirectory));
   co_return (co_await RestoreFromBackup(runtime, *input, backup_name, *disk, options,
-                                        metadata::BuildRestoreCommand))
+                                        metadata::BuildRestoreCommand, min_restore_epoch))
       .status();
 }
 
 absl::Status StartNewGroup(SimulatedCluster& cluster, ServerNode& seed,
-                           const std::string& backup_name) {
+                           const std::string& backup_name, uint64_t min_restore_epoch) {
   for (ServerNode& node : cluster.GetNodes()) {
     if (!node.is_master) continue;
     node.host->CutPower();
@@ -57,7 +57,7 @@ absl::Status StartNewGroup(SimulatedCluster& cluster, ServerNode& seed,
   SimulatedProcess& process = seed.host->StartProcess();
   RETURN_IF_ERROR(cluster.GetWorld().RunTask(
       process, SeedDirectory(process.GetRuntime(), seed.disk_directories.front(),
-                             cluster.GetPaxosOptions(seed), backup_name)));
+                             cluster.GetPaxosOptions(seed), backup_name, min_restore_epoch)));
   process.Kill();
   for (ServerNode& node : cluster.GetNodes()) {
     if (node.is_master) cluster.StartNode(node);
@@ -87,18 +87,19 @@ absl::Status CreateMasterBackup(SimulatedCluster& cluster, const std::string& na
   return status;
 }
 
-absl::Status RestoreMasterBackup(SimulatedCluster& cluster, const std::string& name) {
+absl::Status RestoreMasterBackup(SimulatedCluster& cluster, const std::string& name,
+                                 uint64_t min_restore_epoch) {
   ServerNode& seed = *std::ranges::find_if(cluster.GetNodes(), [](const ServerNode& node) {
     return node.is_master && !node.is_retired;
   });
   seed.host->CutPower();
   seed.host->AddDisk(kBackupDirectory)
       .RestoreImage(GetOperatorHost(cluster).AddDisk(kBackupDirectory).SaveImage());
-  return StartNewGroup(cluster, seed, name);
+  return StartNewGroup(cluster, seed, name, min_restore_epoch);
 }
 
 absl::Status RecoverMasters(SimulatedCluster& cluster, ServerNode& survivor) {
-  return StartNewGroup(cluster, survivor, "");
+  return StartNewGroup(cluster, survivor, "", /*min_restore_epoch=*/0);
 }
 
 }  // namespace rackfs

@@ -12,7 +12,8 @@ namespace rackfs {
 absl::Status CreateMasterBackup(SimulatedCluster& cluster, const std::string& name);
 
 // Both stop all masters, seed one of them, empty the others and start all of them.
-absl::Status RestoreMasterBackup(SimulatedCluster& cluster, const std::string& name);
+absl::Status RestoreMasterBackup(SimulatedCluster& cluster, const std::string& name,
+                                 uint64_t min_restore_epoch = 0);
 absl::Status RecoverMasters(SimulatedCluster& cluster, ServerNode& survivor);
 
 }  // namespace rackfs

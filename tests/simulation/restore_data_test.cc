@@ -256,9 +256,10 @@ TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {
   RestoreBackup();
   ASSERT_OK(AcceptRestore());
   GetWorld().RunFor(5s);
+  const uint64_t restore_epoch = cluster_->FindLeader()->master->GetLog()->GetRestoreEpoch();
   shift_clocks(-1h);
-  RestoreBackup();
-  ASSERT_OK(AcceptRestore(/*overrides_later_restore=*/true));
+  RestoreBackup("backup", restore_epoch + 1);
+  ASSERT_OK(AcceptRestore());
   GetWorld().RunFor(5s);
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
 }
@@ -267,7 +268,7 @@ TEST_F(RestoreDataTest, AbandonedRestoreIsNotAccepted) {
   ReturnToAbandonedRestore();
   StartNodes(SelectNodes(""));
   WaitUntilFrozen();
-  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--override-later-restore"));
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--min-restore-epoch"));
 }
 
 TEST_F(RestoreDataTest, AbandonedRestoreIsNotAcceptedWhileTheChunkserversStart) {
@@ -275,7 +276,7 @@ TEST_F(RestoreDataTest, AbandonedRestoreIsNotAcceptedWhileTheChunkserversStart) 
   StartNodes(SelectNodes("master"));
   WaitUntilFrozen();
   StartNodes(SelectNodes());
-  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--override-later-restore"));
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--min-restore-epoch"));
 }
 
 TEST_F(RestoreDataTest, BackupFailsIfALaterOneHasFinishedMeanwhile) {
@@ -476,7 +477,6 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   StartNodes(SelectNodes());
   GetWorld().RunFor(5s);
   EXPECT_THAT(AcceptRestore().message(), HasSubstr("master-state recover"));
-  EXPECT_FALSE(AcceptRestore(/*overrides_later_restore=*/true).ok());
   RecoverFrom(*masters[1]);
   ASSERT_OK(AcceptRestore());
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());

@@ -20,8 +20,8 @@ class RestoreTest : public ControlTest {
   }
 
   // Both return once the cluster is frozen.
-  void RestoreBackup(const std::string& name = "backup") {
-    ASSERT_OK(RestoreMasterBackup(*cluster_, name));
+  void RestoreBackup(const std::string& name = "backup", uint64_t min_restore_epoch = 0) {
+    ASSERT_OK(RestoreMasterBackup(*cluster_, name, min_restore_epoch));
     WaitUntilFrozen();
   }
   void RecoverFrom(ServerNode& survivor) {
@@ -29,10 +29,8 @@ class RestoreTest : public ControlTest {
     WaitUntilFrozen();
   }
 
-  absl::Status AcceptRestore(bool overrides_later_restore = false) {
-    return Administer([&](auto& request) {
-      request.mutable_accept_restore()->set_overrides_later_restore(overrides_later_restore);
-    });
+  absl::Status AcceptRestore() {
+    return Administer([&](auto& request) { request.mutable_accept_restore(); });
   }
 
   // Returns the content of `path`, or the text of the error.

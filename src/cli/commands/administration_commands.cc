@@ -32,13 +32,10 @@ void SetAdministrationAction(Command& command,
 void AddAcceptRestoreCommand(Command& root) {
   Command& command =
       root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state");
-  const auto& overrides_later_restore =
-      command.AddFlag("--override-later-restore",
-                      "Give up an accepted restore that has a later time than this one");
-  const auto accept_restore = [&](ClientConfig config) -> absl::Status {
+  const auto accept_restore = [](ClientConfig config) -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
     proto::AdministrationRequest request;
-    request.mutable_accept_restore()->set_overrides_later_restore(overrides_later_restore);
+    request.mutable_accept_restore();
     return AdministerCluster(*client, request).Get().status();
   };
   SetClientConfigAction(command, accept_restore, LoadClientOrMasterConfig);

@@ -53,18 +53,18 @@ class MasterStateTool {
     return runtime_.RunUntilComplete(WriteBackup(*output, path, timeout));
   }
 
-  absl::Status RestoreBackup(const fs::path& path) {
+  absl::Status RestoreBackup(const fs::path& path, uint64_t min_restore_epoch) {
     ASSIGN_OR_RETURN(const auto input, OpenParentDirectory(path));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_,
-                                           metadata::BuildRestoreCommand));
+                                           metadata::BuildRestoreCommand, min_restore_epoch));
   }
 
-  absl::Status RecoverFromSurvivor(bool allow_damage) {
+  absl::Status RecoverFromSurvivor(bool allow_damage, uint64_t min_restore_epoch) {
     RETURN_IF_ERROR(CheckMasterDirectory(data_directory_));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage,
-                                             metadata::BuildRestoreCommand));
+                                             metadata::BuildRestoreCommand, min_restore_epoch));
   }
 
   absl::Status InspectDirectory(bool is_json) {
@@ -160,6 +160,11 @@ class MasterStateTool {
   RpcClient rpc_client_;
 };
 
+const std::optional<uint64_t>& AddMinEpochOption(Command& command) {
+  return command.AddCountOption("--min-restore-epoch",
+                                "Give up a later restore; `accept-restore` names the value");
+}
+
 void SetToolAction(Command& command, std::function<absl::Status(MasterStateTool&)> action) {
   const auto& config_path = command.AddConfigOption("Configuration file of a master; required");
   command.SetAction([&config_path, action = std::move(action)]() -> absl::Status {
@@ -181,7 +186,10 @@ void AddMasterStateCommands(Command& root) {
 
   Command& restore = group.AddCommand("restore", "Begin a new master group from a backup");
   const auto& input_path = restore.AddArgument("FILE", "Backup file");
-  SetToolAction(restore, [&](auto& tool) { return tool.RestoreBackup(input_path); });
+  const auto& min_backup_epoch = AddMinEpochOption(restore);
+  SetToolAction(restore, [&](auto& tool) {
+    return tool.RestoreBackup(input_path, min_backup_epoch.value_or(0));
+  });
 
   Command& inspect = group.AddCommand("inspect", "Show how recent a stopped master's state is");
   const auto& is_json = inspect.AddJsonFlag();
@@ -189,7 +197,10 @@ void AddMasterStateCommands(Command& root) {
 
   Command& recover = group.AddCommand("recover", "Begin a new master group from one survivor");
   const auto& allow_damage = recover.AddFlag("--allow-damage", "Use the intact part of the state");
-  SetToolAction(recover, [&](auto& tool) { return tool.RecoverFromSurvivor(allow_damage); });
+  const auto& min_survivor_epoch = AddMinEpochOption(recover);
+  SetToolAction(recover, [&](auto& tool) {
+    return tool.RecoverFromSurvivor(allow_damage, min_survivor_epoch.value_or(0));
+  });
 }
 
 }  // namespace rackfs

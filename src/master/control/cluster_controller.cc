@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kLeadershipPollInterval = 50ms;
 
+uint64_t GetStampRestoreEpoch(const proto::Heartbeat& heartbeat) {
+  return paxos::GetRestoreEpoch({.round = heartbeat.highest_stamp().ballot_round()});
+}
+
 }  // namespace
 
 ClusterController::ClusterController(Runtime& runtime, RpcClient& rpc_client, MasterContext& master,
@@ -69,27 +73,31 @@ Task<absl::Status> ClusterController::SetMaintenance(
   co_return co_await SetTargetMaintenance(term->GetContext(), std::move(request));
 }
 
-Task<absl::Status> ClusterController::AcceptRestore(bool overrides_later_restore) {
+Task<absl::Status> ClusterController::AcceptRestore() {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  co_return co_await term->GetRollbackDetector().AcceptRestore(
-      std::bind_front(&ClusterController::CheckNotSuperseded, this, overrides_later_restore));
+  CO_RETURN_IF_ERROR(co_await term->GetRollbackDetector().AcceptRestore(
+      std::bind_front(&ClusterController::CheckNotSuperseded, this)));
+  // Otherwise the operator's next request could be refused until the next poll.
+  if (!is_history_confirmed_) UpdateHistoryConfirmation();
+  co_return absl::OkStatus();
 }
 
-absl::Status ClusterController::CheckNotSuperseded(bool overrides_later_restore) const {
-  const std::string name = FindServerOfNewerGroup();
-  if (name.empty()) return absl::OkStatus();
+absl::Status ClusterController::CheckNotSuperseded() const {
+  const std::shared_ptr<const proto::Heartbeat> heartbeat = FindServerOfNewerGroup();
+  if (heartbeat == nullptr) return absl::OkStatus();
   if (!IsRestorePending()) {
     return absl::FailedPreconditionError(
         "these masters were superseded by a restore; stop them, or, if the newer group is lost, "
         "run `master-state recover` on one of them: chunkserver=" +
-        name);
+        heartbeat->name());
   }
-  // The order of two restores depends on the clocks of their hosts.
-  if (overrides_later_restore) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "a restore with a later time has been accepted; stop these masters, or, if the masters of "
-      "that restore are given up, pass --override-later-restore: chunkserver=" +
-      name);
+  // Masters and clients take the greater restore epoch for the newer group, so an acceptance must
+  // not give up a group with a greater or equal one.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "a restore with the same or a later time has been accepted; stop these masters, or, if the "
+      "masters of that restore are given up, repeat this one with --min-restore-epoch %d: "
+      "chunkserver=%s",
+      GetStampRestoreEpoch(*heartbeat) + 1, heartbeat->name()));
 }
 
 absl::Status ClusterController::CheckHistoryIsConfirmed() const {
@@ -115,19 +123,21 @@ bool ClusterController::IsRestorePending() const {
   return master_.GetClusterState().GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
 }
 
-std::string ClusterController::FindServerOfNewerGroup() const {
+std::shared_ptr<const proto::Heartbeat> ClusterController::FindServerOfNewerGroup() const {
   const ClusterState& state = master_.GetClusterState();
+  uint64_t min_restore_epoch = master_.GetLog().GetRestoreEpoch() + (IsRestorePending() ? 0 : 1);
+  std::shared_ptr<const proto::Heartbeat> result;
   for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
     const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
     if (heartbeat == nullptr) continue;
     const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
     if (stamp.history_id() == state.GetHistoryId() && stamp.epoch() > state.GetEpoch() &&
-        paxos::GetRestoreEpoch({.round = stamp.ballot_round()}) >
-            master_.GetLog().GetRestoreEpoch()) {
-      return heartbeat->name();
+        GetStampRestoreEpoch(*heartbeat) >= min_restore_epoch) {
+      min_restore_epoch = GetStampRestoreEpoch(*heartbeat) + 1;
+      result = heartbeat;
     }
   }
-  return "";
+  return result;
 }
 
 void ClusterController::UpdateHistoryConfirmation() {
@@ -151,7 +161,8 @@ Task<> ClusterController::FollowLeadership() {
     // A leader that hears such a server later freezes the cluster.
     if (!is_history_confirmed_ || !superseding_server_name_.empty() ||
         !master_.GetClusterState().GetFreezeReason().empty()) {
-      superseding_server_name_ = FindServerOfNewerGroup();
+      const std::shared_ptr<const proto::Heartbeat> heartbeat = FindServerOfNewerGroup();
+      superseding_server_name_ = heartbeat == nullptr ? "" : heartbeat->name();
     }
     if (!is_history_confirmed_) UpdateHistoryConfirmation();
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {

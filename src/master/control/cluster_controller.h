@@ -15,6 +15,7 @@
 #include "master/control/inventory/deletion_delay_tracker.h"
 #include "master/control/master_context.h"
 #include "proto/administration.pb.h"
+#include "proto/heartbeat.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -65,7 +66,7 @@ class ClusterController {
   Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
 
   // Ends a freeze by starting an epoch above every one that a chunkserver has seen.
-  Task<absl::Status> AcceptRestore(bool overrides_later_restore);
+  Task<absl::Status> AcceptRestore();
 
   // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
@@ -79,9 +80,10 @@ class ClusterController {
  private:
   Task<> FollowLeadership();
   void UpdateHistoryConfirmation();
-  // Returns the name of a chunkserver that has obeyed a later restore, or an empty string.
-  std::string FindServerOfNewerGroup() const;
-  absl::Status CheckNotSuperseded(bool overrides_later_restore) const;
+  // Returns the heartbeat with the greatest restore epoch among those of the chunkservers that have
+  // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
+  std::shared_ptr<const proto::Heartbeat> FindServerOfNewerGroup() const;
+  absl::Status CheckNotSuperseded() const;
   bool IsRestorePending() const;
 
   // Replaces `term_` if the leadership has changed.
