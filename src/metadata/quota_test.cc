@@ -128,6 +128,23 @@ TEST_F(QuotaChargeTest, DuplicatePartTakesOverOnlyTheQuotaThatItsDiscardFrees) {
   EXPECT_EQ(get_used_bytes(), 80U);
 }
 
+TEST_F(QuotaChargeTest, DuplicatePartThatReplacesAnEmptyOneNeedsQuota) {
+  const auto create_part = [&](const char* fields) {
+    return Mutate(StrFormat("create_staging_file {target {path: '/a/object'} is_part: true %s}",
+                            fields))
+        .value()
+        .file()
+        .file_id();
+  };
+  const FileId empty_id = create_part("");
+  const FileId duplicate_id = create_part("is_duplicate: true");
+  ASSERT_OK(CommitData(StrFormat("file {file_id: %d} write_at {}", duplicate_id), 101));
+
+  EXPECT_THAT(Mutate(StrFormat("discard_staging_files {file_ids: %d required_file_id: %d}",
+                               empty_id, duplicate_id)),
+              HasReason(ErrorReason::kQuotaExceeded));
+}
+
 TEST_F(QuotaChargeTest, DiscardCanRequireAStagingFile) {
   ASSERT_OK_AND_ASSIGN(const FileId first_id, StagePart(10));
   ASSERT_OK_AND_ASSIGN(const FileId second_id, StagePart(10));

@@ -118,9 +118,12 @@ absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& req
     const Detachment& staging = *inode.detachment;
     const int64_t byte_count = inode.GetUsage().byte_count;
     const int64_t freed_bytes = SumStagingCharges(slots, staging.team_id).active.byte_count;
-    // Without freed bytes, a concurrent repetition has taken over the quota.
+    // Without freed bytes or an empty part, a concurrent repetition has taken over the quota.
+    const bool discards_part = std::ranges::any_of(slots, [&](InodeSlot slot) {
+      return tables_.inodes[slot].detachment->staging_role == StagingRole::kPart;
+    });
     if (staging.staging_role == StagingRole::kDuplicatePart && staging.creator_team_id == caller_ &&
-        (freed_bytes > 0 || byte_count == 0)) {
+        (freed_bytes > 0 || discards_part || byte_count == 0)) {
       if (byte_count > freed_bytes) {
         RETURN_IF_ERROR(tables_.teams.CheckQuota(staging.team_id,
                                                  {.byte_count = byte_count - freed_bytes},
