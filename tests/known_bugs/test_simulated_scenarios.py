@@ -39,6 +39,12 @@ def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, opera
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
+    check_promise(measure_scenario("ChargeOfACompactedChunk", "chunk_count") > 0,
+                  "the team is charged for no chunk, although its file occupies one")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
     """The tolerance is that of test_overload.py."""
     percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")
