@@ -8,10 +8,11 @@ had been released. Under a newer leader the first failed, but had already replac
 **Cause.** The only check was the leader's answer to the end of the backup, which follows the rename and which older leaders always acknowledge.
 
 **Fix.** The command asks the leader before the rename and after the end. An older leader does not know that request, so the command reads the same index from
-the beginning of a new snapshot. If the later backup finishes between the two checks, the file is already replaced, and the command takes the backup again.
+the beginning of a new snapshot. If the later backup finishes between the two checks, the file is already replaced, and the command copies the earlier one back from an open descriptor.
 
-**Rejected.** Reporting the end before the rename releases the chunks of the old file while a crash can still leave it in place. Renaming the old file back
-can replace a newer one. The backup age in `status` is too coarse to order two backups.
+**Rejected.** Reporting the end before the rename releases the chunks of the old file while a crash can still leave it in place. The backup age in `status` is too coarse to order two backups.
+
+**Failed attempt.** The first fix took the backup again instead of undoing the replacement. A model that tested it showed that a repetition can be superseded too (`superseded_backup_replaces_file.py`).
 
 **Test.** `test_superseded_backup_does_not_remain_at_its_path` failed before the fix with the masters of all three releases.
 

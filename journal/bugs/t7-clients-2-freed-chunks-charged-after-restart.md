@@ -1,6 +1,6 @@
 # After a restart of the leader, a team was charged for freed chunks
 
-**Found by** a model that tested the clients (`freed_quota_is_charged_after_master_restart.py`).
+**Found by** a model that tested the clients (`freed_quota_is_charged_after_master_restart.py`), and by one that tested the operator's tools (`dead_server_keeps_a_purge_charged.py`).
 
 **How it showed.** A chunkserver was down while the other replicas of purged chunks were deleted. After the leader had restarted from a snapshot, the team could not write, although it had one byte of files.
 

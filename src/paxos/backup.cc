@@ -184,6 +184,17 @@ Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::stri
   co_return co_await disk.SyncDirectory(directory.empty() ? "." : directory);
 }
 
+Task<absl::Status> UndoReplacement(Runtime& runtime, Disk& disk,
+                                   absl::StatusOr<std::shared_ptr<File>> previous_file,
+                                   std::string temporary_path, std::string path) {
+  if (absl::IsNotFound(previous_file.status())) co_return co_await disk.RemoveFile(path);
+  CO_RETURN_IF_ERROR(previous_file.status());
+  CO_RETURN_IF_ERROR((co_await CopySnapshot(runtime, MakeFileSource(*previous_file), nullptr, disk,
+                                            temporary_path))
+                         .status());
+  co_return co_await PublishFile(disk, std::move(temporary_path), std::move(path));
+}
+
 absl::Status ValidateNewGroup(const PaxosOptions& options, uint64_t min_restore_epoch) {
   // An epoch has 32 bits, and later restores need greater ones.
   constexpr uint64_t kMaxRequestedEpoch = 4'000'000'000;
@@ -244,7 +255,7 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
                                               LineageParser parse_lineage, Duration timeout,
-                                              BackupValidator validate_backup) {
+                                              BackupSteps steps) {
   CO_ASSIGN_OR_RETURN(
       const paxos::BackupOrigin previous,
       co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage));
@@ -258,12 +269,31 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
   absl::Status status = paxos::ValidateReplacement(
       path, previous,
       co_await paxos::ReadBackupOrigin(output, temporary_path, options.cluster_id, parse_lineage));
-  if (status.ok() && validate_backup) status = co_await validate_backup(info.last.index);
+  if (status.ok() && steps.validate_backup)
+    status = co_await steps.validate_backup(info.last.index);
   if (!status.ok()) {
     (co_await output.RemoveFile(temporary_path)).IgnoreError();
     co_return status;
   }
+  // The open file outlasts its name.
+  const auto previous_file = co_await output.OpenFile(path, {});
   CO_RETURN_IF_ERROR(co_await paxos::PublishFile(output, temporary_path, path));
+  if (steps.finish_backup) status = co_await steps.finish_backup(info.last.index);
+  if (absl::IsFailedPrecondition(status)) {
+    // The operator may have moved the later backup here.
+    const auto current =
+        co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage);
+    absl::Status undo_status = current.status();
+    if (current.ok() && current->last.index == info.last.index) {
+      undo_status =
+          co_await paxos::UndoReplacement(runtime, output, previous_file, temporary_path, path);
+    }
+    if (!undo_status.ok()) {
+      status = AddContext(status, absl::StrFormat("cannot bring the earlier %s back (%s)", path,
+                                                  undo_status.message()));
+    }
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return BackupInfo{info.last.index, info.file_bytes};
 }
 

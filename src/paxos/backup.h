@@ -28,8 +28,13 @@ using LineageParser = std::function<std::optional<StateLineage>(std::string_view
 // Returns the first command of a new group, which tells the state machine where it came from.
 using RestoreCommandBuilder = std::function<std::string(RestorePoint point, bool is_backup)>;
 
-// Receives the last log index of a downloaded backup. An error discards that backup.
-using BackupValidator = std::function<Task<absl::Status>(LogIndex log_index)>;
+// Each optional step receives the last log index of the downloaded backup.
+struct BackupSteps {
+  // Precedes the replacement of the file. An error discards the backup.
+  std::function<Task<absl::Status>(LogIndex)> validate_backup;
+  // Follows it. FailedPrecondition brings the earlier file back, if that is intact.
+  std::function<Task<absl::Status>(LogIndex)> finish_backup;
+};
 
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains
 // every command acknowledged before the call. `rpc_client` must hold the cluster key. Fails after
@@ -38,7 +43,7 @@ using BackupValidator = std::function<Task<absl::Status>(LogIndex log_index)>;
 Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_client,
                                               PaxosOptions options, Disk& output, std::string path,
                                               LineageParser parse_lineage, Duration timeout,
-                                              BackupValidator validate_backup = nullptr);
+                                              BackupSteps steps = {});
 
 // Returns the lineage of the state that ExportBackup() would write. A master writes a snapshot for
 // it, of which only the beginning is read.

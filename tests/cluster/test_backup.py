@@ -71,20 +71,14 @@ def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, releas
     cluster.run_command(*command, path)
     content = path.read_bytes()
 
-    def run_superseded_backup(suspended_calls, directory_name):
+    # The later backup finishes during the download, and then during the replacement of the file.
+    for suspended_calls in "fdatasync", "renameat,renameat2":
         with TracedCommands(cluster, tmp_path / "trace") as commands:
             with commands.suspend_command(suspended_calls, 1, [], *command, path,
                                           stderr=subprocess.PIPE) as process:
-                cluster.run_command("mkdir", f"/{directory_name}")
                 cluster.run_command(*command, tmp_path / "later")
             error = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
-        return process.returncode, error
 
-    exit_status, error = run_superseded_backup("fdatasync", "during-download")
-    assert exit_status == 1 and b"a later backup has finished" in error
-    assert path.read_bytes() == content
-    assert not path.with_suffix(".tmp").exists()
-
-    exit_status, error = run_superseded_backup("renameat,renameat2", "during-rename")
-    assert exit_status == 0, error
-    assert b"during-rename" in path.read_bytes()
+        assert process.returncode == 1 and b"a later backup has finished" in error
+        assert path.read_bytes() == content
+        assert not path.with_suffix(".tmp").exists()

@@ -24,8 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxBackupAttemptCount = 3;
-
 // Excludes other backups to `path` until the result is closed.
 absl::StatusOr<FileDescriptor> LockBackupPath(const std::string& path) {
   const std::string lock_path = path + ".lock";
@@ -81,30 +79,29 @@ class MasterStateTool {
   }
 
  private:
-  // The end of a backup releases the chunks of the previous one, so it must follow the replacement
-  // of the file. If a later backup finishes between those steps, the file is replaced once more.
   Task<absl::Status> WriteBackup(Disk& output, fs::path path, Duration timeout) {
-    const auto validate_backup = [&](LogIndex log_index) {
-      return CheckBackup(log_index, timeout);
-    };
-    absl::Status status;
-    for (int attempt = 0; attempt < kMaxBackupAttemptCount; ++attempt) {
-      proto::AdministrationRequest request;
-      request.mutable_start_backup();
-      CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
-      CO_ASSIGN_OR_RETURN(
-          const BackupInfo backup,
-          co_await ExportBackup(runtime_, rpc_client_, options_, output, path.filename(),
-                                metadata::ParseLineage, timeout, validate_backup));
-      PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
-                                FormatSize(backup.size_bytes), path.string()));
-      request.mutable_finish_backup()->set_log_index(backup.log_index);
-      status = co_await SendToLeader(request, timeout);
-      // A leader before release 0.3.0 acknowledges the end of a superseded backup.
-      if (status.ok()) status = co_await CheckBackup(backup.log_index, timeout);
-      if (!absl::IsFailedPrecondition(status)) break;
-    }
-    co_return status;
+    proto::AdministrationRequest request;
+    request.mutable_start_backup();
+    CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
+    // The end of a backup releases the chunks of the previous one, so it follows the replacement.
+    const BackupSteps steps = {
+        .validate_backup = [&](LogIndex log_index) { return CheckBackup(log_index, timeout); },
+        .finish_backup = [&](LogIndex log_index) { return ReportBackupEnd(log_index, timeout); }};
+    CO_ASSIGN_OR_RETURN(
+        const BackupInfo backup,
+        co_await ExportBackup(runtime_, rpc_client_, options_, output, path.filename(),
+                              metadata::ParseLineage, timeout, steps));
+    PrintLine(absl::StrFormat("Wrote the state at log index %d (%s) to %s", backup.log_index,
+                              FormatSize(backup.size_bytes), path.string()));
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> ReportBackupEnd(LogIndex log_index, Duration timeout) {
+    proto::AdministrationRequest request;
+    request.mutable_finish_backup()->set_log_index(log_index);
+    CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
+    // A leader before release 0.3.0 acknowledges the end of a superseded backup.
+    co_return co_await CheckBackup(log_index, timeout);
   }
 
   // Returns FailedPrecondition if a backup that started after `log_index` has finished.
