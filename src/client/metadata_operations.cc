@@ -246,8 +246,7 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
   encoded.set_first_byte(lock.first_byte);
   encoded.set_last_byte(lock.last_byte);
   CO_ASSIGN_OR_RETURN(auto response, co_await context_->session.ApplyMutation(request));
-  if (!options.is_test && response.has_conflicting_lock() &&
-      RecordRefusal(file, lock, response)) {
+  if (!options.is_test && response.has_conflicting_lock() && RecordRefusal(file, lock, response)) {
     operation.set_revokes_readers(true);
     CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
   }

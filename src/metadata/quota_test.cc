@@ -83,7 +83,8 @@ TEST_F(QuotaChargeTest, OnlyAPartWithoutAttributesGetsANewId) {
   EXPECT_NE(second_id, first_id);
   ASSERT_OK_AND_ASSIGN(
       const auto update,
-      Mutate(StrFormat("update_file {file {file_id: %d} set_attributes {key: 'etag'}}", second_id)));
+      Mutate(
+          StrFormat("update_file {file {file_id: %d} set_attributes {key: 'etag'}}", second_id)));
 
   EXPECT_EQ(create_part().SerializeAsString(), update.file().SerializeAsString());
 }

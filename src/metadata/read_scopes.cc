@@ -54,7 +54,8 @@ class ChangeBuilder {
     if (mutation.has_remove()) AddRemoval(mutation.remove());
     if (mutation.has_rename()) AddRename(mutation.rename());
     if (mutation.has_undelete()) AddUndeletion(mutation.undelete());
-    if (mutation.has_purge_trash()) change_.ending_team_id = AddTrash(mutation.purge_trash().path());
+    if (mutation.has_purge_trash())
+      change_.ending_team_id = AddTrash(mutation.purge_trash().path());
     if (const proto::PublishOptions* target = FindOverwrittenTarget(mutation)) {
       AddPath(target->path(), /*is_recursive=*/false);
     }

@@ -83,7 +83,8 @@ Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::Hand
   for (const auto& confirmation : request.confirmations()) {
     const auto file = ApplyConfirmation(context.principal, key, confirmation);
     AddFile(confirmation.delegation_id(), file, response);
-    response.mutable_files()->rbegin()->set_has_read_right(file.ok() && MayGrantReadRight(context.principal, *file));
+    response.mutable_files()->rbegin()->set_has_read_right(
+        file.ok() && MayGrantReadRight(context.principal, *file));
   }
   NotifyHolder(key);
   if (request.poll().epoch() == epoch) {
@@ -161,8 +162,8 @@ absl::StatusOr<proto::FileInfo> DelegationService::ApplyConfirmation(
 
 bool DelegationService::MayGrantReadRight(const Principal& principal,
                                           const proto::FileInfo& file) const {
-  return !pending_changes_.HasChange(file) && ListPendingScopes(principal, file.file_id()).empty() &&
-         !MayExpireSoon(file.file_id());
+  return !pending_changes_.HasChange(file) &&
+         ListPendingScopes(principal, file.file_id()).empty() && !MayExpireSoon(file.file_id());
 }
 
 std::vector<std::string> DelegationService::ListPendingScopes(const Principal& principal,
@@ -205,12 +206,13 @@ Task<absl::StatusOr<DelegationService::PendingChange>> DelegationService::Revoke
   CO_RETURN_IF_ERROR(co_await RecallScopes(principal, mutation, records, permit));
   PendingChanges::Record rebinding = pending_changes_.AddRebinding(principal, mutation);
   PendingChanges::Record move = metadata::IsMove(mutation) ? pending_changes_.AddMove() : nullptr;
-  co_return PendingChange(this, [this, records = std::move(records), rebinding = std::move(rebinding),
-                                 move = std::move(move)](void*) mutable {
-    records.clear();
-    if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
-    if (std::exchange(move, nullptr)) move_end_.NotifyAll();
-  });
+  co_return PendingChange(this,
+                          [this, records = std::move(records), rebinding = std::move(rebinding),
+                           move = std::move(move)](void*) mutable {
+                            records.clear();
+                            if (std::exchange(rebinding, nullptr)) rebinding_end_.NotifyAll();
+                            if (std::exchange(move, nullptr)) move_end_.NotifyAll();
+                          });
 }
 
 // A batch has no rebindings, moves or changes of readability.

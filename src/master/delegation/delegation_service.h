@@ -32,7 +32,8 @@ class DelegationService {
   using PendingChange = std::shared_ptr<void>;
 
   // Each returns once a mutation, or those of a batch, may be proposed, which for a write must
-  // follow without a suspension. Releases `permit` if it waits. The arguments must outlive the call.
+  // follow without a suspension. Releases `permit` if it waits. The arguments must outlive the
+  // call.
   Task<absl::StatusOr<PendingChange>> RevokeReadRights(const Principal& principal,
                                                        const proto::MutationRequest& mutation,
                                                        FairQueue::Permit& permit);
