@@ -60,7 +60,8 @@ class Client {
   // Copies a file or directory tree as of one instant, without copying data.
   Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
-  // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range.
+  // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range, and
+  // InvalidArgument if it would copy more extents than docs/limits.md allows.
   Future<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                                PublishOptions target,
                                                std::vector<uint64_t> discarded_file_ids = {});
