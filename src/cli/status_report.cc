@@ -73,11 +73,21 @@ FeatureLevel GetFeatureLevel(const proto::ClusterStatus& status) {
   return std::max(kFeatureLevel1, status.feature_level());
 }
 
+bool IsFromFirstRelease(const proto::ClusterStatus& status) { return status.feature_level() == 0; }
+
+std::string FormatCapacity(const proto::ClusterStatus& status) {
+  std::string text = absl::StrFormat("%s free of %s raw", FormatSize(status.available_bytes()),
+                                     FormatSize(status.capacity_bytes()));
+  if (IsFromFirstRelease(status)) return text;
+  return absl::StrFormat("%s, enough for %s of files", text,
+                         FormatSize(status.available_file_bytes()));
+}
+
 // Release 0.1.0 counts a chunk as under-replicated alone both if it has two racks and if it has
 // none on a live server.
 bool HasAmbiguousChunkCounts(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  return status.feature_level() == 0 &&
+  return IsFromFirstRelease(status) &&
          chunks.under_replicated() > chunks.single_replica() + chunks.lost();
 }
 
@@ -148,6 +158,7 @@ Json ConvertFieldToJson(const Message& message, const FieldDescriptor* field) {
     }
     return elements;
   }
+  if (field->has_optional_keyword() && !reflection.HasField(message, field)) return nullptr;
   switch (field->type()) {
     case FieldDescriptor::TYPE_MESSAGE:
       return ConvertMessageToJson(reflection.GetMessage(message, field));
@@ -297,10 +308,7 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   add_line("Background", FormatBackgroundPolicy(status.background_policy()));
-  add_line("Capacity", absl::StrFormat("%s free of %s raw, enough for %s of files",
-                                       FormatSize(status.available_bytes()),
-                                       FormatSize(status.capacity_bytes()),
-                                       FormatSize(status.available_file_bytes())));
+  add_line("Capacity", FormatCapacity(status));
   add_line("Clients", absl::StrFormat("read %s, write %s over all replicas",
                                       FormatRate(status.traffic().client_read()),
                                       FormatRate(status.traffic().client_write())));
@@ -329,6 +337,11 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status) {
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
                    {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
+  if (IsFromFirstRelease(status)) {
+    // That release lacks these fields, and their default of 0 is also a valid value.
+    report["available_file_bytes"] = nullptr;
+    report["observation_age_ms"] = nullptr;
+  }
   report["feature_level"] = GetFeatureLevel(status);
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
   return report;

@@ -108,6 +108,26 @@ TEST(StatusReportTest, JsonHasZeroFieldsAndNumbers) {
   EXPECT_EQ(report.at("servers").at(0).at("disks").at(0).at("disk_id"), "00000000000000ff");
 }
 
+TEST(StatusReportTest, JsonHasNullForAnUnknownBackupAge) {
+  proto::ClusterStatus status;
+  status.set_feature_level(3);
+  EXPECT_EQ(ConvertStatusToJson(status).at("backup_age_seconds"), nullptr);
+  status.set_backup_age_seconds(0);
+  EXPECT_EQ(ConvertStatusToJson(status).at("backup_age_seconds"), 0);
+}
+
+TEST(StatusReportTest, FieldsThatTheFirstReleaseLacksAreNotReportedAsZero) {
+  proto::ClusterStatus status;
+  for (const char* name : {"backup_age_seconds", "available_file_bytes", "observation_age_ms"}) {
+    EXPECT_EQ(ConvertStatusToJson(status).at(name), nullptr) << name;
+  }
+  EXPECT_THAT(FormatStatus(status), testing::Not(testing::Contains(HasSubstr("enough for"))));
+
+  status.set_feature_level(1);
+  EXPECT_EQ(ConvertStatusToJson(status).at("available_file_bytes"), 0);
+  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("enough for 0")));
+}
+
 TEST(StatusReportTest, UnrecoveredMasterReducesToleratedFailures) {
   proto::ClusterStatus status;
   for (int index = 0; index < 5; ++index) {
