@@ -156,14 +156,19 @@ groups:
         annotations:
           summary: Fewer than three racks accept new chunks.
 
+      # Free space is usable only on writable disks, and only as far as three racks have it. The
+      # second condition is for release 0.1.0, which lacks available_file_bytes.
       - alert: RackfsCapacityLow
         expr: |
-          max by (job) ((rackfs_cluster_available_bytes < 0.15 * rackfs_cluster_capacity_bytes)
+          max by (job) ((3 * rackfs_cluster_available_file_bytes
+                < 0.15 * (3 * rackfs_cluster_available_file_bytes
+                          + rackfs_cluster_capacity_bytes - rackfs_cluster_available_bytes)
+              or rackfs_cluster_available_bytes < 0.15 * rackfs_cluster_capacity_bytes)
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Less than 15% of the raw space is free.
+          summary: Less than 15% of the usable space is free.
 
       - alert: RackfsProcessDown
         expr: up{job=~"rackfs.*"} == 0

@@ -28,6 +28,7 @@ HEALTHY_LEADER = {
     NONVOTING_MASTER: "_",
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
+    "rackfs_cluster_available_file_bytes": 5,
 }
 # Its cluster metrics are zero or stale.
 FOLLOWER = {**HEALTHY_LEADER, "rackfs_paxos_is_leader": 0, "rackfs_cluster_writable_racks": 0,
@@ -63,6 +64,15 @@ FAULTS = [
     ({SUSPECT_SERVER: "_x120 1x5 stale _"}, []),
     ({"rackfs_cluster_writable_racks": 2}, ["RackfsWritesRefused"]),
     ({"rackfs_cluster_available_bytes": 14}, ["RackfsCapacityLow"]),
+    # Release 0.1.0 lacks the second metric.
+    ({"rackfs_cluster_available_bytes": 14, "rackfs_cluster_available_file_bytes": "_"},
+     ["RackfsCapacityLow"]),
+    # One of four racks is drained, and the others have 12% or 20% of free space.
+    ({"rackfs_cluster_available_bytes": 34, "rackfs_cluster_available_file_bytes": 3},
+     ["RackfsCapacityLow"]),
+    ({"rackfs_cluster_available_bytes": 40, "rackfs_cluster_available_file_bytes": 5}, []),
+    # An empty cluster whose three racks have sizes of 96, 2 and 2.
+    ({"rackfs_cluster_available_bytes": 100, "rackfs_cluster_available_file_bytes": 2}, []),
     ({"up": 0}, ["RackfsProcessDown"]),
 ]
 
