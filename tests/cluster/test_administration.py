@@ -26,6 +26,26 @@ def test_drained_server_is_safe_to_remove(cluster):
     assert cluster.get_report("status")["chunkservers"] == {"live": 3, "suspect": 0, "dead": 0}
 
 
+def test_removed_server_returns_only_after_a_restart(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1")
+    cluster.run_command("drain", "chunkserver4")
+
+    def get_live_count():
+        return cluster.get_report("status")["chunkservers"]["live"]
+
+    def is_registration_refused():
+        return any("remove-server has removed" in Path(node.log_file).read_text()
+                   for node in cluster.get_nodes(role="master"))
+
+    cluster.run_command("remove-server", "chunkserver4")
+
+    wait_until(lambda: is_registration_refused() or get_live_count() == 4)
+    assert get_live_count() == 3
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    wait_until(lambda: get_live_count() == 4)
+
+
 def test_drain_of_one_of_three_racks_fails(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.write_file("/file", CONTENT)

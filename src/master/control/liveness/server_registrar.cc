@@ -36,6 +36,15 @@ proto::ClusterCommand BuildRegisterCommand(const proto::GetRegistrationResponse&
   return command;
 }
 
+bool IsBootRemoved(const ServerTable& servers, const std::string& name, uint64_t boot_id) {
+  if (servers.FindServer(name)) return false;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed && server.boot_id == boot_id && server.name == name) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector)
@@ -127,6 +136,12 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   if (!rollback_detector_.CheckStamp(name, registration.highest_stamp()) &&
       registration.highest_stamp().history_id() != context_.GetState().GetHistoryId()) {
     RecordRefusal(boot, /*is_clone=*/false, "it holds the data of another master group");
+    co_return absl::OkStatus();
+  }
+  // A registration would end the drain of disks that were reported as safe to remove.
+  if (IsBootRemoved(context_.GetServers(), name, registration.boot_id())) {
+    RecordRefusal(boot, /*is_clone=*/false,
+                  "remove-server has removed it; stop it, or restart it to add it again");
     co_return absl::OkStatus();
   }
   proto::ClusterCommand command = BuildRegisterCommand(registration);
