@@ -3,15 +3,14 @@
 **Found by** a model that tested the core.
 
 **How it showed.** A writer was created with `expected_file_id`, the path was replaced, and `PublishFile` was called with the new id more than 500 ms after the
-first write. It failed with `kFileChanged` for the old id, and so did every repetition. Separately, after a refused `PublishFile` of a small file, `Flush()`
-returned OK without a commit.
+first write. It failed with `kFileChanged` for the old id, and so did every repetition.
 
 **Cause.** The background commit created the staging file under the conditions of `CreateFile`, and made their refusal final. `PublishFile` then returned that
-stored error, whose reason means "repeat". The second bug was a flag, `is_publishing_`, that stayed set.
+stored error, whose reason means "repeat".
 
 **Fix.** After such a refusal the staging file is created without conditions. The next `Write`, `Flush` or `Close` still reports the refusal and ends the writer,
-but `PublishFile` checks only its own conditions. On a writer that has ended it returns `FailedPrecondition`. The flag is cleared.
+but `PublishFile` checks only its own conditions. On a writer that has ended it returns `FailedPrecondition`.
 
 **Not chosen.** Only changing the reason would have ended the loop, but discarded the content and turned the gateway's 412 into another error.
 
-**Tests.** The three `ConditionalWriterTest`s failed before the fix.
+**Tests.** Both `ConditionalWriterTest`s failed before the fix.

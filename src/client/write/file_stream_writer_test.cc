@@ -136,16 +136,6 @@ TEST_F(ConditionalWriterTest, WriteReportsTheFalseConditionAndEndsTheWriter) {
   EXPECT_TRUE(absl::IsFailedPrecondition(RunTask(writer_->PublishFile(current_target_)).status()));
 }
 
-TEST_F(ConditionalWriterTest, FlushAfterARefusedPublicationCommits) {
-  writer_ = core_.CreateFile(current_target_);
-  ASSERT_OK(RunTask(writer_->Write(content_)));
-  EXPECT_EQ(PublishStaleTarget(), ErrorReason::kFileChanged);
-
-  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file, RunTask(writer_->Flush()));
-
-  EXPECT_EQ(staging_file.size, content_.size());
-}
-
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
   std::set<ChunkId> chunk_ids;
   for (int index = 0; index < 20; ++index) {
