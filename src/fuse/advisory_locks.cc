@@ -28,8 +28,8 @@ void RemoveRange(const FileLock& lock, std::map<uint64_t, uint64_t>& ranges) {
 }  // namespace
 
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SetLock(const FileLock& lock,
-                                                               uint64_t handle_id) {
-  const TimePoint start_time = TimePoint::clock::now();
+                                                               uint64_t handle_id,
+                                                               TimePoint start_time) {
   AddOwnerReference(lock);
   const absl::Cleanup remove_reference = [&] { RemoveOwnerReference(lock); };
   const BlockingLock mutex_lock(mutex_);

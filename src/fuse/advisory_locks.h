@@ -22,8 +22,10 @@ class AdvisoryLocks {
  public:
   AdvisoryLocks(Client& client, WriteQueue& writes) : client_(client), writes_(writes) {}
 
-  // Returns the conflicting lock, if there is one. `handle_id` identifies the descriptor.
-  absl::StatusOr<std::optional<FileLock>> SetLock(const FileLock& lock, uint64_t handle_id);
+  // Returns the conflicting lock, if there is one. `handle_id` identifies the descriptor. Fails
+  // if another request for the file has timed out since `start_time`.
+  absl::StatusOr<std::optional<FileLock>> SetLock(const FileLock& lock, uint64_t handle_id,
+                                                  TimePoint start_time);
 
   // Releases the record locks of a process, as each of its calls of close() must. After an error,
   // the release stays pending, and precedes the next lock request of `owner`. Does not block unless
@@ -36,6 +38,8 @@ class AdvisoryLocks {
 
   // Does not block.
   bool HasOwner() const { return has_owner_; }
+  // Returns true if the owner of `lock` may have a lock or a request in progress. Does not block.
+  bool HasOwnerReference(const FileLock& lock);
   // Call this after a read, with the current state of the file if that is known. Fails if the file
   // may have changed after the expiry or revocation of the locks.
   absl::Status VerifyLocks(const std::optional<ContentState>& state);
@@ -65,10 +69,9 @@ class AdvisoryLocks {
   bool IsLastRelease(const FileLock& lock) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const LockResult& result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  // These three access `owner_references_`, and do not block.
+  // These two access `owner_references_`, and do not block.
   void AddOwnerReference(const FileLock& lock);
   void RemoveOwnerReference(const FileLock& lock);
-  bool HasOwnerReference(const FileLock& lock);
 
   Client& client_;
   WriteQueue& writes_;

@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <algorithm>
 #include <cerrno>
 
 #include <spdlog/spdlog.h>
@@ -11,10 +10,6 @@
 
 namespace rackfs {
 namespace {
-
-// A blocked caller repeats its request, with a delay that doubles between these bounds.
-constexpr Duration kMinLockRetryDelay = 2ms;
-constexpr Duration kMaxLockRetryDelay = 500ms;
 
 LockMode SelectMode(bool is_shared, bool is_exclusive) {
   if (is_exclusive) return LockMode::kExclusive;
@@ -80,29 +75,37 @@ void FileSystem::SetLock(fuse_req_t request, const fuse_file_info& file, const F
                          bool may_block) {
   Descriptor& descriptor = descriptors_.GetHandle(file);
   descriptor.may_have_locks = true;
+  // The reply can lead to the release of the descriptor.
+  const std::shared_ptr<SharedFile> shared_file = descriptor.file;
   // Returns true if it has replied.
-  const auto try_locking = [=, handle_id = file.fh, shared = descriptor.file] {
-    auto conflict = shared->locks.SetLock(lock, handle_id);
+  const auto try_locking = [=, handle_id = file.fh,
+                            &locks = shared_file->locks](TimePoint start_time) {
+    auto conflict = locks.SetLock(lock, handle_id, start_time);
     const bool has_conflict = conflict.ok() && conflict->has_value();
     // As in Linux, a conversion gives up the old lock, so that two of them do not deadlock.
     if (has_conflict && lock.is_flock) {
-      conflict = shared->locks.SetLock({.owner = lock.owner, .is_flock = true}, handle_id);
+      conflict = locks.SetLock({.owner = lock.owner, .is_flock = true}, handle_id,
+                               TimePoint::clock::now());
     }
     if (!conflict.ok()) {
       ReplyWithLockError(request, conflict.status());
     } else if (!has_conflict || !may_block) {
       fuse_reply_err(request, has_conflict ? EAGAIN : 0);
-    } else if (fuse_req_interrupted(request) != 0) {
-      fuse_reply_err(request, EINTR);
     } else {
       return false;
     }
     return true;
   };
-  if (try_locking()) return;
-  tasks_.StartTask([this, try_locking] {
-    Duration delay = kMinLockRetryDelay;
-    while (tasks_.Sleep(delay) && !try_locking()) delay = std::min(2 * delay, kMaxLockRetryDelay);
+  if (!may_block || lock.mode == LockMode::kUnlocked) {
+    try_locking(TimePoint::clock::now());
+    return;
+  }
+  LockWaiters& waiters = shared_file->lock_waiters;
+  // The attempt of the first waiter is due at once, so an uncontended lock needs no task.
+  if (!waiters.AddWaiter(request, lock, try_locking) || !waiters.PollOnce()) return;
+  tasks_.StartTask([this, shared_file] {
+    while (!tasks_.IsStopping() && shared_file->lock_waiters.PollOnce()) {
+    }
   });
 }
 

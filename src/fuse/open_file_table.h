@@ -14,6 +14,7 @@
 #include "fuse/background_tasks.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
+#include "fuse/lock_waiters.h"
 #include "fuse/page_read_watches.h"
 #include "fuse/replies.h"
 #include "fuse/truncation_guard.h"
@@ -37,6 +38,7 @@ struct SharedFile {
   WriteThroughMode write_through;
   WriteQueue writes;
   AdvisoryLocks locks;
+  LockWaiters lock_waiters{locks};
   TruncationGuard truncations;
   PageReadWatches page_reads;
   // The recalls that no task has answered yet.
