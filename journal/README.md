@@ -22,6 +22,7 @@ current product.
 - [Whole-cluster simulation: what it checks, and whether it can fail](simulation.md)
 - [Reproducible fuzzing in CTest](reproducible-fuzzing.md)
 - [Reviews](reviews.md)
+- [Where the manual narrows a promise](promises-and-manual.md)
 
 ## Consensus and masters
 
