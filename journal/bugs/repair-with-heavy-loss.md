@@ -18,8 +18,8 @@ The file is never a replica or a source. As before, it is installed only if all 
 **A first version** left the file on the other destination for an hour, because the leader drops the pending deletion of a disk that lists no replica. The listing now names these files.
 On real links it kept nothing either: a whole chunk was one batch, which was not written after the deadline. Such an attempt now ends a batch after 1 s.
 
-**Remains.** The fix makes the progress permanent, but is not faster on real lossy connections. With five local chunkservers and 14% of the TCP packets from their ports dropped, 9 of 22 chunks were left
-after 412 s, against 7 after 397 s without it (one run each). The first two attempts keep nothing, and no prefix was stored in the first two minutes.
+**Remains.** The fix makes the progress permanent, but is not faster on real lossy connections. With five local chunkservers and 14% of the TCP packets from their ports dropped, 22 chunks took
+532 s, against 482 s without it (one run each). The first two attempts keep nothing, and no prefix was stored in the first two minutes.
 
 **Cost and limits.** Up to 16 temporary files on a disk, and a verification of three replicas before one is deleted. Attempts still alternate between destinations, each with its own prefix, and an attempt must
 complete one record of at most 128 KiB to advance. Those records take 3% more space. A partial copy of a chunk with a lost block still starts at its first byte.
