@@ -12,4 +12,11 @@ at once after a long wait.
 
 **Test.** `test_wait_for_another_lock_does_not_revoke_a_reader` and `LockRevocationTest.WaitForAnotherLockDoesNotRevokeAReader` failed before the fix. `OtherLocksDoNotProlongTheLockOfAReader` covers the bound.
 
+**Regressions,** found by a model that tested the fix. With both, a reader blocked the writer without a bound. Each test failed before its fix.
+
+| Script | Cause and fix | Test |
+|---|---|---|
+| `second_waiter_prevents_lock_revocation.py` | Requests with one first byte shared a wait, which the one behind a writer's lock restarted. The last byte and the kind now separate them | `AnotherWaiterDoesNotProlongTheLockOfAReader` |
+| `old_leader_prevents_lock_revocation.py` | The client kept the last blocking writer when a leader of 0.2.0 named none. It now forgets it | `test_reader_is_revoked_after_a_return_to_masters_of_0_2_0` |
+
 **Limits.** Readers whose locks overlap share one wait, or they could take turns without a bound. Masters and clients of 0.2.0 keep the old rule.

@@ -182,6 +182,10 @@ class ClientCore {
     uint64_t writer_session_id = 0;
   };
 
+  // Requests with equal keys conflict with the same locks of other clients.
+  using LockKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t, bool, LockMode>;
+  static LockKey MakeLockKey(const FileReference& file, const FileLock& lock);
+
   // Returns true if `lock` has been blocked by sessions without write access for the timeout.
   bool RecordRefusal(const FileReference& file, const FileLock& lock,
                      const proto::MutationResponse& refusal);
@@ -198,8 +202,7 @@ class ClientCore {
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
   std::unique_ptr<DelegationHolder> delegation_holder_;
-  // By path, file id, offset and mode.
-  std::map<std::tuple<std::string, uint64_t, uint64_t, LockMode>, RefusedLock> refused_locks_;
+  std::map<LockKey, RefusedLock> refused_locks_;
 };
 
 }  // namespace rackfs

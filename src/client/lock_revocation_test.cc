@@ -89,6 +89,23 @@ TEST_F(LockRevocationTest, WaitForAnotherLockDoesNotRevokeAReader) {
   EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
 }
 
+TEST_F(LockRevocationTest, AnotherWaiterDoesNotProlongTheLockOfAReader) {
+  const auto try_locking = [](ClientNode& client, const FileLock& lock) {
+    return !client.RunTask(client.core->SetLock(kPath, lock, {})).value().conflicting_lock;
+  };
+  const FileLock whole_file = {.mode = LockMode::kExclusive, .owner = 1};
+  ASSERT_TRUE(try_locking(reader_, {.mode = LockMode::kShared, .first_byte = 500}));
+  ASSERT_TRUE(try_locking(writer_, {.mode = LockMode::kExclusive, .owner = 1, .last_byte = 9}));
+  ASSERT_TRUE(try_locking(writer_, {.mode = LockMode::kExclusive, .owner = 1, .is_flock = true}));
+  ASSERT_FALSE(try_locking(writer_, whole_file));
+  world_.RunFor(kWriterTimeout);
+
+  ASSERT_FALSE(try_locking(writer_, {.mode = LockMode::kExclusive, .owner = 2, .last_byte = 9}));
+  ASSERT_FALSE(try_locking(writer_, {.mode = LockMode::kExclusive, .owner = 2, .is_flock = true}));
+
+  EXPECT_TRUE(try_locking(writer_, whole_file));
+}
+
 TEST_F(LockRevocationTest, OtherLocksDoNotProlongTheLockOfAReader) {
   ClientNode other = cluster_.StartClient("other");
   ASSERT_TRUE(TryLocking(other, LockMode::kShared));

@@ -206,12 +206,15 @@ uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRo
 
 Duration ClientCore::GetTimeout() const { return context_->config.timeout; }
 
+ClientCore::LockKey ClientCore::MakeLockKey(const FileReference& file, const FileLock& lock) {
+  return {file.path, file.file_id, lock.first_byte, lock.last_byte, lock.is_flock, lock.mode};
+}
+
 bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
                                const proto::MutationResponse& refusal) {
   const uint64_t conflicting_owner = refusal.conflicting_lock().owner();
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
-  const auto [entry, is_new] =
-      refused_locks_.try_emplace({file.path, file.file_id, lock.first_byte, lock.mode});
+  const auto [entry, is_new] = refused_locks_.try_emplace(MakeLockKey(file, lock));
   RefusedLock& refused = entry->second;
   const TimePoint now = context_->runtime.GetTime();
   const Duration interval = now - std::exchange(refused.refusal_time, now);
@@ -221,7 +224,8 @@ bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
   const proto::LockBlocker& blocker = refusal.lock_blocker();
   const bool has_writer_left =
       refused.writer_session_id != 0 && refused.writer_session_id != blocker.session_id();
-  if (blocker.session_id() != 0) {
+  // A leader of release 0.2.0 names no blocker, which must then count as a reader.
+  if (blocker.session_id() != 0 || !refusal.has_lock_blocker()) {
     refused.writer_session_id = blocker.has_write_access() ? blocker.session_id() : 0;
   }
   if (is_new || has_writer_left ||
@@ -251,7 +255,7 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
     CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
   }
   if (!options.is_test && !response.has_conflicting_lock()) {
-    refused_locks_.erase({file.path, file.file_id, lock.first_byte, lock.mode});
+    refused_locks_.erase(MakeLockKey(file, lock));
   }
   LockResult result = {.session_id = response.session_id(),
                        .had_locks = response.had_locks(),
