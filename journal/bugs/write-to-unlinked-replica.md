@@ -11,4 +11,15 @@
 **Test.** `test_append_after_the_removal_of_open_replica_files_is_durable` found one rack before the fix.
 
 **Cost and limits.** One `statx` for each sync; the effect on speed was not measured. A file that is moved or has another link is not noticed until its seal, nor is one on a file system that reports no link count.
-The masters' log segments have no such check. Removing one also removes its earlier entries, so that master counts as one with a damaged disk.
+
+**The masters' log segments** have no such check, and I found no silent loss without it. On real processes with three masters, I removed the open segment, all files of `paxos/`, or that directory,
+ran `mkdir`, and killed and restarted all nodes. The `mkdir` was acknowledged in all nine cases (one run each), and no change was accepted after the restart:
+
+| Removed on | After the restart |
+|---|---|
+| Two masters, with the third running or down during the `mkdir` | No leader is elected, and requests fail |
+| All three, the open segment | The same |
+| All three, all files or the directory | The masters form an empty group, which the chunkservers freeze |
+
+The removal also destroys the earlier entries of the segment, so this is a majority of damaged disks, which needs `master-state recover` or a restore. By reading, the check alone would not prevent that:
+after a failed sync, `LogStore` continues in a new segment, and its manifest still names the missing one. I left the masters unchanged.
