@@ -20,6 +20,7 @@ On real links it kept nothing either: a whole chunk was one batch, which was not
 
 **Remains.** The fix makes the progress permanent, but is not faster on real lossy connections. With five local chunkservers and 14% of the TCP packets from their ports dropped, 22 chunks took
 532 s, against 482 s without it (one run each). The first two attempts keep nothing, and no prefix was stored in the first two minutes.
+The expected failure `lossy_links_slow_repair` shows it in 50 s: 20 of 21 chunks were left after twice the bound. Its control, without loss, repaired all 24 within the bound.
 
 **Cost and limits.** Up to 16 temporary files on a disk, and a verification of three replicas before one is deleted. Attempts still alternate between destinations, each with its own prefix, and an attempt must
 complete one record of at most 128 KiB to advance. Those records take 3% more space. A partial copy of a chunk with a lost block still starts at its first byte.

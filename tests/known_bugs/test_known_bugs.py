@@ -24,6 +24,7 @@ DETERMINISTIC_SCRIPTS = [
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
+    "lossy_links_slow_repair.py",
     "uploads_starve_repair.py",
 ]
 
