@@ -12,11 +12,16 @@ chunkserver reported, both were higher than those of the lost history.
 
 **Fix.** A listing stores the stamp of a new leader before its reply. The leader also checks that the sender of a stamp appended the log entry at the stamp's index.
 
+**Second fix.** A model that tested the first (`rollback_with_open_chunk.py`) lost 70 s of synced appends without a freeze: appends to open chunks and changes of
+the namespace cause no stamped request. While the log grows, the leader now sends its stamp to one server a second, in turn.
+
 **Wrong guess.** That two histories had equal ballots. Their rounds were equal, but a ballot includes a random boot id.
 
-**What remains.** A chunkserver knows only the stamps that it was sent, and stores other stamps within a second. The second check needs the entry, so it does not
-apply once the old masters have compacted their log beyond it.
+**What remains.** The commits of the last two seconds may have left no stored stamp; closing that gap would make each commit wait for a chunkserver's sync.
+The comparison with the log entry does not apply once the old masters have compacted their log beyond it
+(`test_rollback_is_detected_after_the_old_masters_compacted_their_log`, an expected failure). It would need the past ballots in snapshots, which was not tried.
 
-**Cost.** Up to three syncs for each disk when it is first listed after a start or a failover.
+**Cost.** Up to three syncs for each disk when it is first listed after a start or a failover. One request a second, and one sync on each disk of its server.
 
-**Tests.** `MasterRollbackTest.RollbackOfARunThatEndsWithItsFirstWriteIsDetected` and `RollbackIsDetectedAfterLaterTermsHaveReusedTheLostIndexes` failed before the fix.
+**Tests.** `MasterRollbackTest.RollbackOfARunThatEndsWithItsFirstWriteIsDetected`, `RollbackIsDetectedAfterLaterTermsHaveReusedTheLostIndexes` and
+`RollbackOfChangesThatInvolveNoChunkserverIsDetected` failed before their fixes.

@@ -224,3 +224,25 @@ def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(clust
     restore_backup(cluster)
 
     check_content(cluster, "/file", b"content")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_rollback_is_detected_after_the_old_masters_compacted_their_log(cluster):
+    cluster.start_nodes(*TOPOLOGY, settings={"paxos.snapshot_log_size": "4KiB"})
+    masters, chunkservers = (cluster.get_nodes(role=role) for role in ("master", "chunkserver"))
+    cluster.stop_nodes()
+    save_disks(masters)
+    cluster.start_nodes()
+    cluster.write_file("/acknowledged", b"content")
+    cluster.stop_nodes()
+    roll_back_disks(masters)
+    for _ in range(20):
+        start_nodes_except(cluster, chunkservers)
+        time.sleep(1)
+        kill_nodes(cluster, role="master")
+
+    start_nodes_except(cluster)
+    time.sleep(3)
+
+    check_promise(cluster.get_report("status")["freeze_reason"],
+                  "the cluster has lost /acknowledged, and is not frozen")

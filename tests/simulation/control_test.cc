@@ -440,6 +440,19 @@ TEST_F(MasterRollbackTest, RollbackOfARunThatEndsWithItsFirstWriteIsDetected) {
   RestoreMasterDisks();
 }
 
+TEST_F(MasterRollbackTest, RollbackOfChangesThatInvolveNoChunkserverIsDetected) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(1);
+  GetWorld().RunFor(1min);
+  SaveMasterDisks();
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/renamed")));
+  GetWorld().RunFor(2500ms);
+  CutPower(SelectNodes(""));
+
+  StartNodes(SelectNodes());
+  RestoreMasterDisks();
+}
+
 TEST_F(MasterRollbackTest, RollbackIsDetectedAfterLaterTermsHaveReusedTheLostIndexes) {
   StartCluster(1);
   CutPower(SelectNodes("master"));

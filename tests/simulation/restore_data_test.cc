@@ -258,8 +258,11 @@ TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {
   GetWorld().RunFor(5s);
   const uint64_t restore_epoch = cluster_->FindLeader()->master->GetLog()->GetRestoreEpoch();
   shift_clocks(-1h);
+  RestoreBackup();
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--min-restore-epoch"));
   RestoreBackup("backup", restore_epoch + 1);
   ASSERT_OK(AcceptRestore());
+  EXPECT_OK(WriteText("/new", "text"));
   GetWorld().RunFor(5s);
   EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
 }

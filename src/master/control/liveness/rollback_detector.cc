@@ -1,5 +1,8 @@
 #include "master/control/liveness/rollback_detector.h"
 
+#include <algorithm>
+#include <vector>
+
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
@@ -12,6 +15,7 @@ namespace {
 constexpr Duration kForeignServerTimeout = 2s;
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kStampInterval = 1s;
 
 // Shorter than the timeout of a client's first attempt.
 constexpr Duration kAcceptanceTimeout = 1s;
@@ -62,6 +66,7 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
     context_.Spawn(FreezeRestoredCluster());
   }
   context_.Spawn(MonitorMembers());
+  context_.Spawn(SendStampsPeriodically());
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
@@ -172,6 +177,34 @@ Task<> RollbackDetector::MonitorMembers() {
     (co_await Freeze(std::move(reason))).IgnoreError();
     context_.SetFreezing(false);
   }
+}
+
+Task<> RollbackDetector::SendStampsPeriodically() {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const auto is_healthy = [&](DiskIndex disk) {
+    return disk < catalog.GetDiskCount() &&
+           catalog.GetDisk(disk).condition == DiskCondition::kHealthy;
+  };
+  ServerIndex server = 0;
+  while (co_await context_.Sleep(kStampInterval)) {
+    if (context_.master.GetLog().GetAppliedIndex() == stamped_log_index_) continue;
+    const ServerTable& servers = context_.GetServers();
+    for (size_t count = 0; count < servers.GetServerCount(); ++count) {
+      server = (server + 1) % servers.GetServerCount();
+      const std::vector<DiskIndex>& disks = servers.GetServer(server).disks;
+      const auto disk = std::ranges::find_if(disks, is_healthy);
+      if (disk == disks.end()) continue;
+      // A server that does not answer must not delay the next one.
+      context_.Spawn(SendStamp(*disk));
+      break;
+    }
+  }
+}
+
+Task<> RollbackDetector::SendStamp(DiskIndex disk) {
+  const LogIndex log_index = context_.master.GetLog().GetAppliedIndex();
+  if (!(co_await context_.SendStamp(disk)).ok()) co_return;
+  stamped_log_index_ = std::max(stamped_log_index_, log_index);
 }
 
 Task<> RollbackDetector::FreezeRestoredCluster() {

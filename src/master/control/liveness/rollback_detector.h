@@ -38,12 +38,18 @@ class RollbackDetector {
   // Returns an empty string if there is none.
   std::string FindMemberWithLostCommits() const;
   Task<> MonitorMembers();
+  // Leaves evidence of the commits that cause no request to a chunkserver. One server that holds it
+  // suffices, so they take turns.
+  Task<> SendStampsPeriodically();
+  Task<> SendStamp(DiskIndex disk);
   Task<> FreezeRestoredCluster();
   Task<absl::Status> Freeze(std::string reason);
 
   LeaderContext& context_;
   bool has_checked_stamp_ = false;
   uint32_t highest_epoch_ = 0;
+  // The applied index of the latest periodic stamp that a chunkserver has accepted.
+  LogIndex stamped_log_index_ = 0;
   std::string foreign_server_name_;
   TimePoint foreign_server_time_;
 };
