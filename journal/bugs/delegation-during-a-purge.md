@@ -18,5 +18,8 @@ of a sweep among its waiters, so a rename waited for the holder of another direc
 **Cost.** While delegations exist, a purge waits for the moves in the log, and that of a tree or of the trash for a second sweep. A stopped holder now delays the commit, not only the reply,
 and meanwhile also the renames and removals of its files.
 
+**Regression,** found by a model that tested this fix. The sweep before the proposal covered all teams, so 600,000 unrelated delegations delayed a purge or a revocation by 9 to 31 s.
+It now covers only the teams with access, which take turns. `DelegationsOfOtherTeamsDoNotDelayAPurge` failed before that. The reply still waits for a sweep of all delegations.
+
 **Limits,** from the code. A `trash.lifetime` of a few seconds ends before the sweep. A purge by a relative path can miss a right that is granted between the application of a rename
 of its directory and its own, if both are in the log together. The sweep then ends it as before.

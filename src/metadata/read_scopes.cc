@@ -79,6 +79,7 @@ class ChangeBuilder {
     const auto resolved = ResolvePath(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE);
     if (!resolved.ok()) return std::nullopt;
     ReadScope scope = {.name = GetTreeName(resolved->components)};
+    if (!resolved->components.empty()) scope.team_id = resolved->team_id;
     if (resolved->IsPresent()) {
       const Inode& inode = tables_.inodes[resolved->slot];
       if (!inode.IsDirectory()) scope.file_id = tables_.inodes.GetFileId(resolved->slot);
@@ -92,14 +93,17 @@ class ChangeBuilder {
     const auto ranges = ResolveTrashRanges(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE);
     if (!ranges.ok()) return std::nullopt;
     for (const TrashRange& range : *ranges) {
-      AddName(range.is_whole_trash ? kTrashName
-                                   : GetTrashName(range.start.team_id, range.start.path));
+      if (range.is_whole_trash) {
+        AddName(kTrashName, std::nullopt);
+      } else {
+        AddName(GetTrashName(range.start.team_id, range.start.path), range.start.team_id);
+      }
     }
     return ranges->back().start.team_id;
   }
 
-  void AddName(std::string name) {
-    change_.scopes.push_back({.name = std::move(name), .has_many_files = true});
+  void AddName(std::string name, std::optional<TeamId> team_id) {
+    change_.scopes.push_back({.name = std::move(name), .has_many_files = true, .team_id = team_id});
   }
 
   void AddRemoval(const proto::Remove& removal) {
@@ -127,7 +131,7 @@ class ChangeBuilder {
           !tables_.teams.HasAccess(caller_, entry.detachment->team_id, proto::ACCESS_LEVEL_WRITE)) {
         return;
       }
-      AddName(GetTrashName(entry));
+      AddName(GetTrashName(entry), entry.detachment->team_id);
       owner_id = entry.detachment->team_id;
     }
     const auto destination =
@@ -139,7 +143,7 @@ class ChangeBuilder {
     const auto add_team = [&](const std::string& team, const auto& get_name) {
       const absl::StatusOr<TeamId> team_id = tables_.teams.FindAdministeredTeam(caller_, team);
       if (!team_id.ok()) return;
-      AddName(get_name(*team_id));
+      AddName(get_name(*team_id), *team_id);
       change_.ending_team_id = *team_id;
     };
     if (mutation.has_set_grant() && mutation.set_grant().level() == proto::ACCESS_LEVEL_NONE) {

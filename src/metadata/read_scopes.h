@@ -20,6 +20,8 @@ struct ReadScope {
   // The regular file that is the only present member, or zero.
   FileId file_id = 0;
   bool has_many_files = false;
+  // Only this team, its grantees and the administrator hold these rights. Unset for any team.
+  std::optional<TeamId> team_id;
 };
 
 struct ReadScopeChange {

@@ -132,6 +132,29 @@ TEST_F(DelegationRecallTest, ReadRightEndsBeforeAPurgeIsVisible) {
   }
 }
 
+TEST_F(DelegationRecallTest, DelegationsOfOtherTeamsDoNotDelayAPurge) {
+  ASSERT_OK(RunTask(core_.CreateDirectory("/owner/tree", {})));
+  const FileId file_id = CreateFile("/owner/tree/file");
+  const auto holder = HoldFile(owner_, file_id);
+  const FileId other_file_id = CreateFile("/reader/file");
+  // A sweep of these takes half a second.
+  std::vector<Promise<absl::StatusOr<std::shared_ptr<ReadDelegation>>>> acquisitions;
+  acquisitions.reserve(32'000);
+  while (acquisitions.size() < 32'000) {
+    acquisitions.push_back(StartTask(reader_.process->GetRuntime(),
+                                     reader_.core->AcquireDelegation(other_file_id, [] {})));
+  }
+  std::vector<std::shared_ptr<ReadDelegation>> delegations;
+  delegations.reserve(acquisitions.size());
+  for (const auto& acquisition : acquisitions) {
+    delegations.push_back(reader_.RunTask(acquisition.TakeValue())->value());
+  }
+
+  StartInBackground(core_.Remove("/owner/tree", {.recursive = true, .purge = true}));
+
+  ExpectNoUnreadableState(*holder, file_id, 200ms);
+}
+
 TEST_F(DelegationRecallTest, MoveIntoAWaitingPurgeEndsTheReadRight) {
   ClientNode paused = cluster_.StartClient("paused");
   ASSERT_OK(RunTask(core_.CreateDirectory("/purged", {})));

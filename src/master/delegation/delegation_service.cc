@@ -333,12 +333,12 @@ Task<absl::Status> DelegationService::RecallScopes(Principal principal,
     while (pending_changes_.HasMoveUpTo(move_number)) co_await move_end_.Wait();
     change = state.FindReadScopeChange(caller, mutation);
     std::vector<Change> files;
-    std::vector<std::string> large_scopes;
+    std::vector<metadata::ReadScope> large_scopes;
     for (const metadata::ReadScope& scope : change.scopes) {
       // A relative path gets another name if its directory has moved during a wait.
       if (!recalled_names.insert(scope.name).second) continue;
       records.push_back(pending_changes_.AddScope(scope.name));
-      if (scope.has_many_files) large_scopes.push_back(scope.name);
+      if (scope.has_many_files) large_scopes.push_back(scope);
       if (scope.file_id != 0 && MayBeDelegated(scope.file_id)) files.push_back({scope.file_id});
     }
     if (!files.empty()) co_await RecallFiles(files, permit);
@@ -355,16 +355,32 @@ Task<absl::Status> DelegationService::RecallScopes(Principal principal,
                        ErrorReason::kOverloaded);
 }
 
-Task<> DelegationService::RecallLargeScopes(std::vector<std::string> names,
+std::set<TeamId> DelegationService::ListHolderTeams(
+    std::span<const metadata::ReadScope> scopes) const {
+  std::set<TeamId> team_ids = {kAdministratorTeamId};
+  for (const metadata::ReadScope& scope : scopes) {
+    const std::vector<TeamId> reader_ids =
+        scope.team_id ? log_.GetState().ListGrantees(*scope.team_id) : table_.ListTeams();
+    team_ids.insert(reader_ids.begin(), reader_ids.end());
+    if (scope.team_id) team_ids.insert(*scope.team_id);
+  }
+  std::erase_if(team_ids, [this](TeamId team_id) { return !table_.HasTeam(team_id); });
+  return team_ids;
+}
+
+Task<> DelegationService::RecallLargeScopes(std::vector<metadata::ReadScope> scopes,
                                             FairQueue::Permit& permit) {
   permit.reset();
-  const std::shared_ptr<const Sweep> sweep = RequestSweep();
-  while (!sweep->is_complete) co_await sweep_end_.Wait();
+  std::vector<std::shared_ptr<const Sweep>> sweeps;
+  for (const TeamId team_id : ListHolderTeams(scopes)) sweeps.push_back(RequestTeamSweep(team_id));
   std::vector<DelegationTable::Conflict> conflicts;
-  for (const std::string& name : names) {
-    const auto scope = sweep->scope_conflicts.find(name);
-    if (scope == sweep->scope_conflicts.end()) continue;
-    conflicts.insert(conflicts.end(), scope->second.begin(), scope->second.end());
+  for (const std::shared_ptr<const Sweep>& sweep : sweeps) {
+    while (!sweep->is_complete) co_await sweep_end_.Wait();
+    for (const metadata::ReadScope& scope : scopes) {
+      const auto entry = sweep->scope_conflicts.find(scope.name);
+      if (entry == sweep->scope_conflicts.end()) continue;
+      conflicts.insert(conflicts.end(), entry->second.begin(), entry->second.end());
+    }
   }
   co_await WaitForConflicts(conflicts, permit);
 }
@@ -518,6 +534,50 @@ std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestSweep(
   return sweep;
 }
 
+void DelegationService::VisitDelegation(const DelegationTable::Entry& entry, Sweep& sweep) {
+      const HolderKey& key = entry.holder;
+      const Principal principal = {key.is_server, key.team_id, key.key_id};
+      const auto file = GetFileInfo(principal, entry.file_id);
+      const std::vector<std::string> scopes = ListPendingScopes(principal, entry.file_id);
+      const bool ends_read_right = !file.ok() || !scopes.empty() || MayExpireSoon(entry.file_id);
+      const DelegationTable::Conflict conflict = {key, entry.delegation_id,
+                                                  ends_read_right ? 0 : file->version()};
+      // A new grant adds the directory changes of the grantor to the tree of the root.
+      if ((ends_read_right || metadata::IsRootId(entry.file_id)) &&
+          table_.RecallDelegation(conflict)) {
+        NotifyHolder(key);
+        if (!file.ok()) sweep.conflicts.push_back(conflict);
+        for (const std::string& scope : scopes) sweep.scope_conflicts[scope].push_back(conflict);
+      }
+}
+
+std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestTeamSweep(TeamId team_id) {
+  const auto [entry, is_new] = next_team_sweeps_.try_emplace(team_id);
+  if (entry->second == nullptr) entry->second = std::make_shared<Sweep>();
+  std::shared_ptr<const Sweep> sweep = entry->second;
+  if (is_new) runtime_.Spawn(RunTeamSweeps(team_id));
+  return sweep;
+}
+
+Task<> DelegationService::RunTeamSweeps(TeamId team_id) {
+  while (const std::shared_ptr<Sweep> sweep = std::exchange(next_team_sweeps_[team_id], nullptr)) {
+    std::optional entry = DelegationTable::Entry{.holder = {.team_id = team_id}};
+    while (entry) {
+      const Semaphore::Permit turn = co_await team_sweep_turn_.Acquire();
+      size_t count = 0;
+      for (; count < kSweepBatchCount; ++count) {
+        entry = table_.FindNextTeamDelegation(*entry);
+        if (!entry) break;
+        VisitDelegation(*entry, *sweep);
+      }
+      co_await runtime_.Sleep(kSweepBatchDelay * count / kSweepBatchCount);
+    }
+    sweep->is_complete = true;
+    sweep_end_.NotifyAll();
+  }
+  next_team_sweeps_.erase(team_id);
+}
+
 Task<> DelegationService::RunSweeps() {
   // The count continues, so that the pace also holds for many short sweeps.
   size_t count = 0;
@@ -525,20 +585,7 @@ Task<> DelegationService::RunSweeps() {
     next_sweep_time_ = runtime_.GetTime() + kSweepInterval;
     for (auto entry = table_.FindNextDelegation({}); entry;
          entry = table_.FindNextDelegation(*entry)) {
-      const HolderKey& key = entry->holder;
-      const Principal principal = {key.is_server, key.team_id, key.key_id};
-      const auto file = GetFileInfo(principal, entry->file_id);
-      const std::vector<std::string> scopes = ListPendingScopes(principal, entry->file_id);
-      const bool ends_read_right = !file.ok() || !scopes.empty() || MayExpireSoon(entry->file_id);
-      const DelegationTable::Conflict conflict = {key, entry->delegation_id,
-                                                  ends_read_right ? 0 : file->version()};
-      // A new grant adds the directory changes of the grantor to the tree of the root.
-      if ((ends_read_right || metadata::IsRootId(entry->file_id)) &&
-          table_.RecallDelegation(conflict)) {
-        NotifyHolder(key);
-        if (!file.ok()) sweep->conflicts.push_back(conflict);
-        for (const std::string& scope : scopes) sweep->scope_conflicts[scope].push_back(conflict);
-      }
+      VisitDelegation(*entry, *sweep);
       if (++count % kSweepBatchCount == 0) co_await runtime_.Sleep(kSweepBatchDelay);
     }
     sweep->is_complete = true;

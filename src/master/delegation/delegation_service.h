@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -68,7 +69,7 @@ class DelegationService {
     SessionId session_id = 0;
   };
 
-  // One pass over all delegations, for which the mutations before its start can wait.
+  // One pass over the delegations of one or all teams, for which the mutations before its start can wait.
   struct Sweep {
     bool is_complete = false;
     // The read rights of files that their holders can no longer read.
@@ -115,8 +116,10 @@ class DelegationService {
   Task<absl::Status> RecallScopes(Principal principal, const proto::MutationRequest& mutation,
                                   std::vector<PendingChanges::Record>& records,
                                   FairQueue::Permit& permit);
-  // Takes the names of pending scopes.
-  Task<> RecallLargeScopes(std::vector<std::string> names, FairQueue::Permit& permit);
+  // `scopes` must be pending.
+  Task<> RecallLargeScopes(std::vector<metadata::ReadScope> scopes, FairQueue::Permit& permit);
+  // Returns the teams whose delegations can be in `scopes`.
+  std::set<TeamId> ListHolderTeams(std::span<const metadata::ReadScope> scopes) const;
   Task<> RecallFiles(std::span<const Change> changes, FairQueue::Permit& permit);
 
   // Waits for the recalls of `conflicts`, which have begun, and for those of an earlier leader.
@@ -133,6 +136,11 @@ class DelegationService {
   Task<> RunSweeps();
   // Returns a sweep that begins after the call.
   std::shared_ptr<const Sweep> RequestSweep();
+  // The same for the delegations that one team holds.
+  Task<> RunTeamSweeps(TeamId team_id);
+  std::shared_ptr<const Sweep> RequestTeamSweep(TeamId team_id);
+  // Recalls the delegation of `entry` if it is outdated, and adds its conflicts to `sweep`.
+  void VisitDelegation(const DelegationTable::Entry& entry, Sweep& sweep);
 
   Runtime& runtime_;
   CommandLog& log_;
@@ -142,6 +150,10 @@ class DelegationService {
   ConditionVariable move_end_{runtime_};
   bool is_sweeping_ = false;
   std::shared_ptr<Sweep> next_sweep_;
+  // Has an entry, which can be null, while RunTeamSweeps() runs for the team.
+  std::map<TeamId, std::shared_ptr<Sweep>> next_team_sweeps_;
+  // Held during the delay after a batch, so that the teams share one pace.
+  Semaphore team_sweep_turn_{runtime_, 1};
   ConditionVariable sweep_end_{runtime_};
   TimePoint next_sweep_time_;
   // For each holder with a waiting poll or commit.

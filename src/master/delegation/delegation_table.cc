@@ -112,6 +112,27 @@ std::optional<DelegationTable::Entry> DelegationTable::FindNextDelegation(
   return std::nullopt;
 }
 
+std::optional<DelegationTable::Entry> DelegationTable::FindNextTeamDelegation(
+    const Entry& entry) const {
+  for (auto holder = holders_.lower_bound(entry.holder);
+       holder != holders_.end() && holder->first.team_id == entry.holder.team_id; ++holder) {
+    const auto& delegations = holder->second.delegations;
+    // No delegation has the file id zero, so that entry precedes the id zero too.
+    const auto next = holder->first == entry.holder && entry.file_id != 0
+                          ? delegations.upper_bound(entry.delegation_id)
+                          : delegations.begin();
+    if (next != delegations.end()) return Entry{holder->first, next->first, next->second.file_id};
+  }
+  return std::nullopt;
+}
+
+std::vector<TeamId> DelegationTable::ListTeams() const {
+  std::vector<TeamId> team_ids;
+  team_ids.reserve(team_counts_.size());
+  for (const auto& [team_id, count] : team_counts_) team_ids.push_back(team_id);
+  return team_ids;
+}
+
 bool DelegationTable::RecallDelegation(const Conflict& conflict) {
   Holder& holder = holders_.at(conflict.holder);
   Delegation& delegation = holder.delegations.at(conflict.delegation_id);

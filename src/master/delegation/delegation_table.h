@@ -84,6 +84,11 @@ class DelegationTable {
   // Returns the delegation that follows `entry`. A default Entry precedes all of them.
   std::optional<Entry> FindNextDelegation(const Entry& entry) const;
 
+  // Like FindNextDelegation(), but in the order of the holders and only for the team of `entry`.
+  std::optional<Entry> FindNextTeamDelegation(const Entry& entry) const;
+  std::vector<TeamId> ListTeams() const;
+  bool HasTeam(TeamId team_id) const { return team_counts_.contains(team_id); }
+
   // Like RecallFile() for one existing delegation. Returns false if it has no conflict.
   bool RecallDelegation(const Conflict& conflict);
 
