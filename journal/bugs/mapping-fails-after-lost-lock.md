@@ -1,13 +1,11 @@
-# A mapping got `SIGBUS` after a write that failed with a lost lock
+# A mapping gets `SIGBUS` after a write that failed with a lost lock
 
-**Found.** A model that tested the [fix for failed writes](mapping-fails-after-failed-write.md) locked and mapped a file, paused the mount beyond `session.timeout`, and wrote. The write failed, as promised, but so did the next page fault.
+**Found by** a model that tested the [fix for failed writes](mapping-fails-after-failed-write.md). It locked and mapped a file, paused the mount beyond `session.timeout`,
+and wrote. The write failed, as promised, but so did the next page fault, although the manual said that mappings stay readable.
 
-**Cause.** A page read ignored the failed write, but still verified the locks.
+**Cause.** A page read verifies the locks.
 
-**Fix.** A page read skips that check if a write has failed for its writable descriptor, whose other calls report that failure.
+**Tried and reverted.** A page read skipped that check once a write had failed for its descriptor. Another model then showed that the admitted page enters the cache of the
+inode: `sendfile`, and the mapping of a reader whose own lock had expired, returned the next holder's writes without an error.
 
-**Test.** `test_mapping_is_readable_after_a_write_with_a_lost_lock`. The tester's script passes.
-
-**Cost.** Such a mapping can show the writes of the lock's next holder, and other mappings of the file on that mount share its pages.
-
-**Rejected.** Exempting every page read would give a program that only reads under its lock the next holder's writes without any error. Its page faults still fail.
+**Outcome.** The error is right, since reads fail after the loss of a lock. The manual's sentence was too broad, and is corrected.

@@ -250,11 +250,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
     ASSIGN_OR_RETURN(Buffer data, WaitForResult(descriptor.reads.ReadRange(offset, size, state)));
     parts.emplace().push_back(std::move(data));
   }
-  // A lost lock need not cause SIGBUS once the other calls of the descriptor report a failed write.
-  const bool is_exempt =
-      page_read && descriptor.is_writable &&
-      descriptor.file->writes.GetFailureCount() != descriptor.initial_failure_count;
-  if (locks.HasOwner() && !is_exempt) {
+  if (locks.HasOwner()) {
     RETURN_IF_ERROR(locks.VerifyLocks(delegation ? delegation->GetCurrentState() : std::nullopt));
   }
   // The query for these bytes can be the first to show a restore.
