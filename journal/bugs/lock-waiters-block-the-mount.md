@@ -11,3 +11,6 @@
 **Rejected.** Polling only for the first waiter would deadlock a holder that converts its lock behind a waiter for that lock.
 
 **Limits.** Waiters for different ranges still need a commit each, so a further blocking request for that file can wait for one round of them. Requests that do not block use a request thread for their commit, as before.
+
+**Regression,** found by a model that tested this fix. The refusal of an owner with other locks postponed the waiters without locks, but not the reverse, so three such
+owners starved a fourth waiter. Only an owner without locks now shares its refusal. `test_owners_with_other_locks_do_not_starve_a_waiter` failed before that.

@@ -45,11 +45,13 @@ bool LockWaiters::PollOnce() {
 }
 
 void LockWaiters::RecordRefusal(Waiter& refused, TimePoint attempt_time) {
+  // Otherwise the refusals of several owners with locks would postpone the other waiters forever.
+  const bool is_shared = !locks_.HasOwnerReference(refused.lock);
   std::vector<Waiter*> group;
   for (Waiter& waiter : waiters_) {
     // An owner with locks needs its own attempt, because the conflicting lock can be one of them.
     if (&waiter == &refused ||
-        (waiter.arrival_time <= attempt_time && HasSameModeAndRange(waiter.lock, refused.lock) &&
+        (is_shared && waiter.arrival_time <= attempt_time && HasSameModeAndRange(waiter.lock, refused.lock) &&
          !locks_.HasOwnerReference(waiter.lock))) {
       group.push_back(&waiter);
     }

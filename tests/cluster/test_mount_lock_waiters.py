@@ -6,6 +6,8 @@ import fcntl
 import os
 import struct
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -101,3 +103,25 @@ def test_signal_ends_a_wait_behind_another_waiter(mount):
         assert not result.done()
         lock_file(holder, fcntl.F_UNLCK)
         result.result()
+
+
+def test_owners_with_other_locks_do_not_starve_a_waiter(mount):
+    stop_event = threading.Event()
+
+    def contend_for_first_byte(descriptor):
+        while not stop_event.is_set():
+            lock_byte(descriptor, fcntl.F_WRLCK)
+            stop_event.wait(0.7)
+            lock_byte(descriptor, fcntl.F_UNLCK)
+            stop_event.wait(0.1)
+
+    with (open_descriptors(mount / "file", 5) as (waiter, *owners),
+          ThreadPoolExecutor(5) as executor):
+        try:
+            for index, owner in enumerate(owners):
+                lock_byte(owner, fcntl.F_WRLCK, 100 + 2 * index)
+                executor.submit(contend_for_first_byte, owner)
+            time.sleep(1)
+            executor.submit(lock_and_unlock, lock_byte, waiter).result(timeout=60)
+        finally:
+            stop_event.set()
