@@ -13,4 +13,8 @@ but `PublishFile` checks only its own conditions. On a writer that has ended it 
 
 **Not chosen.** Only changing the reason would have ended the loop, but discarded the content and turned the gateway's 412 into another error.
 
-**Tests.** Both `ConditionalWriterTest`s failed before the fix.
+**Tests.** The first two `ConditionalWriterTest`s failed before the fix.
+
+**Regression,** found by a model that tested this fix. If the staging file was refused without conditions too, the writer failed in the background, and the gateway got
+`FailedPrecondition` and answered 500 instead of 412. The first call that sees the refusal now gets `kFileChanged`
+(`FalseConditionIsReportedOnceIfTheContentCannotBeKept`).

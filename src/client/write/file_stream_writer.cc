@@ -89,7 +89,8 @@ class FileStreamWriter : public StreamWriter,
     if (GetReason(result.status()) == ErrorReason::kFileChanged &&
         !pipeline_->CheckCommittedBytes().ok()) {
       result = MakeInterruptedUploadError(result.status());
-    } else if (GetReason(result.status()) == ErrorReason::kFileChanged && !status_.ok()) {
+    } else if (GetReason(result.status()) == ErrorReason::kFileChanged && !status_.ok() &&
+               std::exchange(has_reported_condition_, true)) {
       result = absl::FailedPreconditionError(
           absl::StrFormat("the writer has already failed: %s", status_.message()));
     }
@@ -123,7 +124,9 @@ class FileStreamWriter : public StreamWriter,
   }
 
   void FailOnFalseCondition() {
-    if (!condition_status_.ok()) Fail(condition_status_);
+    if (condition_status_.ok()) return;
+    has_reported_condition_ = true;
+    Fail(condition_status_);
   }
 
   uint64_t GetWindowBytes() const {
@@ -398,6 +401,7 @@ class FileStreamWriter : public StreamWriter,
   absl::Status status_;
   // The refusal of a new file's conditions. The content is kept for PublishFile(), which has others.
   absl::Status condition_status_;
+  bool has_reported_condition_ = false;
 
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;

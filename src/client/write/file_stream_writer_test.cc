@@ -129,6 +129,15 @@ TEST_F(ConditionalWriterTest, PublicationCanBeRepeatedAfterABackgroundCommit) {
   ExpectContent("/file", content_.GetView());
 }
 
+TEST_F(ConditionalWriterTest, FalseConditionIsReportedOnceIfTheContentCannotBeKept) {
+  ASSERT_OK(RunTask(core_.Remove("/file", {})));
+  ASSERT_OK(RunTask(core_.CreateDirectory("/file/child", {.create_parents = true})));
+  world_.RunFor(2s);
+
+  EXPECT_EQ(PublishStaleTarget(), ErrorReason::kFileChanged);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunTask(writer_->PublishFile(stale_target_)).status()));
+}
+
 TEST_F(ConditionalWriterTest, WriteReportsTheFalseConditionAndEndsTheWriter) {
   world_.RunFor(2s);
 
