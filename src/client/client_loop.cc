@@ -1,4 +1,5 @@
 #include "client/client_loop.h"
+#include "common/detached_thread.h"
 
 #include <ctime>
 #include <system_error>
@@ -76,7 +77,7 @@ Future<absl::StatusOr<FileInfo>> ClientLoop::StartTransfer(TransferOptions optio
     source->SetResult(std::move(result));
   };
   try {
-    std::thread(std::move(run_transfer)).detach();
+    StartDetachedThread(std::move(run_transfer));
   } catch (const std::system_error& error) {
     source->SetResult(absl::ResourceExhaustedError(
         absl::StrFormat("cannot start the thread of a transfer: %s", error.what())));

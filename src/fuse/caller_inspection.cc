@@ -27,6 +27,7 @@
 #include "common/clock.h"
 #include "fuse/private_descriptors.h"
 #include "fuse/request_loop.h"
+#include "common/detached_thread.h"
 
 namespace rackfs {
 namespace {
@@ -48,9 +49,9 @@ auto RunInspection(Inspection inspect) -> std::optional<decltype(inspect())> {
   const auto promise = std::make_shared<std::promise<decltype(inspect())>>();
   auto result = promise->get_future();
   try {
-    std::thread([promise, inspect = std::move(inspect)] {
+    StartDetachedThread([promise, inspect = std::move(inspect)] {
       if (DetachDescriptorTable()) promise->set_value(inspect());
-    }).detach();
+    });
   } catch (const std::system_error&) {
     return std::nullopt;
   }

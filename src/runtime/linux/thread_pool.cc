@@ -58,8 +58,9 @@ ThreadPool::ThreadPool(EventLoop loop, const char* thread_name, size_t max_threa
       queue_(std::make_shared<WorkQueue>()) {}
 
 ThreadPool::~ThreadPool() {
-  queue_->Close();
+  // In this order, because a thread must not exit during pthread_detach() (glibc bug 19951).
   for (std::thread& thread : threads_) thread.detach();
+  queue_->Close();
 }
 
 void ThreadPool::Submit(absl::AnyInvocable<void()> work) {
