@@ -15,4 +15,7 @@ A later attempt gave the load the nodes' priority, which on an idle machine equa
 then missed its bound in 3 of 5 runs, by 0.12 to 0.63 s. The unchanged test passed 4 of 4 runs, which alternated with four of those. So the advantage over the load matters on a busy machine,
 and the change was not adopted. Whether it matters on an idle one is not known.
 
+**`StalledCopyTest.StalledSourceIsReplaced`: not restored.** Its first limit allowed one fetch timeout, and was raised by a second. A fetch that times out is repeated if the source has replied meanwhile.
+The first limit holds for the test's seed, but failed for 16 of 30 seeds. No promise names either limit.
+
 **`stat` under overload: [not restored](K36-stat-overload-test.md).** The [pinned seeds](K36-pinned-seeds.md) are replaced.
