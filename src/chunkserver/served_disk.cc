@@ -55,7 +55,7 @@ ServedDisk::ServedDisk(ServerContext& server, std::shared_ptr<Disk> opened_disk,
       monitor(device, fence_file, server.fence, path, server.options.settings,
               {.verify_identity = [this] { return VerifyIdentity(); }}),
       store(device, id, server.findings, monitor.GetCorruptionScore(), server.limits.replica_cache),
-      interrupted_copies(server.runtime, store) {}
+      interrupted_copies(server.runtime, store, monitor) {}
 
 Task<absl::Status> ServedDisk::LoadState() {
   CO_RETURN_IF_ERROR(co_await fence_file.LoadState());

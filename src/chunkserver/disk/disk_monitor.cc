@@ -150,10 +150,8 @@ proto::DiskHealth DiskMonitor::GetHealth(Duration max_failing_balance) {
   health.set_capacity_bytes(space_.capacity_bytes);
   health.set_available_bytes(space_.available_bytes);
   health.set_is_unhealthy(IsUnhealthy());
-  // New chunks stop before writes do, so that open chunks can usually be completed.
-  health.set_min_available_bytes(2 * GetReserveBytes());
-  health.set_accepts_writes(!health.is_unhealthy() &&
-                            space_.available_bytes > health.min_available_bytes());
+  health.set_min_available_bytes(GetMinAvailableBytes());
+  health.set_accepts_writes(!health.is_unhealthy() && HasSpaceForNewChunks());
   mean_wait_ += (device_.GetExpectedWait() - mean_wait_) / kWaitSampleCount;
   health.set_mean_wait_us(mean_wait_ / 1us);
   const Duration elapsed_time =

@@ -58,6 +58,9 @@ class DiskMonitor {
   // Returns Unavailable if the disk is quarantined, so that it acknowledges no write.
   absl::Status ReserveSpace(uint64_t bytes, SpaceUse use = SpaceUse::kOrdinary);
 
+  // New chunks stop before writes do, so that open chunks can usually be completed.
+  bool HasSpaceForNewChunks() const { return space_.available_bytes > GetMinAvailableBytes(); }
+
   // Makes the disk unhealthy until a probe succeeds.
   void RecordProbeFailure();
 
@@ -75,6 +78,7 @@ class DiskMonitor {
   Task<absl::Status> PersistQuarantine();
   bool IsUnhealthy() const;
   uint64_t GetReserveBytes() const;
+  uint64_t GetMinAvailableBytes() const { return 2 * GetReserveBytes(); }
 
   Device& device_;
   Runtime& runtime_;

@@ -13,6 +13,8 @@ constexpr size_t kMaxCopyCount = 16;
 // removes the file earlier.
 constexpr Duration kRetention = 1h;
 
+constexpr Duration kSpaceCheckInterval = 1s;
+
 }  // namespace
 
 Task<> InterruptedCopyTable::KeepOrRemoveCopy(proto::ChunkSummary content, TemporaryCopy copy) {
@@ -35,8 +37,18 @@ std::optional<TemporaryCopy> InterruptedCopyTable::TakeCopy(const proto::ChunkSu
 }
 
 Task<> InterruptedCopyTable::RemoveCopy(ChunkId chunk_id) {
-  const auto entry = entries_.extract(chunk_id);
-  if (entry) co_await store_.RemoveObsoleteFile(entry.mapped().copy.path);
+  auto entry = entries_.extract(chunk_id);
+  if (!entry) co_return;
+  // An open file keeps its space.
+  entry.mapped().copy.file.reset();
+  co_await store_.RemoveObsoleteFile(entry.mapped().copy.path);
+}
+
+Task<bool> InterruptedCopyTable::RemoveAllCopies() {
+  if (entries_.empty()) co_return false;
+  while (!entries_.empty()) co_await RemoveCopy(entries_.begin()->first);
+  co_await monitor_.RefreshSpace();
+  co_return true;
 }
 
 std::vector<ChunkId> InterruptedCopyTable::ListChunkIds() const {
@@ -51,8 +63,11 @@ Task<> InterruptedCopyTable::RemoveExpiredCopies() {
     const auto oldest = std::ranges::min_element(
         entries_, {}, [](const auto& entry) { return entry.second.expiry_time; });
     const Duration remaining_time = oldest->second.expiry_time - runtime_.GetTime();
-    if (remaining_time > Duration::zero()) {
-      co_await runtime_.Sleep(remaining_time);
+    if (!monitor_.HasSpaceForNewChunks()) {
+      // The leader would not choose this disk for the next attempt.
+      co_await RemoveAllCopies();
+    } else if (remaining_time > Duration::zero()) {
+      co_await runtime_.Sleep(std::min(remaining_time, kSpaceCheckInterval));
     } else {
       co_await RemoveCopy(oldest->first);
     }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "chunkserver/disk/disk_monitor.h"
 #include "chunkserver/replica/replica_format.h"
 #include "chunkserver/replica/replica_store.h"
 
@@ -31,10 +32,11 @@ struct TemporaryCopy {
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class InterruptedCopyTable {
  public:
-  InterruptedCopyTable(Runtime& runtime, ReplicaStore& store) : runtime_(runtime), store_(store) {}
+  InterruptedCopyTable(Runtime& runtime, ReplicaStore& store, DiskMonitor& monitor)
+      : runtime_(runtime), store_(store), monitor_(monitor) {}
 
-  // Keeps `copy` for a limited time. Removes its file instead if it has no records, if the table is
-  // full, or if the table has a copy of the chunk.
+  // Keeps `copy` for a limited time, and while the disk has space for new chunks. Removes its file
+  // instead if it has no records, if the table is full, or if the table has a copy of the chunk.
   Task<> KeepOrRemoveCopy(proto::ChunkSummary content, TemporaryCopy copy);
 
   // Passes the copy with the id, length and CRC of `content` to the caller, if there is one.
@@ -42,6 +44,9 @@ class InterruptedCopyTable {
 
   // Removes the copy of the chunk and its file, if there is one.
   Task<> RemoveCopy(ChunkId chunk_id);
+
+  // Removes all copies and refreshes the free space. Returns false if there was no copy.
+  Task<bool> RemoveAllCopies();
 
   std::vector<ChunkId> ListChunkIds() const;
 
@@ -56,6 +61,7 @@ class InterruptedCopyTable {
 
   Runtime& runtime_;
   ReplicaStore& store_;
+  DiskMonitor& monitor_;
   std::map<ChunkId, Entry> entries_;
   bool is_expiry_running_ = false;
 };

@@ -27,6 +27,10 @@ class InterruptedCopyTest : public ChunkserverTest {
     world_.RunFor(1s);
   }
 
+  void SetAvailableBytes(uint64_t available_bytes) {
+    third_.disk->GetConditions().capacity_bytes = third_.disk->GetUsedBytes() + available_bytes;
+  }
+
   void ExpectDurableReplica() {
     CyclePower(third_);
     EXPECT_EQ(Await(Verify(third_, chunk_)), kOk);
@@ -60,6 +64,23 @@ TEST_F(InterruptedCopyTest, ContinuesWithAnotherRecordSize) {
   ExpectDurableReplica();
 }
 
+TEST_F(InterruptedCopyTest, CancelledFirstAttemptIsContinued) {
+  auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 100'000);
+  request.set_placement_log_index(11);
+  request.set_max_remaining_bytes(kMiB / 2);
+  timeout_ = 1min;
+  ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+  request.clear_chunks();
+  request.set_cancels_job(true);
+  ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+  world_.RunFor(1s);
+
+  const uint64_t initial_bytes = third_.disk->GetCounters().written_bytes;
+  ASSERT_EQ(Await(Repair(third_, chunk_, {&first_})), kOk);
+  EXPECT_LT(third_.disk->GetCounters().written_bytes - initial_bytes, kMiB * 7 / 8);
+  ExpectDurableReplica();
+}
+
 TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {
   // A source serves a short replica without comparing it with the committed CRC.
   const TestChunk other = WriteChunk({&second_}, {chunk_.id, MakeChunk(kMiB / 2).data});
@@ -71,6 +92,24 @@ TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {
   EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
   EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
   ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, PrefixThatIsDamagedBetweenAttemptsIsNotInstalled) {
+  InterruptCopy(chunk_, first_);
+  ASSERT_OK(third_.disk->FlipBit(third_.FindReplicaPath(chunk_), 10'000));
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, PrefixThatIsTruncatedBetweenAttemptsIsNotInstalled) {
+  InterruptCopy(chunk_, first_);
+  ASSERT_OK(third_.disk->TruncateFile(third_.FindReplicaPath(chunk_), 100'000));
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
 }
 
 TEST_F(InterruptedCopyTest, FailedFlushBetweenAttemptsDiscardsThePrefix) {
@@ -94,6 +133,25 @@ TEST_F(InterruptedCopyTest, DeletionRestartAndExpiryRemoveTheFile) {
     remove_copy();
     EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
   }
+}
+
+TEST_F(InterruptedCopyTest, DiskThatAcceptsNoNewChunksRemovesThePrefix) {
+  InterruptCopy(chunk_, first_);
+  ASSERT_NE(third_.FindReplicaPath(chunk_), "");
+  // Twice the reserve is 4% of the capacity.
+  SetAvailableBytes(4 * kKiB);
+  world_.RunFor(5s);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+}
+
+TEST_F(InterruptedCopyTest, PrefixDoesNotTakeTheSpaceThatItsCopyNeeds) {
+  InterruptCopy(chunk_, first_);
+  SetAvailableBytes(kMiB * 7 / 8);
+  world_.RunFor(5s);
+  ASSERT_NE(third_.FindReplicaPath(chunk_), "");
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kOk);
+  ExpectDurableReplica();
 }
 
 TEST_F(InterruptedCopyTest, KeepsNothingInTheReserve) {

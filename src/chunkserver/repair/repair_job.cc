@@ -115,7 +115,12 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
       std::clamp<uint64_t>(committed.length() / kMiB, 1, kChunkSlotCount / 2));
   CO_RETURN_IF_ERROR(co_await WaitUntilActive());
   const SpaceUse use = request_.may_use_reserve() ? SpaceUse::kUrgentRepair : SpaceUse::kOrdinary;
-  CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(committed.length(), use));
+  absl::Status space_status = disk_.monitor.ReserveSpace(committed.length(), use);
+  if (absl::IsResourceExhausted(space_status) &&
+      co_await disk_.interrupted_copies.RemoveAllCopies()) {
+    space_status = disk_.monitor.ReserveSpace(committed.length(), use);
+  }
+  CO_RETURN_IF_ERROR(space_status);
   const ReplicaName name{.chunk_id = committed.chunk_id(),
                          .placement_index = request_.placement_log_index(),
                          .length = static_cast<uint32_t>(committed.length()),
@@ -145,7 +150,13 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
 
   if (auto copy = disk_.interrupted_copies.TakeCopy(content)) temporary = *std::move(copy);
   const std::string path = temporary.path;
+  const uint64_t prefix_length =
+      temporary.records.empty() ? 0 : temporary.records.back().record.GetChunkEnd();
   absl::Status status = co_await BuildReplica(content, sources, temporary);
+  // The checksums of the prefix are from memory, and its bytes can be many attempts old.
+  if (status.ok() && prefix_length > 0) {
+    status = co_await VerifyTemporaryFile(content, path, complete_name, prefix_length);
+  }
   if (status.ok()) status = co_await InstallCompleteReplica(content, path, complete_name);
   if (status.ok()) co_return status;
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
@@ -179,13 +190,20 @@ Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committ
       .temporary_path = path, .name = name, .keeps_later_bytes = committed.keeps_later_bytes()};
   const absl::Status status = co_await InstallReplica(installation);
   if (!absl::IsAlreadyExists(status)) co_return status;
-  CO_ASSIGN_OR_RETURN(const Inspection inspection, co_await InspectTemporaryFile(path, name));
-  if (!inspection.damaged_ranges.empty() || inspection.has_damaged_metadata ||
-      inspection.crc32c != committed.crc32c()) {
-    co_return ReportDamagedWrite(path);
-  }
+  CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, name.length));
   installation.kind = ReplicaStore::CopyKind::kVerified;
   co_return co_await InstallReplica(std::move(installation));
+}
+
+Task<absl::Status> RepairJob::VerifyTemporaryFile(proto::ChunkSummary committed, std::string path,
+                                                  ReplicaName name, uint64_t length) {
+  CO_ASSIGN_OR_RETURN(const Inspection inspection,
+                      co_await InspectTemporaryFile(path, name, length));
+  if (!inspection.damaged_ranges.empty() || inspection.has_damaged_metadata ||
+      (length == name.length && inspection.crc32c != committed.crc32c())) {
+    co_return ReportDamagedWrite(path);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& replica,
@@ -197,15 +215,15 @@ Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& repli
                          .transfer_bytes = disk_.device.GetTransferBytes()});
 }
 
-Task<absl::StatusOr<Inspection>> RepairJob::InspectTemporaryFile(std::string path,
-                                                                 ReplicaName name) {
+Task<absl::StatusOr<Inspection>> RepairJob::InspectTemporaryFile(std::string path, ReplicaName name,
+                                                                 uint64_t length) {
   // For the read of the index, which is not scheduled by itself.
   CO_ASSIGN_OR_RETURN(IoQueue::Slot slot, co_await disk_.AdmitRepairIo(kBlockBytes, deadline_));
   const auto replica = co_await LoadReplicaFromPath(disk_.device, name, std::move(path));
   slot.reset();
   // DataLoss would mean that the sources lack a block.
   if (!replica.ok()) co_return absl::UnavailableError(replica.status().message());
-  co_return co_await InspectFile(**replica, name.length);
+  co_return co_await InspectFile(**replica, length);
 }
 
 absl::Status RepairJob::ReportDamagedWrite(const std::string& path) {
@@ -234,8 +252,9 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
     if (inspection.CountDamagedBytes() <= lost_bytes) co_return absl::OkStatus();
   }
   if (installation.expected_generation) {
-    CO_ASSIGN_OR_RETURN(const Inspection inspection,
-                        co_await InspectTemporaryFile(path, installation.name));
+    CO_ASSIGN_OR_RETURN(
+        const Inspection inspection,
+        co_await InspectTemporaryFile(path, installation.name, installation.name.length));
     if (inspection.CountDamagedBytes() != lost_bytes) co_return ReportDamagedWrite(path);
   }
   co_return co_await InstallReplica(std::move(installation));
@@ -373,7 +392,9 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
     const bool is_unreadable = absl::IsDataLoss(copy.status) && !sources.HasSkippedSource();
     const bool is_disk_error =
         absl::IsInternal(copy.status) || absl::IsResourceExhausted(copy.status);
-    if (copy.is_resumable && !copy.status.ok() && !is_unreadable && !is_disk_error) {
+    // The leader cancels a copy to start it again later or faster, often on the same disk.
+    const bool keeps_prefix = copy.is_resumable || (is_cancelled_ && !request_.may_use_reserve());
+    if (keeps_prefix && !copy.status.ok() && !is_unreadable && !is_disk_error) {
       temporary.records = co_await TruncateToWrittenPrefix(copy);
       temporary.file = replica.file;
     }

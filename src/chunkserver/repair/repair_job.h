@@ -70,10 +70,15 @@ class RepairJob {
   // Reads the file back before it replaces another one.
   Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
                                             ReplicaName name);
+  // Reads `length` bytes of the complete copy at `path`. Returns Unavailable if they are damaged,
+  // or are the whole chunk and contradict the CRC of `committed`.
+  Task<absl::Status> VerifyTemporaryFile(proto::ChunkSummary committed, std::string path,
+                                         ReplicaName name, uint64_t length);
   // Reads `length` bytes of `replica`, which must outlive the call, within the repair share.
   Task<absl::StatusOr<Inspection>> InspectFile(const ReplicaFile& replica, uint64_t length);
-  // Inspects the temporary file at `path` as the next process would find it.
-  Task<absl::StatusOr<Inspection>> InspectTemporaryFile(std::string path, ReplicaName name);
+  // Inspects `length` bytes of the temporary file at `path` as the next process would find it.
+  Task<absl::StatusOr<Inspection>> InspectTemporaryFile(std::string path, ReplicaName name,
+                                                        uint64_t length);
   absl::Status ReportDamagedWrite(const std::string& path);
   // Returns OK once the disk durably holds a damaged replica of the committed chunk.
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,

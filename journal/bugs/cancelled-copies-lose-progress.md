@@ -1,0 +1,14 @@
+# One flipped bit discarded most of a short repair (partly open)
+
+**Found by** a model that tested the [cancellation for a last replica](last-replica-waits-for-short-repair.md), which introduced it. No release has it.
+
+**How it showed.** One of four racks was lost, and one source replica had a flipped bit. The repair took 50 to 55 s against a bound of 44.9 s, which includes the additional copy (B7).
+
+**Cause.** The damage made a last replica, which cancelled all copies of the plan. They were first attempts, so they kept no prefix.
+
+**Fix.** A cancelled copy keeps its prefix, like a third attempt. The same case then took 39.0, 42.0 and 44.0 s.
+
+**Test.** `InterruptedCopyTest.CancelledFirstAttemptIsContinued` failed before the fix.
+
+**Remains.** The leader does not prefer the disk with the prefix. A copy that restarts on another destination, or on a chunkserver of an earlier release, still starts at the first byte.
+Where the destination's disk limits the repair, [reading the prefix back](kept-prefix-installed-unread.md) takes about as long as writing it. These cases were not measured.
