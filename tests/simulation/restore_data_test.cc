@@ -215,7 +215,7 @@ TEST_F(RestoreDataTest, RollbackAtLevel2KeepsTheReplicasOfTheLastGoodBackup) {
   EXPECT_EQ(ReadText("/log"), log_text_);
 }
 
-TEST_F(RestoreDataTest, KeptReplicasOfFreedChunksDoNotBlockTheDrainOfADeadServer) {
+TEST_F(RestoreDataTest, DeadServerWithReplicasOfTheLastGoodBackupIsDrainedOnlyAfterANewBackup) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   RecoverAfterFailedBackup();
   Nodes holders = SelectNodes();
@@ -225,6 +225,10 @@ TEST_F(RestoreDataTest, KeptReplicasOfFreedChunksDoNotBlockTheDrainOfADeadServer
     ASSERT_OK(Drain(holders.front()->GetName()));
     GetWorld().RunFor(1min);
   }
+  EXPECT_THAT(Drain(holders.front()->GetName()).value().wait_cause(),
+              HasSubstr("take a new backup"));
+
+  CreateBackup("new");
   EXPECT_EQ(Drain(holders.front()->GetName()).value().wait_cause(), "");
 }
 
@@ -599,6 +603,7 @@ TEST_F(RestoreDataTest, DeadServerIsNotRemovableWhileARestoredChunkIsLost) {
   RestoreBackup();
   ASSERT_OK(AcceptRestore());
   GetWorld().RunFor(options_.master.control.mass_silence_hold + 2min);
+  CreateBackup("new");
   const std::string name = holders.front()->GetName();
   EXPECT_THAT(Drain(name).value().wait_cause(), HasSubstr("may hold"));
 

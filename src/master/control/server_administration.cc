@@ -137,6 +137,13 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
             "replica; start it, or purge the files that `rackfs fsck` reports as lost",
             servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
       });
+    } else if (context.master.MayRestoreOtherBackup()) {
+      add_replica([&] {
+        return absl::StrFormat(
+            "%s:%s is unavailable, and a backup from before the restore may need its replicas; "
+            "start it, or take a new backup to give that one up",
+            servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
+      });
     }
   }
   std::vector<ChunkId> kept_chunk_ids;
