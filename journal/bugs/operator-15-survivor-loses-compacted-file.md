@@ -17,6 +17,6 @@ at level 1, where nothing else saves their intact files. At level 2 they were ex
 (`SalvageTest.FileLeavesADamagedChunkAtLevel2OnlyWhileNoMasterIsBehind` failed). Those, and a compaction in the second before the failure is noticed, remain exposed. No compaction at all below level 3 would close that too, but a
 cluster can stay there for weeks, and would reclaim no space. `CompactionAtLevel2WaitsForAMasterThatIsDown` fails without this.
 
-**Cost.** While a master is down, compaction frees its space only after `trash.lifetime`.
+**Cost.** While a master is down, compaction frees no space; [the time limit was removed](member-holds-expire.md).
 
 **Test.** `RestoreDataTest.CompactionKeepsTheChunksOfAMasterThatIsDown` failed before the fix.

@@ -29,9 +29,10 @@ std::optional<ChunkId> FindEndedBackupHold(const Tables& tables, int64_t time_un
   return tables.cluster.GetBackupHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms());
 }
 
+// These holds do not expire: a master can be the only survivor however long it has been down.
 std::optional<ChunkId> FindEndedMemberHold(const Tables& tables, int64_t time_unix_ms,
                                            const proto::MaintainNamespace& command) {
-  return tables.cluster.GetMemberHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms(),
+  return tables.cluster.GetMemberHolds().FindEndedHold(time_unix_ms, /*lifetime_ms=*/UINT64_MAX,
                                                        command.replicated_log_index() + 1);
 }
 
