@@ -13,6 +13,6 @@ limit, which 0.2.0 never did; it now ends with the next backup, which frees what
 **Regression.** A model that tested the fix showed that such a chunk was never freed, even after a new backup (`purge_after_restore_frees_no_space.py`).
 The limit now applies only until that backup (`PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes`). The original script takes one, so it fails again, as the manual says.
 
-**Cost.** A replica that is freed before then stays on its disk, like the chunks that were written after the restored state.
+**Cost.** A replica that is freed before then stays on its disk [until that backup](grown-chunk-is-never-freed.md).
 
 **Test.** `RestoreDataTest.PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes` failed before the fix.

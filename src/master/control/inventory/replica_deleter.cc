@@ -57,9 +57,18 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
     for (int index = 0; index < std::min(reply.outcomes_size(), request.deletions_size());
          ++index) {
       if (reply.outcomes(index) != proto::REPLICA_OUTCOME_OK) continue;
-      completion.add_chunk_ids(request.deletions(index).chunk_id());
-      release_checker_.ForgetReplica(disk, request.deletions(index).chunk_id());
+      const ChunkId chunk_id = request.deletions(index).chunk_id();
+      // The disk also reports OK if it has kept a file above `max_length`. No listing schedules a
+      // freed chunk of an earlier epoch again, so its deletion stays pending while a file exists.
+      if (request.deletions(index).has_max_length() &&
+          context_.GetChunks().FindChunk(chunk_id) == nullptr) {
+        kept_chunk_ids.push_back(chunk_id);
+        continue;
+      }
+      completion.add_chunk_ids(chunk_id);
+      release_checker_.ForgetReplica(disk, chunk_id);
     }
+    std::ranges::sort(kept_chunk_ids);
   }
   if (!completion.chunk_ids().empty()) {
     CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
