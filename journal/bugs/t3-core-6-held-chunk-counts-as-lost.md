@@ -10,4 +10,4 @@
 
 **Test.** `RepairFailureTest.ChunkThatNoFileUsesIsNotReportedAsLost`.
 
-**Cost.** Nothing reports that the backup refers to a lost chunk, until it is restored.
+**Cost.** Nothing reported that the backup refers to a lost chunk, until [a later fix](lost-chunk-of-a-backup-is-not-reported.md).

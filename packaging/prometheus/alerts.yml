@@ -59,6 +59,15 @@ groups:
         annotations:
           summary: The masters have no backup of the last day. Run `rackfs master-state backup`.
 
+      - alert: RackfsBackupChunksLost
+        expr: |
+          max by (job) ((rackfs_cluster_lost_backup_chunks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The latest backup may need chunks that are lost. Run `rackfs master-state backup`.
+
       - alert: RackfsClusterFrozen
         expr: |
           max by (job) ((rackfs_cluster_frozen == 1)

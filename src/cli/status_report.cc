@@ -283,6 +283,11 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
   if (const std::string racks = FormatMaintenance(status); !racks.empty()) {
     warnings.push_back(absl::StrCat("Maintenance postpones repair for ", racks, "."));
   }
+  if (const uint64_t count = status.chunks().lost_for_backup(); count > 0) {
+    warnings.push_back(absl::StrFormat(
+        "The latest backup may need %s that no file uses. Run `rackfs master-state backup`.",
+        FormatCount(count, "lost chunk")));
+  }
   if (status.scrub().oldest_unverified_age_seconds() > status.scrub().period_seconds()) {
     warnings.emplace_back("The scrub is overdue: some data was not verified within scrub.period.");
   }

@@ -28,7 +28,7 @@ HEALTHY_LEADER = {
     NONVOTING_MASTER: "_",
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
-    "rackfs_cluster_available_file_bytes": 5,
+    "rackfs_cluster_available_file_bytes": 5, "rackfs_cluster_lost_backup_chunks": 0,
 }
 # Its cluster metrics are zero or stale.
 FOLLOWER = {**HEALTHY_LEADER, "rackfs_paxos_is_leader": 0, "rackfs_cluster_writable_racks": 0,
@@ -46,6 +46,7 @@ FAULTS = [
     ({"rackfs_cluster_scrub_age_seconds": 101}, ["RackfsScrubOverdue"]),
     ({"rackfs_cluster_backup_age_seconds": 26 * 3600}, ["RackfsBackupOverdue"]),
     ({"rackfs_cluster_backup_age_seconds": "+Inf " * 150 + "_"}, ["RackfsBackupOverdue"]),
+    ({"rackfs_cluster_lost_backup_chunks": 1}, ["RackfsBackupChunksLost"]),
     ({"rackfs_cluster_frozen": 1}, ["RackfsClusterFrozen"]),
     ({"rackfs_paxos_is_leader": 0}, ["RackfsNoLeader"]),
     ({"rackfs_cluster_voting_masters": 4, NONVOTING_MASTER: 1}, ["RackfsMasterUnavailable"]),

@@ -243,6 +243,8 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   set_gauge("assured_racks", "Live racks, up to 3, in which every chunk is known to be good",
             status.has_chunks() ? CountAssuredRacks(chunks) : 0);
   set_gauge("lost_chunks", "Chunks that cannot be restored", chunks.lost());
+  set_gauge("lost_backup_chunks", "Lost chunks that only the latest backup may need",
+            chunks.lost_for_backup());
   set_gauge("repair_remaining_bytes", "Bytes that repair and drain still have to copy",
             status.repair().remaining_bytes());
   set_gauge("repair_held", "1 while mass silence restricts repair",

@@ -228,6 +228,9 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_single_replica(get_count(Redundancy::kOneRack));
   counts.set_lost(get_count(Redundancy::kLost));
   counts.set_unavailable(get_count(Redundancy::kNoLiveRack) + counts.lost());
+  counts.set_lost_for_backup(std::ranges::count_if(
+      unreferenced_lost_chunk_ids_,
+      [&](ChunkId chunk_id) { return context_.GetState().GetBackupHolds().IsHeld(chunk_id); }));
 
   // The lost history of a frozen cluster may have deleted any replica.
   const uint64_t unchecked_count = context_.GetState().GetFreezeReason().empty()
@@ -338,6 +341,7 @@ size_t RedundancyTracker::ContinueDeletionWalk(size_t max_count) {
 void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   const ChunkTable& chunks = context_.GetChunks();
   const ChunkRecord* record = chunks.FindChunk(chunk_id);
+  unreferenced_lost_chunk_ids_.erase(chunk_id);
   if (record == nullptr || record->length == 0) {
     UpdateQueue(chunk_id, 0, std::nullopt);
     SetRedundancy(GetChunkSlot(chunk_id), Redundancy::kFull);
@@ -353,6 +357,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   if (assessment.redundancy == Redundancy::kLost && record->is_sealed &&
       record->referenced_bytes == 0) {
     assessment.redundancy = Redundancy::kFull;
+    unreferenced_lost_chunk_ids_.insert(chunk_id);
   }
   SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
   if (!record->is_sealed) assessment.request.reset();

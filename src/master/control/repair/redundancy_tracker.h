@@ -154,6 +154,8 @@ class RedundancyTracker {
   // One byte per slot, in pages that are allocated when they first hold a value other than kFull.
   std::vector<std::unique_ptr<std::array<Redundancy, kSlotsPerPage>>> redundancy_pages_;
   std::array<uint64_t, kRedundancyCount> redundancy_counts_ = {};
+  // The lost chunks that no file uses, which count as kFull.
+  absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
 
   absl::btree_multiset<ChunkId> busy_chunk_ids_;
   absl::btree_map<ChunkId, Backoff> backoffs_;
