@@ -1,7 +1,7 @@
 # Where the manual narrows a promise
 
 A model that tested the operator's tools listed the passages that narrow a promise but had no known issue in the README. Another model judged each.
-An open bug was reproduced and has a row and an expected failure; no fix was built for these six. The other verdicts come from reading.
+Six bugs were reproduced; one that is still open has a row and an expected failure. The other verdicts come from reading.
 
 | Passage | Verdict |
 |---|---|
@@ -10,14 +10,14 @@ An open bug was reproduced and has a row and an expected failure; no fix was bui
 | `rebalance` also pauses the verification of surplus replicas | No bug. It defines that kind of work |
 | After a freeze without a restore, only the latest backup can be replaced | No bug. An older file may hold state that the masters lack, and the command says so |
 | A backup fails if a later one finishes first | No bug. The error is true, and the later backup is valid |
-| Compacted chunks are kept for a stopped master for at most `trash.lifetime` | **Open:** `recover` loses files that its state has. Without the limit, a dead master would keep all those chunks forever. `survivor_that_was_down_beyond_the_trash_lifetime_keeps_a_compacted_file` |
-| `status` does not count a lost chunk that is kept for a backup | **Open:** nothing tells the operator to take a new backup. `status_reports_a_lost_chunk_of_the_latest_backup` |
+| Compacted chunks are kept for a stopped master for at most `trash.lifetime` | [Fixed](bugs/member-holds-expire.md) |
+| `status` does not count a lost chunk that is kept for a backup | [Fixed](bugs/lost-chunk-of-a-backup-is-not-reported.md) |
 | Seed on a host with a correct clock | No bug now. A wrong order of restores is [refused](bugs/t7-operator-2-override-keeps-lower-epoch.md) |
-| Only a running server with the bytes of a later backup is refused by `drain` | **Open** for a dead one. Refusing it would keep destroyed servers registered after a restore; the real fix is to [repair those bytes](bugs/operator-4-acceptance-truncates-chunks.md). `dead_server_with_bytes_of_a_later_backup_is_not_safe_to_remove` |
-| A later backup can be restored only if no server is older than 0.3.0 | **Open** during an upgrade: the old chunkserver cuts the replica. `chunkservers_of_0_2_0_keep_the_bytes_of_a_later_backup` |
+| Only a running server with the bytes of a later backup is refused by `drain` | [Fixed](bugs/dead-server-with-later-backup-is-removed.md) |
+| A later backup can be restored only if no server is older than 0.3.0 | [Fixed for running servers](bugs/old-chunkservers-truncate-later-bytes.md), and **open** for one that returns after the acceptance |
 | Masters serve no client after their start until they have heard a chunkserver | No bug. A failover is not affected, and the wait keeps superseded masters from answering |
 | A restore under a slow clock needs `--override-later-restore` | Obsolete. `--min-restore-epoch` has replaced that option |
-| A chunk that grew after the restored state can stay on the disks | **Open:** the space is never freed. `purge_frees_a_chunk_that_grew_after_the_restored_state` |
+| A chunk that grew after the restored state can stay on the disks | [Fixed](bugs/grown-chunk-is-never-freed.md) |
 | A restore can lower the feature level | No bug: the level is part of the restored state. `docs/formats.md` said "never lowered", and is corrected |
 | Expired trash entries return without data and make `wait-healthy` fail | No bug. A restore cannot recover purged data, and the [report is true](bugs/restored-expired-trash.md) |
 | At least 64 descriptors are reserved | No bug. It is a documented limit that matters only below 1,024 descriptors |

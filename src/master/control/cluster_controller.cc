@@ -9,6 +9,29 @@ namespace {
 
 constexpr Duration kLeadershipPollInterval = 50ms;
 
+// The lost history may have extended the chunks that were open in the restored state. Chunkservers
+// before release 0.3.0 truncate their replicas when an acceptance seals them.
+absl::Status CheckServersKeepLaterBytes(const LeaderContext& context) {
+  const ClusterState& state = context.GetState();
+  if (!context.IsFrozen() ||
+      (state.GetOpenChunks().empty() && state.GetUnconfirmedChunks().empty())) {
+    return absl::OkStatus();
+  }
+  auto heartbeats = context.liveness.GetUnregisteredHeartbeats();
+  for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
+    const ServerRecord& server = state.GetServers().GetServer(index);
+    if (!server.is_removed) heartbeats.push_back(context.liveness.FindRecentHeartbeat(server.name));
+  }
+  for (const auto& heartbeat : heartbeats) {
+    if (heartbeat == nullptr || SupportsFeatureLevel(*heartbeat, kFeatureLevel3)) continue;
+    return absl::FailedPreconditionError(
+        "chunkservers before release 0.3.0 would truncate replicas that a later backup may need; "
+        "upgrade them all, then repeat the command: chunkserver=" +
+        heartbeat->name());
+  }
+  return absl::OkStatus();
+}
+
 uint64_t GetStampRestoreEpoch(const proto::Heartbeat& heartbeat) {
   return paxos::GetRestoreEpoch({.round = heartbeat.highest_stamp().ballot_round()});
 }
@@ -75,8 +98,11 @@ Task<absl::Status> ClusterController::SetMaintenance(
 
 Task<absl::Status> ClusterController::AcceptRestore() {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  CO_RETURN_IF_ERROR(co_await term->GetRollbackDetector().AcceptRestore(
-      std::bind_front(&ClusterController::CheckNotSuperseded, this)));
+  const auto check_precondition = [&]() -> absl::Status {
+    RETURN_IF_ERROR(CheckNotSuperseded());
+    return CheckServersKeepLaterBytes(term->GetContext());
+  };
+  CO_RETURN_IF_ERROR(co_await term->GetRollbackDetector().AcceptRestore(check_precondition));
   // Otherwise the operator's next request could be refused until the next poll.
   if (!is_history_confirmed_) UpdateHistoryConfirmation();
   co_return absl::OkStatus();
