@@ -66,7 +66,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The latest backup may need chunks that are lost. Run `rackfs master-state backup`.
+          summary: The latest backup may need lost chunks. Run `rackfs master-state backup`.
 
       - alert: RackfsClusterFrozen
         expr: |
