@@ -38,6 +38,12 @@ bool CommandLog::IsRollbackPending() const {
          (state.GetHistoryId() != 0 && state.GetRestoreEpoch() != log_.GetRestoreEpoch());
 }
 
+bool CommandLog::HasOnlyFutureRestoreTime() const {
+  const ClusterState& state = GetClusterState();
+  return state.GetEpochStartUnixMs() == 0 && liveness_.HasClusterTime() &&
+         static_cast<int64_t>(state.GetRestoreEpoch()) * 1000 > GetCommandTimeMs();
+}
+
 uint64_t CommandLog::GetHistoryVersion() const {
   // The acceptance changes no file, so a pending rollback already has the next epoch.
   const uint64_t epoch = GetClusterState().GetEpoch() + (IsRollbackPending() ? 1 : 0);
@@ -51,9 +57,12 @@ bool CommandLog::HasClientState() const {
 bool CommandLog::MayRestoreOtherBackup() const {
   const ClusterState& state = GetClusterState();
   // Only level 3 records the time of the acceptance. The restore epoch is the second of the
-  // restore.
+  // restore, unless it is in the future.
   int64_t rollback_unix_ms = state.GetEpochStartUnixMs();
-  if (rollback_unix_ms == 0) {
+  if (HasOnlyFutureRestoreTime()) {
+    if (pending_rollback_unix_ms_ == 0) return true;
+    rollback_unix_ms = pending_rollback_unix_ms_;
+  } else if (rollback_unix_ms == 0) {
     rollback_unix_ms = std::max(static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000,
                                 pending_rollback_unix_ms_);
   }

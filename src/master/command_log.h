@@ -36,8 +36,15 @@ class CommandLog : public MasterContext {
   // True from the start of restored masters, or the detection of a rollback, until its acceptance.
   bool IsRollbackPending() const;
 
-  // Called periodically while IsRollbackPending().
-  void NotePendingRollback() { pending_rollback_unix_ms_ = GetCommandTimeMs(); }
+  // True if neither the log nor NotePendingRollback() has recorded a time of the last restore.
+  bool IsRestoreTimeUnknown() const {
+    return pending_rollback_unix_ms_ == 0 && HasOnlyFutureRestoreTime();
+  }
+
+  // Called periodically while IsRollbackPending() or IsRestoreTimeUnknown().
+  void NotePendingRollback() {
+    if (liveness_.HasClusterTime()) pending_rollback_unix_ms_ = GetCommandTimeMs();
+  }
 
   // See BatchResponse.history_version.
   uint64_t GetHistoryVersion() const;
@@ -79,6 +86,9 @@ class CommandLog : public MasterContext {
   Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) override;
 
  private:
+  // True if the last restore was accepted below level 3 and its epoch is ahead of the cluster time.
+  bool HasOnlyFutureRestoreTime() const;
+
   template <typename Result>
   Task<absl::StatusOr<Result>> Propose(proto::Command command, TimePoint deadline);
 

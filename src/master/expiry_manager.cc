@@ -145,7 +145,8 @@ Task<> ExpiryManager::MaintainNamespace() {
     if (log_.GetLog().GetLeadership() && !log_.GetClusterState().CheckNotFrozen().ok()) {
       co_await ExpireSessions(log_.GetState().ListSessionIds(), /*keeps_renewed=*/false);
     }
-    if (log_.IsRollbackPending()) {
+    // The current time is an upper bound of an unknown restore time.
+    if (log_.IsRollbackPending() || log_.IsRestoreTimeUnknown()) {
       rollback_time_ = runtime_.GetTime();
       log_.NotePendingRollback();
     }

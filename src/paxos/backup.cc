@@ -227,9 +227,9 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
                                                  const PaxosOptions& options, StoredState state,
                                                  RestoreCommandBuilder build_command,
                                                  bool is_backup, uint64_t min_restore_epoch) {
-  const uint64_t restore_epoch = std::max(
-      min_restore_epoch,
-      ChooseRestoreEpoch(GetRestoreEpoch(state.acceptor.promised_ballot), runtime.GetUnixTimeMs()));
+  const uint64_t previous_epoch = std::max(GetRestoreEpoch(state.acceptor.promised_ballot),
+                                           std::max<uint64_t>(min_restore_epoch, 1) - 1);
+  const uint64_t restore_epoch = ChooseRestoreEpoch(previous_epoch, runtime.GetUnixTimeMs());
   wire::ControlEntry control;
   *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
   *control.mutable_membership() = Encode(Membership{.members = options.initial_members});

@@ -1,6 +1,7 @@
 """The operator's commands around a restore, when a key or a mount is missing."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -76,8 +77,9 @@ def test_restore_after_one_with_a_later_epoch_needs_the_named_option(cluster, tm
     cluster.run_command("accept-restore")
     cluster.write_file("/given-up", b"content")
     restore_backup()
-    assert "--min-restore-epoch 3900000001" in cluster.get_error("accept-restore")
-    restore_backup("--min-restore-epoch", 3_900_000_001)
+    min_epoch = int(re.search(r"--min-restore-epoch (\d+)", cluster.get_error("accept-restore"))[1])
+    assert 3_900_000_000 < min_epoch <= 3_900_003_600
+    restore_backup("--min-restore-epoch", min_epoch)
     cluster.run_command("accept-restore")
 
     assert cluster.list_names("/") == ["file"]

@@ -15,13 +15,35 @@ class RestoreOrderTest : public RestoreTest {
  protected:
   uint64_t GetRestoreEpoch() { return cluster_->FindLeader()->master->GetLog()->GetRestoreEpoch(); }
 
-  // Returns the epoch, which is a day ahead of the clocks.
+  uint64_t GetFutureEpoch() const {
+    return client_.process->GetRuntime().GetUnixTimeMs() / 1000 + kDaySeconds;
+  }
+
+  // Returns the epoch, which is at least a day ahead of the clocks.
   uint64_t AcceptRestoreInTheFuture() {
-    const uint64_t epoch = client_.process->GetRuntime().GetUnixTimeMs() / 1000 + kDaySeconds;
-    RestoreBackup("backup", epoch);
+    RestoreBackup("backup", GetFutureEpoch());
     EXPECT_OK(AcceptRestore());
     GetWorld().RunFor(5s);
-    return epoch;
+    return GetRestoreEpoch();
+  }
+
+  // Returns the `min_restore_epoch` for which an immediate restore gets `epoch`.
+  uint64_t GetMinEpochForResult(uint64_t epoch) {
+    GetWorld().RunFor(1ms * (1100 - client_.process->GetRuntime().GetUnixTimeMs() % 1000));
+    return epoch - client_.process->GetRuntime().GetUnixTimeMs() / 1000 % 3600;
+  }
+
+  void RestartMasters() {
+    CutPower(SelectNodes("master"));
+    StartNodes(SelectNodes("master"));
+  }
+
+  absl::Status RemoveServer(const std::string& name) {
+    return Administer([&](auto& request) { request.mutable_remove_server()->set_name(name); });
+  }
+
+  size_t CountTrashEntries() {
+    return client_.RunTask(client_.core->ListTrash("/")).value().entries.size();
   }
 
   std::vector<SimulatedDisk::Image> SaveImages() {
@@ -49,8 +71,9 @@ TEST_F(RestoreOrderTest, AcceptanceNeedsAnEpochAboveThatOfTheGivenUpMasters) {
   CreateBackup();
   const uint64_t epoch = AcceptRestoreInTheFuture();
   const auto given_up_images = SaveImages();
-  for (const uint64_t min_epoch : {uint64_t{0}, epoch}) {
-    RestoreBackup("backup", min_epoch);
+  for (const bool is_same_epoch : {false, true}) {
+    RestoreBackup("backup", is_same_epoch ? GetMinEpochForResult(epoch) : 0);
+    ASSERT_EQ(GetRestoreEpoch() == epoch, is_same_epoch);
     EXPECT_THAT(AcceptRestore().message(),
                 HasSubstr(absl::StrFormat("--min-restore-epoch %d", epoch + 1)));
   }
@@ -88,10 +111,77 @@ TEST_F(RestoreOrderTest, TrashOutlastsARestartAfterARestoreWithAFutureEpoch) {
   GetWorld().RunFor(2min);
   AcceptRestoreInTheFuture();
   CreateBackup("later");
-  CutPower(SelectNodes("master"));
-  StartNodes(SelectNodes("master"));
+  RestartMasters();
   GetWorld().RunFor(30s);
-  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 1);
+  EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochGetDifferentEpochs) {
+  StartCluster(1);
+  CreateBackup();
+  const uint64_t min_epoch = GetFutureEpoch();
+  RestoreBackup("backup", min_epoch);
+  const uint64_t first_epoch = GetRestoreEpoch();
+  RestoreBackup("backup", min_epoch);
+
+  EXPECT_GE(std::min(first_epoch, GetRestoreEpoch()), min_epoch);
+  EXPECT_NE(GetRestoreEpoch(), first_epoch);
+}
+
+TEST_F(RestoreOrderTest, TrashAtLevel2OutlastsARestartAfterARestoreWithAFutureEpoch) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  options_.master.trash_lifetime = 1min;
+  StartCluster(1);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
+  CreateBackup();
+  GetWorld().RunFor(2min);
+  AcceptRestoreInTheFuture();
+  CreateBackup("later");
+  RestartMasters();
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(CountTrashEntries(), 1);
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(CountTrashEntries(), 0);
+}
+
+TEST_F(RestoreOrderTest, BackupAtLevel2EndsTheProtectionAfterARestoreWithAFutureEpoch) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  GetWorld().RunFor(1min);
+  CreateBackup();
+  ASSERT_OK(WriteText("/later", "later"));
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/later")).value();
+  const std::string server_name = layout.extents.front().replicas.front().server_name;
+  AcceptRestoreInTheFuture();
+  ASSERT_OK(Drain(server_name));
+  RestartMasters();
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(Drain(server_name).value().wait_cause(),
+              HasSubstr("a backup from before the restore"));
+
+  CreateBackup("new");
+
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
+  EXPECT_OK(RemoveServer(server_name));
+}
+
+TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmMastersWithOldDisks) {
+  StartCluster(1);
+  Nodes chunkservers = SelectNodes();
+  const std::string removed_name = chunkservers.back()->GetName();
+  chunkservers.pop_back();
+  ASSERT_OK(Drain(removed_name));
+  GetWorld().RunFor(30s);
+  ASSERT_OK(RemoveServer(removed_name));
+  GetWorld().RunFor(5s);
+  const auto old_images = SaveImages();
+  ASSERT_OK(WriteText("/new", "text"));
+  GetWorld().RunFor(5s);
+
+  CutPower(chunkservers);
+  RestartFromImages(old_images, old_images.size());
+
+  EXPECT_THAT(ReadText("/new"), HasSubstr("no chunkserver has confirmed"));
 }
 
 TEST_F(RestoreOrderTest, SupersededMastersStartNoBackup) {

@@ -399,7 +399,8 @@ class FileStreamWriter : public StreamWriter,
   Semaphore call_order_;
   ConditionVariable state_change_;
   absl::Status status_;
-  // The refusal of a new file's conditions. The content is kept for PublishFile(), which has others.
+  // The refusal of a new file's conditions. The content is kept for PublishFile(), which has
+  // others.
   absl::Status condition_status_;
   bool has_reported_condition_ = false;
 

@@ -20,6 +20,14 @@ constexpr Duration kStampInterval = 1s;
 // Shorter than the timeout of a client's first attempt.
 constexpr Duration kAcceptanceTimeout = 1s;
 
+bool IsServerRemoved(const ServerTable& servers, const std::string& name) {
+  if (servers.FindServer(name)) return false;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    if (servers.GetServer(index).name == name) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
@@ -70,7 +78,8 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
-  has_checked_stamp_ = true;
+  // A removed server receives no stamps, so its last one can reveal a rollback but exclude none.
+  has_checked_stamp_ = has_checked_stamp_ || !IsServerRemoved(context_.GetServers(), server_name);
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
     highest_epoch_ = std::max(highest_epoch_, stamp.epoch());

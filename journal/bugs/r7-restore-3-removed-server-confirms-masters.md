@@ -1,0 +1,12 @@
+# A removed server that still ran confirmed rolled-back masters
+
+**Found by** a model that tested the restore fixes. All masters returned with old disks while only a removed chunkserver ran. They listed the old namespace
+and acknowledged changes.
+
+**Cause.** Since a removed server stays unregistered, it receives no leader stamps, but its last one still counted as a confirmation.
+
+**Fix.** Its stamp can freeze the cluster, but confirms nothing and does not satisfy `accept-restore`.
+
+**Limit.** Masters whose state precedes the removal take it for a registered server that has missed the later changes.
+
+**Test.** `RemovedServerDoesNotConfirmMastersWithOldDisks` failed before the fix.
