@@ -14,4 +14,4 @@
 expects the child's id, which shows that the parent is the one that it emptied. `test_delete_below_level_3_keeps_a_later_directory` failed before at both levels.
 
 An earlier design looked up every ancestor first, and was not built because it multiplies the queries of a batch. This one adds a query for each distinct parent.
-A leader of 0.2.0 ignores ids, so it can remove a newer object in a newer directory. That directory then stays listed.
+A leader of 0.2.0 ignores ids, so it can remove a newer object in a newer directory. Under it the gateway therefore [prunes by path](r7-client-2-delete-leaves-directory-under-old-masters.md).

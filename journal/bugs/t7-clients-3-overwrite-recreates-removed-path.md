@@ -11,5 +11,5 @@ every long upload in a busy cluster. The upload therefore asks the masters to co
 
 **Cost.** Such an upload also fails if a parent directory is removed or renamed meanwhile, even if it is made again, and if the checksum of its path or a parent equals that of a path that its team has removed.
 
-**What remains.** The removal is missed after 65,536 later ones, and below level 3 by a leader that has loaded a snapshot since or runs an earlier release. The upload then takes effect at its end, like a new one
+**What remains.** The removal is missed after 65,536 later ones, across a raise to level 3, and below level 3 by a leader that has loaded a snapshot since or runs an earlier release. The upload then takes effect at its end, like a new one
 (`overwrite_under_masters_of_0_2_0_recreates_no_removed_path`).

@@ -105,7 +105,7 @@ class Mutation {
   // where no directory on that way has attributes.
   std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
   // Precedes the rename or removal of `path`.
-  void RecordRemoval(const ResolvedPath& path);
+  void RecordRemoval(const ResolvedPath& path, bool is_pruning = false);
   // Returns ErrorReason::kFileChanged unless the directory `path` is unchanged since `version`.
   absl::Status CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const;
   // Checks the condition of `request` for the linked directory `slot`, and records a change of its

@@ -110,7 +110,10 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   RETURN_IF_ERROR(CheckRemovable(path));
   const std::optional<ResolvedPath> parent =
       request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
-  RecordRemoval(path);
+  // Below level 3 an emptied parent is pruned by a removal of its own. Its entries stay absent.
+  const bool is_pruning = !tables_.cluster.HasFeatureLevel(kFeatureLevel3) && is_directory &&
+                          request.purge() && !request.recursive() && path.components.size() > 1;
+  RecordRemoval(path, is_pruning);
   if (parent) RecordDirectoryChange(*parent);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
@@ -137,12 +140,12 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
   return path;
 }
 
-void Mutation::RecordRemoval(const ResolvedPath& path) {
+void Mutation::RecordRemoval(const ResolvedPath& path, bool is_pruning) {
   RecordDirectoryChange(path);
   RemovalHistory& history = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
                                 ? tables_.removal_history
                                 : tables_.unreplicated_removals;
-  history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
+  if (!is_pruning) history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
   if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3) && tables_.inodes[path.slot].IsDirectory()) {
     tables_.unreplicated_directory_changes.AddRemoval(path.team_id, path.components,
                                                       tables_.cluster.GetLogIndex());
@@ -150,7 +153,9 @@ void Mutation::RecordRemoval(const ResolvedPath& path) {
 }
 
 absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {
-  if (!IsLogIndexVersion(version) && !tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path.components), version)) {
+  if (!IsLogIndexVersion(version) &&
+      !tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path.components),
+                                              version)) {
     return absl::OkStatus();
   }
   return MakeFileChangedError(absl::StrFormat("%s may have changed: unchanged_since_version=%d",

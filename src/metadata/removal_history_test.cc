@@ -89,6 +89,22 @@ TEST_F(OlderVersionTest, RaiseToLevel3RefusesEarlierVersions) {
   EXPECT_OK(PublishIfAbsent(LookUpAbsentPath()));
 }
 
+TEST_F(OlderVersionTest, PathStaysAbsentWhenItsEmptiedParentIsPruned) {
+  const uint64_t version = LookUpAbsentPath();
+  ASSERT_OK(PutFile("/top/a/other", 1));
+  const auto has_stayed_absent = [&](const char* path) {
+    return GetState().HasStayedAbsent(kAdministratorTeamId, {path, version});
+  };
+  ASSERT_OK(Mutate("remove {path: '/top/a/other'}"));
+  ASSERT_OK(Mutate("remove {path: '/top/a' purge: true}"));
+  EXPECT_TRUE(has_stayed_absent("/top/a/file"));
+  EXPECT_FALSE(has_stayed_absent("/top/a/other"));
+
+  // A bucket is never pruned.
+  ASSERT_OK(Mutate("remove {path: '/top' purge: true}"));
+  EXPECT_FALSE(has_stayed_absent("/top/a/file"));
+}
+
 TEST_F(OlderVersionTest, PublicationCanIgnoreEvictedRemovals) {
   const uint64_t version = LookUpAbsentPath();
   ASSERT_OK(PutFile("/other", 1));

@@ -68,15 +68,28 @@ absl::Status UnmarkDirectory(Context& context, const ObjectName& name, uint64_t&
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
+// Returns true for masters of an earlier release. They ignore the id that a removal expects, so it
+// can empty a newer directory, and their leader prunes nothing. Their NotFound has no version at
+// any feature level. `directory` is empty or missing.
+absl::StatusOr<bool> RequiresPruningByPath(Client& client, const ObjectName& directory) {
+  const ObjectName entry{directory.bucket, directory.key + "x"};
+  absl::Status status = client.GetFileInfo(entry.GetPath()).Get().status();
+  if (IsOverloaded(status) || IsOutage(status)) return status;
+  return absl::IsNotFound(status) && !GetDetail(status, ErrorDetail::kNamespaceVersion);
+}
+
 // Removes the directory `name` unless it has entries, a marker, attributes of another interface, or
-// another id than a nonzero `directory_id`. Returns the id of its parent.
+// another id than a nonzero `directory_id` that the masters check. Returns the id of its parent.
 absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectName& name,
                                                  uint64_t directory_id) {
   auto parent_lookup = client.GetFileInfo(GetParentPath(name));
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
-  if (directory.file_count > 0 || !directory.attributes.empty() ||
-      (directory_id != 0 && directory.file_id != directory_id)) {
+  if (directory.file_count > 0 || !directory.attributes.empty()) {
     return absl::FailedPreconditionError("the directory is in use");
+  }
+  if (directory_id != 0 && directory.file_id != directory_id) {
+    ASSIGN_OR_RETURN(const bool prunes_by_path, RequiresPruningByPath(client, name));
+    if (!prunes_by_path) return absl::FailedPreconditionError("the directory was replaced");
   }
   ASSIGN_OR_RETURN(const uint64_t parent_id, GetExpectedFileId(parent_lookup.Get()));
   RemoveOptions options = GetRemoveOptions(name);
@@ -103,8 +116,14 @@ void PruneDirectories(Context& context, DirectoryIds directories, bool has_level
     // The greatest key has no descendant in `directories`.
     const auto [key, directory_id] = *directories.rbegin();
     if (key.empty()) return;
-    const absl::StatusOr<uint64_t> parent_id =
+    absl::StatusOr<uint64_t> parent_id =
         RemoveImplicitDirectory(context.client, {bucket, key}, directory_id);
+    if (!has_level_3 && absl::IsNotFound(parent_id.status())) {
+      const absl::StatusOr<bool> prunes_by_path =
+          RequiresPruningByPath(context.client, {bucket, key});
+      if (!prunes_by_path.ok()) parent_id = prunes_by_path.status();
+      if (prunes_by_path.value_or(false)) parent_id = uint64_t{0};
+    }
     const absl::Status& status = parent_id.status();
     if (IsOverloaded(status) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPruneRetryDelay);
@@ -113,7 +132,6 @@ void PruneDirectories(Context& context, DirectoryIds directories, bool has_level
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
     directories.erase(key);
-    // If the leader or another delete has removed the directory, it also prunes the parent.
     if (!has_level_3 && status.ok()) directories[GetParentKey(key)] = *parent_id;
   }
 }

@@ -188,7 +188,8 @@ absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& u
       const FileUpdate update{.modification_time_unix_ns = time};
       RETURN_IF_ERROR(
           client.UpdateFile(FileReference::FromId(file.file_id), update).Get().status());
-    } else {
+    } else if (std::ranges::count(file_ids, file.file_id) == 0) {
+      // At feature level 1 the id stays, so the attempt could be acknowledged before the discard.
       unfinished_ids.push_back(file.file_id);
     }
   }
@@ -296,7 +297,8 @@ absl::StatusOr<Part> StorePart(Context& context, const Upload& upload, uint64_t 
   // upload discards the file.
   if (part.file_id != 0) static_cast<void>(client.DiscardStagingFiles({part.file_id}));
   if (GetReason(status) == ErrorReason::kQuotaExceeded &&
-      DiscardUnfinishedAttempts(client, upload, key_prefix, attempt.superseded_ids).value_or(0) > 0) {
+      DiscardUnfinishedAttempts(client, upload, key_prefix, attempt.superseded_ids).value_or(0) >
+          0) {
     return MakeError("SlowDown",
                      "an unfinished attempt at this part held the quota, and was discarded");
   }

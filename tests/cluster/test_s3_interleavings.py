@@ -11,7 +11,7 @@ import pytest
 from local_cluster import KIB, wait_until
 from mounts import pause_process
 from s3_gateway import Gateway, read_response
-from test_older_levels import start_upgraded_cluster
+from test_older_levels import start_released_cluster, start_upgraded_cluster
 
 STEP_SECONDS = 0.03
 
@@ -117,6 +117,26 @@ def test_simultaneous_repetitions_of_a_part_at_level_2_leave_one(cluster):
         assert [part["Size"] for part in parts] == [20]
 
 
+@pytest.mark.upgrade
+def test_refused_part_at_level_1_discards_no_running_attempt(cluster, tmp_path):
+    start_upgraded_cluster(cluster, "0.1.0")
+    cluster.run_command("rm", "-r", "/bucket")
+    cluster.run_command("team", "add", "bucket", "--client-config", tmp_path / "team")
+    cluster.run_command("team", "quota", "bucket", "--bytes=100")
+    with Gateway(cluster) as gateway:
+        s3, upload = gateway.create_client(), {"Bucket": "bucket", "Key": "key"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
+        connection = gateway.start_request("PUT", target, None, {"Content-Length": "10",
+                                                                 "Expect": "100-continue"})
+        assert connection.sock.recv(KIB) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        # Nothing fences the first attempt, so a discard could also follow its response.
+        refused_status = gateway.send_request("PUT", target, bytes(101))[0]
+        connection.send(bytes(10))
+        assert (refused_status, read_response(connection)[0]) == (403, 200)
+        assert [part["Size"] for part in s3.list_parts(**upload)["Parts"]] == [10]
+
+
 def test_abandoned_repetition_of_a_part_replaces_no_acknowledged_one(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
@@ -192,3 +212,20 @@ def test_abandoned_put_below_level_3_does_not_recreate_a_deleted_key(cluster, re
                 assert gateway.send_request("DELETE", "/bucket/key")[0] == 204
             read_response(connection)
             assert gateway.send_request("HEAD", "/bucket/key")[0] == 404
+
+
+@pytest.mark.upgrade
+def test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
+        for step_count in range(1, 7):
+            assert paused_gateway.send_request("PUT", "/bucket/a/b/key", b"")[0] == 200
+            with pause_process(paused_gateway.process):
+                connection = paused_gateway.start_request("DELETE", "/bucket/a/b/key")
+                for _ in range(step_count):
+                    advance_gateways(cluster, paused_gateway)
+                assert gateway.send_request("DELETE", "/bucket/a/b/key")[0] == 204
+                assert gateway.send_request("PUT", "/bucket/a/b/key", b"")[0] == 200
+            assert read_response(connection)[0] == 204
+            has_object = gateway.send_request("HEAD", "/bucket/a/b/key")[0] == 200
+            assert cluster.list_names("/bucket") == (["a"] if has_object else [])

@@ -5,9 +5,11 @@ import os
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import MIB, wait_until
 from s3_gateway import Gateway
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
+from test_s3_interleavings import recreate_directory_during_delete
 from test_s3_races import count_undone_requests
 
 pytestmark = pytest.mark.known_bug
@@ -50,3 +52,32 @@ def test_purge_at_level_1_does_not_decrease_last_modified(cluster, tmp_path):
         second_time = s3.head_object(**key)["LastModified"]
     check_promise(second_time >= first_time,
                   f"Last-Modified went from {first_time} to {second_time}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_part_of_a_killed_gateway_at_level_1_holds_no_quota(cluster, tmp_path):
+    start_upgraded_cluster(cluster, "0.1.0")
+    cluster.run_command("team", "add", "team", "--client-config", tmp_path / "team")
+    cluster.run_command("team", "quota", "team", "--bytes=10MiB")
+    with Gateway(cluster) as gateway:
+        upload = gateway.create_client().create_multipart_upload(Bucket="team", Key="key")
+        target, content = f"/team/key?partNumber=1&uploadId={upload['UploadId']}", bytes(8 * MIB)
+        killed_gateway = Gateway(cluster)
+        try:
+            connection = killed_gateway.start_request("PUT", target, None,
+                                                      {"Content-Length": str(len(content))})
+            connection.send(content[:6 * MIB])
+            wait_until(lambda: cluster.get_report("uploads", "list", "/team")[0]["size"] > 2 * MIB)
+        finally:
+            killed_gateway.process.kill()
+            killed_gateway.process.wait()
+        status = gateway.send_request("PUT", target, content)[0]
+    assert status in (200, 403, 503)
+    check_promise(status != 403, "the part of a killed gateway holds the quota")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_delete_under_masters_of_0_2_0_keeps_a_later_directory(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    check_promise(recreate_directory_during_delete(cluster) == ["directory"],
+                  "the delete removed a directory that was made after it had emptied another")
