@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <functional>
+#include <string>
 #include <utility>
 
 #include "chunkserver/testing.h"
@@ -25,6 +27,29 @@ class InterruptedCopyTest : public ChunkserverTest {
   void InterruptCopy(const TestChunk& chunk, const TestNode& source) {
     ASSERT_EQ(CopyChunk(chunk, source, 100'000, 4s), kRetry);
     world_.RunFor(1s);
+  }
+
+  // Starts a first attempt of 10 s, and returns its request once half of `chunk_` is fetched.
+  proto::RepairReplicasRequest StartJob(LogIndex placement_index) {
+    auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 100'000);
+    request.set_placement_log_index(placement_index);
+    request.set_max_remaining_bytes(kMiB / 2);
+    timeout_ = 1min;
+    EXPECT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+    return request;
+  }
+
+  void CancelJob(proto::RepairReplicasRequest request) {
+    request.clear_chunks();
+    request.set_cancels_job(true);
+    EXPECT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+    world_.RunFor(1s);
+  }
+
+  int64_t CountTemporaryFiles() const {
+    return std::ranges::count_if(third_.disk->ListFiles(), [](const std::string& path) {
+      return path.ends_with(".partial");
+    });
   }
 
   void SetAvailableBytes(uint64_t available_bytes) {
@@ -65,20 +90,36 @@ TEST_F(InterruptedCopyTest, ContinuesWithAnotherRecordSize) {
 }
 
 TEST_F(InterruptedCopyTest, CancelledFirstAttemptIsContinued) {
-  auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 100'000);
-  request.set_placement_log_index(11);
-  request.set_max_remaining_bytes(kMiB / 2);
-  timeout_ = 1min;
-  ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
-  request.clear_chunks();
-  request.set_cancels_job(true);
-  ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
-  world_.RunFor(1s);
+  CancelJob(StartJob(/*placement_index=*/11));
 
   const uint64_t initial_bytes = third_.disk->GetCounters().written_bytes;
   ASSERT_EQ(Await(Repair(third_, chunk_, {&first_})), kOk);
   EXPECT_LT(third_.disk->GetCounters().written_bytes - initial_bytes, kMiB * 7 / 8);
   ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, SuccessfulJobRemovesThePrefixOfAnOverlappingOne) {
+  StartJob(/*placement_index=*/11);
+  auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 500'000);
+  request.set_placement_log_index(12);
+  request.set_expects_slow_sources(true);
+  request.set_max_remaining_bytes(kMiB / 2);
+  ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+  CancelJob(request);
+  ASSERT_EQ(CountTemporaryFiles(), 2);
+
+  world_.RunFor(20s);
+  EXPECT_EQ(CountTemporaryFiles(), 0);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, KeepsNoPrefixOfAChunkThatAnotherJobHasInstalled) {
+  const auto request = StartJob(/*placement_index=*/11);
+  ASSERT_EQ(Await(Repair(third_, chunk_, {&first_})), kOk);
+  ASSERT_EQ(CountTemporaryFiles(), 1);
+
+  CancelJob(request);
+  EXPECT_EQ(CountTemporaryFiles(), 0);
 }
 
 TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {

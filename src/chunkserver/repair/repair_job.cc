@@ -158,7 +158,11 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     status = co_await VerifyTemporaryFile(content, path, complete_name, prefix_length);
   }
   if (status.ok()) status = co_await InstallCompleteReplica(content, path, complete_name);
-  if (status.ok()) co_return status;
+  if (status.ok()) {
+    // An overlapping job may have left its prefix.
+    co_await disk_.interrupted_copies.RemoveCopy(name.chunk_id);
+    co_return status;
+  }
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource() && request_.allows_partial_copy()) {
     const absl::Status partial_status = co_await StorePartialReplica(
         committed, sources, {path, name, ReplicaStore::CopyKind::kPartial, initial_generation});
@@ -173,6 +177,8 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     size.set_chunk_id(name.chunk_id);
     size.set_file_bytes(file_bytes);
   }
+  // No attempt follows if an overlapping job has installed the chunk.
+  if (disk_.store.FindGeneration(name.chunk_id) > initial_generation) temporary.records.clear();
   co_await disk_.interrupted_copies.KeepOrRemoveCopy(content, std::move(temporary));
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());
