@@ -1,6 +1,7 @@
 // Each test asserts only its preconditions, and records a measurement as a property.
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "runtime/synchronization.h"
@@ -107,6 +108,32 @@ TEST_F(LastReplicaTest, LastReplicaDuringAResumedShortRepair) {
   GetWorld().RunFor(2s);
   ASSERT_NE(cluster_->FindLeader(), nullptr);
   RecordProperty("copy_times", absl::StrCat(MeasureLastReplicaRepair(/*kills_source=*/true)));
+}
+
+TEST_F(LastReplicaTest, DamagedSourceLateInAShortRepair) {
+  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
+  const TimePoint start_time = GetWorld().GetTime();
+  const ServerTable& servers = GetState().GetServers();
+  // The damaged replica adds one copy.
+  size_t copy_count = 1;
+  for (const auto& [task_id, task] : GetState().GetRepairTasks()) {
+    copy_count += task.chunk_ids_size();
+  }
+  const auto& task = GetState().GetRepairTasks().begin()->second;
+  const std::string name = servers.GetServerOfDisk(*servers.FindDisk(task.source_disk_ids(0))).name;
+  SimulatedDisk& disk = *cluster_->GetNode(name).disks.front();
+  for (const std::string& path : disk.ListFiles()) {
+    if (!path.starts_with(absl::StrFormat("replicas/%016x", task.chunk_ids(0)))) continue;
+    ASSERT_OK(disk.FlipBit(path, disk.ReadFile(path)->size() * 9 / 10));
+  }
+
+  ASSERT_TRUE(WaitForRepair(options_.chunkservers_per_rack));
+
+  const double uplink_copy_count =
+      std::ceil(static_cast<double>(copy_count) / static_cast<double>(options_.rack_count - 1));
+  const double bound_seconds = (1 + 1.25 * uplink_copy_count) * kCopySeconds;
+  RecordProperty("bound_ratio",
+                 absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time) / bound_seconds));
 }
 
 TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {

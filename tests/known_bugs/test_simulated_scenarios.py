@@ -65,6 +65,13 @@ def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
+    """Not strict, because most changes alter the plan."""
+    ratio = measure_scenario("DamagedSourceLateInAShortRepair", "bound_ratio")
+    check_promise(ratio <= 1, f"the repair took {ratio} times its bound")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_last_replica_precedes_a_resumed_short_repair(measure_scenario):
     """The limit is that of LastReplicaTest. Not strict, because most changes alter the plan."""
     copy_times = measure_scenario("LastReplicaDuringAResumedShortRepair", "copy_times")
