@@ -20,6 +20,8 @@ and meanwhile also the renames and removals of its files.
 
 **Regression,** found by a model that tested this fix. The sweep before the proposal covered all teams, so 600,000 unrelated delegations delayed a purge or a revocation by 9 to 31 s.
 It now covers only the teams with access, which take turns. `DelegationsOfOtherTeamsDoNotDelayAPurge` failed before that. The reply still waits for a sweep of all delegations.
+That sweep first marked its start with the file id zero, which the administrator's root has too, so it never ended beside a mount of `/`. Another model found that
+(`PurgeEndsBesideADelegationOfTheRoot`).
 
 **Limits,** from the code. A `trash.lifetime` of a few seconds ends before the sweep. A purge by a relative path can miss a right that is granted between the application of a rename
 of its directory and its own, if both are in the log together. The sweep then ends it as before.

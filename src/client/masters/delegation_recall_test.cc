@@ -132,6 +132,14 @@ TEST_F(DelegationRecallTest, ReadRightEndsBeforeAPurgeIsVisible) {
   }
 }
 
+TEST_F(DelegationRecallTest, PurgeEndsBesideADelegationOfTheRoot) {
+  ASSERT_OK(RunTask(core_.CreateDirectory("/owner/tree", {})));
+  const auto root_holder = HoldFile(holder_, RunTask(core_.GetFileInfo("/")).value().file_id);
+  const auto holder = HoldFile(holder_, CreateFile("/owner/tree/file"));
+
+  EXPECT_OK(owner_.RunTask(owner_.core->Remove("/owner/tree", {.recursive = true, .purge = true})));
+}
+
 TEST_F(DelegationRecallTest, DelegationsOfOtherTeamsDoNotDelayAPurge) {
   ASSERT_OK(RunTask(core_.CreateDirectory("/owner/tree", {})));
   const FileId file_id = CreateFile("/owner/tree/file");

@@ -561,17 +561,17 @@ std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestTeamSw
 
 Task<> DelegationService::RunTeamSweeps(TeamId team_id) {
   while (const std::shared_ptr<Sweep> sweep = std::exchange(next_team_sweeps_[team_id], nullptr)) {
-    std::optional entry = DelegationTable::Entry{.holder = {.team_id = team_id}};
-    while (entry) {
+    std::optional<DelegationTable::Entry> entry;
+    do {
       const Semaphore::Permit turn = co_await team_sweep_turn_.Acquire();
       size_t count = 0;
       for (; count < kSweepBatchCount; ++count) {
-        entry = table_.FindNextTeamDelegation(*entry);
+        entry = table_.FindNextTeamDelegation(team_id, entry);
         if (!entry) break;
         VisitDelegation(*entry, *sweep);
       }
       co_await runtime_.Sleep(kSweepBatchDelay * count / kSweepBatchCount);
-    }
+    } while (entry);
     sweep->is_complete = true;
     sweep_end_.NotifyAll();
   }

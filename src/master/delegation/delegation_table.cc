@@ -113,13 +113,12 @@ std::optional<DelegationTable::Entry> DelegationTable::FindNextDelegation(
 }
 
 std::optional<DelegationTable::Entry> DelegationTable::FindNextTeamDelegation(
-    const Entry& entry) const {
-  for (auto holder = holders_.lower_bound(entry.holder);
-       holder != holders_.end() && holder->first.team_id == entry.holder.team_id; ++holder) {
+    TeamId team_id, const std::optional<Entry>& previous) const {
+  for (auto holder = holders_.lower_bound(previous ? previous->holder : HolderKey{team_id});
+       holder != holders_.end() && holder->first.team_id == team_id; ++holder) {
     const auto& delegations = holder->second.delegations;
-    // No delegation has the file id zero, so that entry precedes the id zero too.
-    const auto next = holder->first == entry.holder && entry.file_id != 0
-                          ? delegations.upper_bound(entry.delegation_id)
+    const auto next = previous && holder->first == previous->holder
+                          ? delegations.upper_bound(previous->delegation_id)
                           : delegations.begin();
     if (next != delegations.end()) return Entry{holder->first, next->first, next->second.file_id};
   }

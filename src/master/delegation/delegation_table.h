@@ -84,8 +84,9 @@ class DelegationTable {
   // Returns the delegation that follows `entry`. A default Entry precedes all of them.
   std::optional<Entry> FindNextDelegation(const Entry& entry) const;
 
-  // Like FindNextDelegation(), but in the order of the holders and only for the team of `entry`.
-  std::optional<Entry> FindNextTeamDelegation(const Entry& entry) const;
+  // Like FindNextDelegation(), but in the order of the holders and only for one team. Without
+  // `previous`, it returns the first one.
+  std::optional<Entry> FindNextTeamDelegation(TeamId team_id, const std::optional<Entry>& previous) const;
   std::vector<TeamId> ListTeams() const;
   bool HasTeam(TeamId team_id) const { return team_counts_.contains(team_id); }
 
