@@ -4,9 +4,10 @@
 
 **Cause.** The offset that the clock adds to a future epoch was not added to the value of the option.
 
-**Fix.** The value, minus one, counts as the previous epoch, so the new one is up to 3599 above it.
+**Fix.** The value, minus one, counts as the previous epoch, so the new one is up to a week above it. The first fix kept a period of an hour, whose wrap
+ordered two attempts backwards with a probability of 1/60 for each minute between them.
 
-**Limits.** Two restores still share an epoch if their times differ by whole hours to the second, or if both precede the value by at most a minute.
-The later one has the lower epoch if a full hour of Unix time starts between them.
+**Limits.** Two restores still share an epoch if their times differ by whole weeks to the second, or if both precede the value by at most a minute.
+The later one has the lower epoch if a full week of Unix time starts between them.
 
-**Test.** `RestoresWithTheSameMinEpochGetDifferentEpochs` failed before the fix. Two tests that expected the epoch to equal the option now read or compute it.
+**Tests.** `RestoresWithTheSameMinEpochGetDifferentEpochs` and `RestoresWithTheSameMinEpochKeepTheirOrderAcrossAFullHour` failed before their fixes. Two tests that expected the epoch to equal the option now read or compute it.

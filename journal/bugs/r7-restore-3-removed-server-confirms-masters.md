@@ -5,8 +5,10 @@ and acknowledged changes.
 
 **Cause.** Since a removed server stays unregistered, it receives no leader stamps, but its last one still counted as a confirmation.
 
-**Fix.** Its stamp can freeze the cluster, but confirms nothing and does not satisfy `accept-restore`.
+**Fix.** Its stamp can freeze the cluster, but confirms nothing and does not satisfy `accept-restore`. That left followers serving reads, because they
+can hear the server before they have applied its removal. A master now withdraws a confirmation that rests on a removed server.
 
 **Limit.** Masters whose state precedes the removal take it for a registered server that has missed the later changes.
 
 **Test.** `RemovedServerDoesNotConfirmMastersWithOldDisks` failed before the fix.
+`RemovedServerDoesNotConfirmAMasterThatAppliesTheRemovalLate` covers the followers.

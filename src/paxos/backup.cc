@@ -214,7 +214,8 @@ absl::Status ValidateNewGroup(const PaxosOptions& options, uint64_t min_restore_
 // backup differ, also if it is far behind the clock that chose `previous_epoch`.
 uint64_t ChooseRestoreEpoch(uint64_t previous_epoch, int64_t time_unix_ms) {
   constexpr uint64_t kMaxClockSkewSeconds = 60;
-  constexpr uint64_t kOffsetPeriodSeconds = 3600;
+  // Two restores on either side of a wrap of the offset are ordered backwards.
+  constexpr uint64_t kOffsetPeriodSeconds = 7 * 24 * 3600;
   const uint64_t time_unix_seconds = std::max<int64_t>(time_unix_ms, 0) / 1000;
   if (time_unix_seconds + kMaxClockSkewSeconds < previous_epoch) {
     return previous_epoch + 1 + time_unix_seconds % kOffsetPeriodSeconds;

@@ -78,7 +78,7 @@ def test_restore_after_one_with_a_later_epoch_needs_the_named_option(cluster, tm
     cluster.write_file("/given-up", b"content")
     restore_backup()
     min_epoch = int(re.search(r"--min-restore-epoch (\d+)", cluster.get_error("accept-restore"))[1])
-    assert 3_900_000_000 < min_epoch <= 3_900_003_600
+    assert 3_900_000_000 < min_epoch <= 3_900_000_000 + 7 * 86400
     restore_backup("--min-restore-epoch", min_epoch)
     cluster.run_command("accept-restore")
 

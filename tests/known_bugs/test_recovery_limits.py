@@ -15,6 +15,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import (BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine,
                            generate_bytes, wait_until)
 from replica_damage import overwrite_bytes
+from traced_commands import TracedCommands
 
 pytestmark = pytest.mark.known_bug
 
@@ -246,3 +247,51 @@ def test_rollback_is_detected_after_the_old_masters_compacted_their_log(cluster)
 
     check_promise(cluster.get_report("status")["freeze_reason"],
                   "the cluster has lost /acknowledged, and is not frozen")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    masters = cluster.get_nodes(role="master")
+    cluster.run_command(*get_backup_command(cluster))
+
+    def seed_master(master, *options):
+        cluster.run_command("master-state", "restore", cluster.directory / "backup", *options,
+                            "--config", master.config_file)
+
+    cluster.stop_nodes()
+    empty_disks(masters)
+    seed_master(masters[-1], "--min-restore-epoch", int(time.time()) + 86400)
+    save_disks(masters[-1:])
+    empty_disks(masters)
+    seed_master(masters[0])
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore")
+    cluster.run_command("mkdir", "/before")
+    kill_nodes(cluster, name=masters[-1].name)
+    roll_back_disks(masters[-1:])
+
+    start_nodes_except(cluster)
+    time.sleep(3)
+
+    result = cluster.try_command("mkdir", "/after", "--timeout=4s")
+    check_promise(result.returncode == 0, f"the accepted group refused a mkdir: {result.stderr}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_superseded_backup_keeps_the_modification_time_of_the_earlier_file(cluster, tmp_path):
+    cluster.start_nodes(*TOPOLOGY)
+    command = ("master-state", "backup", "--config",
+               cluster.get_nodes(role="master")[0].config_file)
+    path = tmp_path / "backup"
+    cluster.run_command(*command, path)
+    modification_time_ns = path.stat().st_mtime_ns
+
+    with TracedCommands(cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("renameat,renameat2", 1, [], *command, path,
+                                      stderr=subprocess.PIPE) as process:
+            cluster.run_command(*command, tmp_path / "later")
+        assert b"a later backup" in process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+
+    check_promise(path.stat().st_mtime_ns == modification_time_ns,
+                  "the earlier backup has a new modification time")

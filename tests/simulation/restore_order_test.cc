@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "master/control/cluster_controller.h"
 #include "simulation/restore_fixture.h"
 
 namespace rackfs {
@@ -30,7 +31,7 @@ class RestoreOrderTest : public RestoreTest {
   // Returns the `min_restore_epoch` for which an immediate restore gets `epoch`.
   uint64_t GetMinEpochForResult(uint64_t epoch) {
     GetWorld().RunFor(1ms * (1100 - client_.process->GetRuntime().GetUnixTimeMs() % 1000));
-    return epoch - client_.process->GetRuntime().GetUnixTimeMs() / 1000 % 3600;
+    return epoch - client_.process->GetRuntime().GetUnixTimeMs() / 1000 % (7 * kDaySeconds);
   }
 
   void RestartMasters() {
@@ -128,6 +129,18 @@ TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochGetDifferentEpochs) {
   EXPECT_NE(GetRestoreEpoch(), first_epoch);
 }
 
+TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochKeepTheirOrderAcrossAFullHour) {
+  StartCluster(1);
+  CreateBackup();
+  const uint64_t min_epoch = GetFutureEpoch();
+  RestoreBackup("backup", min_epoch);
+  const uint64_t first_epoch = GetRestoreEpoch();
+  for (ServerNode* master : SelectNodes("master")) master->host->ShiftWallClock(1h - 15s);
+  RestoreBackup("backup", min_epoch);
+
+  EXPECT_GT(GetRestoreEpoch(), first_epoch);
+}
+
 TEST_F(RestoreOrderTest, TrashAtLevel2OutlastsARestartAfterARestoreWithAFutureEpoch) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   options_.master.trash_lifetime = 1min;
@@ -182,6 +195,29 @@ TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmMastersWithOldDisks) {
   RestartFromImages(old_images, old_images.size());
 
   EXPECT_THAT(ReadText("/new"), HasSubstr("no chunkserver has confirmed"));
+}
+
+TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmAMasterThatAppliesTheRemovalLate) {
+  StartCluster(1);
+  Nodes chunkservers = SelectNodes();
+  const std::string removed_name = chunkservers.back()->GetName();
+  chunkservers.pop_back();
+  ASSERT_OK(Drain(removed_name));
+  GetWorld().RunFor(30s);
+  Nodes masters = SelectNodes("master");
+  ServerNode* follower = masters[masters.front() == cluster_->FindLeader() ? 1 : 0];
+  std::erase(masters, follower);
+  CutPower({follower});
+  ASSERT_OK(RemoveServer(removed_name));
+  CutPower(chunkservers);
+  CutPower(masters);
+
+  StartNodes({follower});
+  GetWorld().RunFor(10s);
+  StartNodes(masters);
+  GetWorld().RunFor(10s);
+
+  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
 }
 
 TEST_F(RestoreOrderTest, SupersededMastersStartNoBackup) {

@@ -137,7 +137,7 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
   const bool is_frozen = !state.GetFreezeReason().empty();
   if (is_history_confirmed_ || (is_frozen && IsRestorePending()) ||
       state.GetServers().GetServerCount() == 0 ||
-      (has_heard_server_ && (is_frozen || !master_.GetLog().GetLeadership()))) {
+      (heard_server_index_ && (is_frozen || !master_.GetLog().GetLeadership()))) {
     return absl::OkStatus();
   }
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
@@ -167,12 +167,15 @@ std::shared_ptr<const proto::Heartbeat> ClusterController::FindServerOfNewerGrou
 }
 
 void ClusterController::UpdateHistoryConfirmation() {
-  const size_t server_count = master_.GetClusterState().GetServers().GetServerCount();
-  for (ServerIndex index = 0; index < server_count && !has_heard_server_; ++index) {
-    has_heard_server_ = liveness_.GetHeartbeat(index) != nullptr;
+  const ServerTable& servers = master_.GetClusterState().GetServers();
+  const size_t server_count = servers.GetServerCount();
+  for (ServerIndex index = 0; index < server_count && !heard_server_index_; ++index) {
+    if (liveness_.GetHeartbeat(index) != nullptr && !servers.GetServer(index).is_removed) {
+      heard_server_index_ = index;
+    }
   }
   if (term_ == nullptr) {
-    is_history_confirmed_ = has_heard_server_ && master_.GetLog().GetLeader() &&
+    is_history_confirmed_ = heard_server_index_ && master_.GetLog().GetLeader() &&
                             master_.GetLog().GetLeader()->name != liveness_.GetMasterName();
   } else if (term_->CheckReady().ok() && !term_->GetContext().IsFrozen()) {
     is_history_confirmed_ = server_count == 0 || term_->GetRollbackDetector().HasCheckedStamp();
@@ -189,6 +192,13 @@ Task<> ClusterController::FollowLeadership() {
         !master_.GetClusterState().GetFreezeReason().empty()) {
       const std::shared_ptr<const proto::Heartbeat> heartbeat = FindServerOfNewerGroup();
       superseding_server_name_ = heartbeat == nullptr ? "" : heartbeat->name();
+    }
+    // A starting master can hear a server before it has applied the removal of that server.
+    const ServerTable& servers = master_.GetClusterState().GetServers();
+    if (heard_server_index_ && *heard_server_index_ < servers.GetServerCount() &&
+        servers.GetServer(*heard_server_index_).is_removed) {
+      heard_server_index_.reset();
+      is_history_confirmed_ = false;
     }
     if (!is_history_confirmed_) UpdateHistoryConfirmation();
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {

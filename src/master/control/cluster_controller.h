@@ -101,7 +101,8 @@ class ClusterController {
   std::shared_ptr<LeaderTerm> term_;
   // Kept until their tasks have ended.
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
-  bool has_heard_server_ = false;
+  // A registered server from which this master has received a heartbeat.
+  std::optional<ServerIndex> heard_server_index_;
   bool is_history_confirmed_ = false;
   std::string superseding_server_name_;
 };
