@@ -20,3 +20,6 @@ at once after a long wait.
 | `old_leader_prevents_lock_revocation.py` | The client kept the last blocking writer when a leader of 0.2.0 named none. It now forgets it | `test_reader_is_revoked_after_a_return_to_masters_of_0_2_0` |
 
 **Limits.** Readers whose locks overlap share one wait, or they could take turns without a bound. Masters and clients of 0.2.0 keep the old rule.
+
+**Third regression,** found by a model that tested the fix of the first two. With `last_byte` in the key, a writer that locked a growing file up to its size began a new
+wait with each attempt. An owner that changes only the end of its range now keeps its wait (`GrowingRangeContinuesTheWait`).

@@ -174,6 +174,8 @@ class ClientCore {
  private:
   // An exclusive lock that the caller keeps asking for.
   struct RefusedLock {
+    // The latest request.
+    FileLock lock;
     // From then on, it revokes the locks of readers.
     TimePoint revocation_time;
     TimePoint refusal_time;

@@ -106,6 +106,18 @@ TEST_F(LockRevocationTest, AnotherWaiterDoesNotProlongTheLockOfAReader) {
   EXPECT_TRUE(try_locking(writer_, whole_file));
 }
 
+TEST_F(LockRevocationTest, GrowingRangeContinuesTheWait) {
+  const auto try_locking = [this](uint64_t last_byte) {
+    const FileLock lock = {.mode = LockMode::kExclusive, .owner = 1, .last_byte = last_byte};
+    return !writer_.RunTask(writer_.core->SetLock(kPath, lock, {})).value().conflicting_lock;
+  };
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  ASSERT_FALSE(try_locking(10));
+  world_.RunFor(kWriterTimeout);
+
+  EXPECT_TRUE(try_locking(20));
+}
+
 TEST_F(LockRevocationTest, OtherLocksDoNotProlongTheLockOfAReader) {
   ClientNode other = cluster_.StartClient("other");
   ASSERT_TRUE(TryLocking(other, LockMode::kShared));

@@ -214,8 +214,22 @@ bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
                                const proto::MutationResponse& refusal) {
   const uint64_t conflicting_owner = refusal.conflicting_lock().owner();
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
-  const auto [entry, is_new] = refused_locks_.try_emplace(MakeLockKey(file, lock));
+  const LockKey key = MakeLockKey(file, lock);
+  // An owner that changes only the end of its range, such as that of a growing file, keeps its wait.
+  const auto previous = std::ranges::find_if(refused_locks_, [&](const auto& candidate) {
+    FileLock resized_lock = lock;
+    resized_lock.last_byte = candidate.second.lock.last_byte;
+    return candidate.second.lock.owner == lock.owner &&
+           candidate.first == MakeLockKey(file, resized_lock);
+  });
+  if (previous != refused_locks_.end() && !refused_locks_.contains(key)) {
+    auto node = refused_locks_.extract(previous);
+    node.key() = key;
+    refused_locks_.insert(std::move(node));
+  }
+  const auto [entry, is_new] = refused_locks_.try_emplace(key);
   RefusedLock& refused = entry->second;
+  refused.lock = lock;
   const TimePoint now = context_->runtime.GetTime();
   const Duration interval = now - std::exchange(refused.refusal_time, now);
   const bool is_same_owner =
