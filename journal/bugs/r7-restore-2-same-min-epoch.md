@@ -11,3 +11,7 @@ ordered two attempts backwards with a probability of 1/60 for each minute betwee
 The later one has the lower epoch if a full week of Unix time starts between them.
 
 **Tests.** `RestoresWithTheSameMinEpochGetDifferentEpochs` and `RestoresWithTheSameMinEpochKeepTheirOrderAcrossAFullHour` failed before their fixes. Two tests that expected the epoch to equal the option now read or compute it.
+
+**Second case,** found by a model that tested this fix. A value up to a minute ahead got no offset, so two restores still shared it, and an acknowledged file was lost when a
+master of the first returned. Such a restore now waits until the clock reaches its epoch (`RestoresWithTheSameNearMinEpochGetIncreasingEpochs`). Two restores in one second,
+or on hosts whose clocks differ by exactly the time between them, can still get the same epoch.

@@ -212,15 +212,18 @@ absl::Status ValidateNewGroup(const PaxosOptions& options, uint64_t min_restore_
 
 // Returns an epoch above `previous_epoch`. The clock makes the epochs of two restores from one
 // backup differ, also if it is far behind the clock that chose `previous_epoch`.
-uint64_t ChooseRestoreEpoch(uint64_t previous_epoch, int64_t time_unix_ms) {
+Task<uint64_t> ChooseRestoreEpoch(Runtime& runtime, uint64_t previous_epoch) {
   constexpr uint64_t kMaxClockSkewSeconds = 60;
   // Two restores on either side of a wrap of the offset are ordered backwards.
   constexpr uint64_t kOffsetPeriodSeconds = 7 * 24 * 3600;
-  const uint64_t time_unix_seconds = std::max<int64_t>(time_unix_ms, 0) / 1000;
+  const uint64_t time_unix_seconds = std::max<int64_t>(runtime.GetUnixTimeMs(), 0) / 1000;
   if (time_unix_seconds + kMaxClockSkewSeconds < previous_epoch) {
-    return previous_epoch + 1 + time_unix_seconds % kOffsetPeriodSeconds;
+    co_return previous_epoch + 1 + time_unix_seconds % kOffsetPeriodSeconds;
   }
-  return std::max(previous_epoch + 1, time_unix_seconds);
+  const uint64_t epoch = std::max(previous_epoch + 1, time_unix_seconds);
+  // The next restore must find the clock at `epoch`, or it would choose the same one.
+  co_await runtime.Sleep(std::chrono::seconds(epoch - time_unix_seconds));
+  co_return epoch;
 }
 
 // Appends the chosen entry that starts a new restore epoch.
@@ -230,7 +233,7 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
                                                  bool is_backup, uint64_t min_restore_epoch) {
   const uint64_t previous_epoch = std::max(GetRestoreEpoch(state.acceptor.promised_ballot),
                                            std::max<uint64_t>(min_restore_epoch, 1) - 1);
-  const uint64_t restore_epoch = ChooseRestoreEpoch(previous_epoch, runtime.GetUnixTimeMs());
+  const uint64_t restore_epoch = co_await ChooseRestoreEpoch(runtime, previous_epoch);
   wire::ControlEntry control;
   *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
   *control.mutable_membership() = Encode(Membership{.members = options.initial_members});

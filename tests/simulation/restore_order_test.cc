@@ -129,6 +129,18 @@ TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochGetDifferentEpochs) {
   EXPECT_NE(GetRestoreEpoch(), first_epoch);
 }
 
+TEST_F(RestoreOrderTest, RestoresWithTheSameNearMinEpochGetIncreasingEpochs) {
+  StartCluster(1);
+  CreateBackup();
+  const uint64_t min_epoch = GetFutureEpoch() - kDaySeconds + 50;
+  RestoreBackup("backup", min_epoch);
+  const uint64_t first_epoch = GetRestoreEpoch();
+  RestoreBackup("backup", min_epoch);
+
+  EXPECT_GE(first_epoch, min_epoch);
+  EXPECT_GT(GetRestoreEpoch(), first_epoch);
+}
+
 TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochKeepTheirOrderAcrossAFullHour) {
   StartCluster(1);
   CreateBackup();
