@@ -36,8 +36,8 @@ class FileWriter {
   Future<absl::StatusOr<FileInfo>> Close(Attributes attributes = {}) const;
 
   // Like Close() for a new file, but `target` replaces its PublishOptions. After
-  // ErrorReason::kFileChanged the writer keeps its content, and the call can be repeated. If another
-  // call has returned that error, the result is FailedPrecondition.
+  // ErrorReason::kFileChanged the writer keeps its content, and the call can be repeated. If
+  // another call has returned that error, the result is FailedPrecondition.
   Future<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) const;
 
  private:

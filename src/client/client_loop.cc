@@ -1,5 +1,4 @@
 #include "client/client_loop.h"
-#include "common/detached_thread.h"
 
 #include <ctime>
 #include <system_error>
@@ -7,6 +6,8 @@
 #include <tuple>
 
 #include <openssl/crypto.h>
+
+#include "common/detached_thread.h"
 
 namespace rackfs {
 namespace {

@@ -90,8 +90,8 @@ Task<absl::StatusOr<uint32_t>> ComputePartChecksum(ExtentReader& replicas, Exten
 
 // Asks one replica for `part`, which with `verify_data` it reads from its disk. Returns the file
 // ranges that it cannot supply.
-Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part,
-                                                size_t replica_index, bool verify_data) {
+Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t replica_index,
+                              bool verify_data) {
   const ReplicaInfo replica = DecodeReplicaInfo(part.extent->replicas(replica_index));
   const auto make_problem = [&](FileRange range, std::string description) {
     return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};

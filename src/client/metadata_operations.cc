@@ -215,7 +215,8 @@ bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
   const uint64_t conflicting_owner = refusal.conflicting_lock().owner();
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
   const LockKey key = MakeLockKey(file, lock);
-  // An owner that changes only the end of its range, such as that of a growing file, keeps its wait.
+  // An owner that changes only the end of its range, such as that of a growing file, keeps its
+  // wait.
   const auto previous = std::ranges::find_if(refused_locks_, [&](const auto& candidate) {
     FileLock resized_lock = lock;
     resized_lock.last_byte = candidate.second.lock.last_byte;

@@ -25,9 +25,9 @@
 #include <absl/strings/str_format.h>
 
 #include "common/clock.h"
+#include "common/detached_thread.h"
 #include "fuse/private_descriptors.h"
 #include "fuse/request_loop.h"
-#include "common/detached_thread.h"
 
 namespace rackfs {
 namespace {

@@ -50,9 +50,9 @@ void LockWaiters::RecordRefusal(Waiter& refused, TimePoint attempt_time) {
   std::vector<Waiter*> group;
   for (Waiter& waiter : waiters_) {
     // An owner with locks needs its own attempt, because the conflicting lock can be one of them.
-    if (&waiter == &refused ||
-        (is_shared && waiter.arrival_time <= attempt_time && HasSameModeAndRange(waiter.lock, refused.lock) &&
-         !locks_.HasOwnerReference(waiter.lock))) {
+    if (&waiter == &refused || (is_shared && waiter.arrival_time <= attempt_time &&
+                                HasSameModeAndRange(waiter.lock, refused.lock) &&
+                                !locks_.HasOwnerReference(waiter.lock))) {
       group.push_back(&waiter);
     }
   }

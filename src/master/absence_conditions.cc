@@ -24,7 +24,8 @@ AbsenceConditions::AbsenceConditions(std::span<proto::MutationRequest> mutations
     proto::PublishOptions* target = FindTarget(mutation);
     if (target == nullptr || !target->has_absent_since_version()) continue;
     conditions_.emplace_back(&mutation,
-                             metadata::AbsentPath{target->path(), target->absent_since_version(), target->ignores_evicted_removals()});
+                             metadata::AbsentPath{target->path(), target->absent_since_version(),
+                                                  target->ignores_evicted_removals()});
     target->clear_absent_since_version();
     target->clear_ignores_evicted_removals();
   }

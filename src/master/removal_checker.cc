@@ -107,7 +107,8 @@ RemovalChecker::Record RemovalChecker::AddProposal(const Principal& principal,
   if (mutation.has_update_file()) paths.push_back(GetUpdatedPath(mutation));
   if (paths.empty()) return nullptr;
   for (std::string& path : paths) path = NormalizePath(path);
-  const auto entry = proposals_.insert(proposals_.end(), {principal, std::move(paths), mutation.has_update_file()});
+  const auto entry = proposals_.insert(proposals_.end(),
+                                       {principal, std::move(paths), mutation.has_update_file()});
   return {this, [this, entry](void* /*unused*/) {
             proposals_.erase(entry);
             proposal_end_.NotifyAll();

@@ -15,8 +15,8 @@
 namespace rackfs {
 
 // Below feature level 3, the log ignores the id that a removal or rename expects of the entry that
-// it removes, and the `unchanged_since_version` of a directory. The leader checks them instead, at a
-// moment when no pending proposal can change the outcome, and logs a mutation that fails if they
+// it removes, and the `unchanged_since_version` of a directory. The leader checks them instead, at
+// a moment when no pending proposal can change the outcome, and logs a mutation that fails if they
 // do not hold.
 //
 // Thread ownership: belongs to `runtime`.
@@ -42,8 +42,8 @@ class RemovalChecker {
   absl::Status CheckCondition(proto::ClientCommand& command,
                               const metadata::ExpectedEntry& condition) const;
 
-  // Precedes each proposal, except that of a batch, which removes and updates no entry. The record must last
-  // for as long as the command can be chosen.
+  // Precedes each proposal, except that of a batch, which removes and updates no entry. The record
+  // must last for as long as the command can be chosen.
   Record AddProposal(const Principal& principal, const proto::MutationRequest& mutation);
 
  private:

@@ -197,7 +197,8 @@ absl::StatusOr<Mutation::Publication> Mutation::PlanPublication(
   }
   if (options.has_absent_since_version() &&
       tables_.removal_history.MayHaveRemoval(path.team_id, path.components,
-                                             options.absent_since_version(), options.ignores_evicted_removals())) {
+                                             options.absent_since_version(),
+                                             options.ignores_evicted_removals())) {
     return MakeFileChangedError(
         absl::StrFormat("%s may have been created and removed: absent_since_version=%d",
                         options.path(), options.absent_since_version()));

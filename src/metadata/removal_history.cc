@@ -33,8 +33,8 @@ void RemovalHistory::AddRemoval(Removal removal) {
   }
 }
 
-bool RemovalHistory::MayHaveRemoval(TeamId team_id, const PathComponents& path,
-                                    uint64_t version, bool ignores_evicted) const {
+bool RemovalHistory::MayHaveRemoval(TeamId team_id, const PathComponents& path, uint64_t version,
+                                    bool ignores_evicted) const {
   if (!ignores_evicted && evicted_version_ > version) return true;
   uint64_t key = MakeRootKey(team_id);
   for (const std::string_view name : path) {

@@ -94,7 +94,8 @@ bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& cond
   const auto path = ResolvePath(tables, caller, condition.path, proto::ACCESS_LEVEL_WRITE);
   return path.ok() && !path->IsPresent() &&
          !tables.unreplicated_removals.MayHaveRemoval(path->team_id, path->components,
-                                                      condition.version, condition.ignores_evicted_removals);
+                                                      condition.version,
+                                                      condition.ignores_evicted_removals);
 }
 
 absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,

@@ -21,7 +21,8 @@ absl::Status CheckClientConnected(const Context& context);
 absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry);
 
 // Replaces the lookup for a key that ends in "/", because a put or delete of that key can keep the
-// id of its directory. Returns InvalidArgument at feature level 1, and nullopt from a master of 0.2.0.
+// id of its directory. Returns InvalidArgument at feature level 1, and nullopt from a master of
+// 0.2.0.
 absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client);
 // Returns nullopt at level 1 too.
 absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client);

@@ -35,7 +35,11 @@ ChunkLease::~ChunkLease() {
 }
 
 ChunkPool::ChunkPool(ClientContext& context)
-    : context_(context), allocation_end_(context.runtime), lease_end_(context.runtime), idle_leases_(context.runtime, kMaxIdleLeaseCount), chunk_capacity_(kMaxChunkBytes) {}
+    : context_(context),
+      allocation_end_(context.runtime),
+      lease_end_(context.runtime),
+      idle_leases_(context.runtime, kMaxIdleLeaseCount),
+      chunk_capacity_(kMaxChunkBytes) {}
 
 Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64_t byte_count,
                                                                           TimePoint deadline) {

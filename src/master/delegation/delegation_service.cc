@@ -535,23 +535,23 @@ std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestSweep(
 }
 
 void DelegationService::VisitDelegation(const DelegationTable::Entry& entry, Sweep& sweep) {
-      const HolderKey& key = entry.holder;
-      const Principal principal = {key.is_server, key.team_id, key.key_id};
-      const auto file = GetFileInfo(principal, entry.file_id);
-      const std::vector<std::string> scopes = ListPendingScopes(principal, entry.file_id);
-      const bool ends_read_right = !file.ok() || !scopes.empty() || MayExpireSoon(entry.file_id);
-      const DelegationTable::Conflict conflict = {key, entry.delegation_id,
-                                                  ends_read_right ? 0 : file->version()};
-      // A new grant adds the directory changes of the grantor to the tree of the root.
-      if ((ends_read_right || metadata::IsRootId(entry.file_id)) &&
-          table_.RecallDelegation(conflict)) {
-        NotifyHolder(key);
-        if (!file.ok()) sweep.conflicts.push_back(conflict);
-        for (const std::string& scope : scopes) sweep.scope_conflicts[scope].push_back(conflict);
-      }
+  const HolderKey& key = entry.holder;
+  const Principal principal = {key.is_server, key.team_id, key.key_id};
+  const auto file = GetFileInfo(principal, entry.file_id);
+  const std::vector<std::string> scopes = ListPendingScopes(principal, entry.file_id);
+  const bool ends_read_right = !file.ok() || !scopes.empty() || MayExpireSoon(entry.file_id);
+  const DelegationTable::Conflict conflict = {key, entry.delegation_id,
+                                              ends_read_right ? 0 : file->version()};
+  // A new grant adds the directory changes of the grantor to the tree of the root.
+  if ((ends_read_right || metadata::IsRootId(entry.file_id)) && table_.RecallDelegation(conflict)) {
+    NotifyHolder(key);
+    if (!file.ok()) sweep.conflicts.push_back(conflict);
+    for (const std::string& scope : scopes) sweep.scope_conflicts[scope].push_back(conflict);
+  }
 }
 
-std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestTeamSweep(TeamId team_id) {
+std::shared_ptr<const DelegationService::Sweep> DelegationService::RequestTeamSweep(
+    TeamId team_id) {
   const auto [entry, is_new] = next_team_sweeps_.try_emplace(team_id);
   if (entry->second == nullptr) entry->second = std::make_shared<Sweep>();
   std::shared_ptr<const Sweep> sweep = entry->second;

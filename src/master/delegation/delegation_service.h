@@ -69,7 +69,8 @@ class DelegationService {
     SessionId session_id = 0;
   };
 
-  // One pass over the delegations of one or all teams, for which the mutations before its start can wait.
+  // One pass over the delegations of one or all teams, for which the mutations before its start can
+  // wait.
   struct Sweep {
     bool is_complete = false;
     // The read rights of files that their holders can no longer read.

@@ -86,7 +86,8 @@ class DelegationTable {
 
   // Like FindNextDelegation(), but in the order of the holders and only for one team. Without
   // `previous`, it returns the first one.
-  std::optional<Entry> FindNextTeamDelegation(TeamId team_id, const std::optional<Entry>& previous) const;
+  std::optional<Entry> FindNextTeamDelegation(TeamId team_id,
+                                              const std::optional<Entry>& previous) const;
   std::vector<TeamId> ListTeams() const;
   bool HasTeam(TeamId team_id) const { return team_counts_.contains(team_id); }
 
