@@ -12,3 +12,6 @@ can hear the server before they have applied its removal. A master now withdraws
 
 **Test.** `RemovedServerDoesNotConfirmMastersWithOldDisks` failed before the fix.
 `RemovedServerDoesNotConfirmAMasterThatAppliesTheRemovalLate` covers the followers.
+
+**Still open,** found by a model that tested this fix. If the masters' old disks precede the removal, they take the removed server for a registered one, and acknowledge
+changes while all others are down. A newly formatted chunkserver confirms them too, as it did before. No fix was tried, and the README's test does not cover this case.

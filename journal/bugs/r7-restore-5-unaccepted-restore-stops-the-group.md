@@ -8,3 +8,5 @@ epoch, gives the earlier attempt the greater one.
 **Not fixed.** The master cannot be told from the seed of a real new restore, to which the group must yield. The manual says to empty such directories.
 
 **Test.** `test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group`, an expected failure.
+
+Correct clocks can cause that order too: an attempt more than a minute before `--min-restore-epoch` gets an offset, and a later one does not.
