@@ -9,3 +9,5 @@ and wrote. The write failed, as promised, but so did the next page fault, althou
 inode: `sendfile`, and the mapping of a reader whose own lock had expired, returned the next holder's writes without an error.
 
 **Outcome.** The error is right, since reads fail after the loss of a lock. The manual's sentence was too broad, and is corrected.
+
+**Test.** `test_page_fault_fails_after_the_loss_of_a_lock`.

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import itertools
 import mmap
 import os
@@ -15,7 +16,7 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, wait_until
-from mounts import get_errno, open_descriptor, run_mount
+from mounts import get_errno, open_descriptor, pause_process, run_mount, run_mount_process
 from test_mount_lapses import CLUSTER_OPTIONS, get_cached_size
 from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, is_waiting_for_page
 from test_mount_races import repeat_call
@@ -79,14 +80,15 @@ def test_writes_are_buffered_again_after_a_mapping(mount, other_mount, keeps_map
             assert (mapping[:] if keeps_mapping else send_range(descriptor, 0, 8)) == content
 
 
+def read_mapping(mapping):
+    """A failed page fault is EFAULT in a system call, instead of SIGBUS."""
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), os.write(copy.fileno(), mapping), 0)
+
+
 @pytest.mark.parametrize("is_reported", [False, True], ids=["unreported", "reported"])
 def test_mapping_stays_readable_after_a_failed_write(shared_cluster, add_team, tmp_path,
                                                      is_reported):
-    def read_mapping():
-        """A failed page fault is EFAULT in a system call, instead of SIGBUS."""
-        with open(os.memfd_create("copy"), "rb") as copy:
-            return os.pread(copy.fileno(), os.write(copy.fileno(), mapping), 0)
-
     team, client = add_team()
     client.write_file(f"/{team}/file", b"content")
     shared_cluster.run_command("team", "quota", team, "--bytes", "1MiB")
@@ -97,10 +99,30 @@ def test_mapping_stays_readable_after_a_failed_write(shared_cluster, add_team, t
                 os.pwrite(descriptor, b"above the quota", 2 * MIB)
                 if is_reported:
                     assert get_errno(os.fsync, descriptor) == errno.EDQUOT
-                assert read_mapping() == b"content"
+                assert read_mapping(mapping) == b"content"
                 assert get_errno(os.pread, descriptor, 1, 0) == errno.EDQUOT
         finally:
             assert get_errno(os.close, descriptor) == errno.EDQUOT
+
+
+def test_page_fault_fails_after_the_loss_of_a_lock(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
+    memory_cluster.write_file("/file", b"content")
+    with (run_mount_process(memory_cluster, tmp_path / "paused") as process,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
+          open_descriptor(other_mount / "file", os.O_RDWR) as successor):
+        holder = os.open(tmp_path / "paused/file", os.O_RDWR | os.O_SYNC)
+        try:
+            with mmap.mmap(holder, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+                with pause_process(process):
+                    fcntl.flock(successor, fcntl.LOCK_EX)
+                assert get_errno(read_mapping, mapping) == errno.EFAULT
+                assert get_errno(os.pwrite, holder, b"stale", 0) == errno.EIO
+                assert get_errno(read_mapping, mapping) == errno.EFAULT
+                assert get_errno(os.pread, holder, 1, 0) == errno.EIO
+        finally:
+            assert get_errno(os.close, holder) == errno.EIO
 
 
 def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_path):
