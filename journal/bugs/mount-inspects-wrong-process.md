@@ -10,5 +10,4 @@ After a pause of the mount and another client's move of the caller's directory, 
 **Test.** `test_mount_ignores_the_proc_of_another_pid_namespace`.
 
 **What remains.** The mount's tests were run with callers outside its namespace, whose thread id is 0. Besides the limits without ptrace permission, mappings got `SIGBUS`, and a transfer at the offset of a preceding io_uring transfer got `EINVAL`.
-`test_mapping_from_another_pid_namespace_is_readable` is an expected failure. No fix was built, because each of these requests equals one that must be refused. Accepting the page read would give every `sendfile` of such callers
-the [zeros of a mapped file](sendfile-returns-zeros.md), and accepting the transfer would repeat bytes after the offset -1.
+Two [attempts to allow the mappings](mapping-from-another-pid-namespace.md) failed. None was built for the transfer, because accepting it would repeat bytes after the offset -1.
