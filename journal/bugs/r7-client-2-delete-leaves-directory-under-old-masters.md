@@ -5,6 +5,7 @@
 **Cause.** The gateway had begun to [prune by id](t5-clients-2-delete-prunes-later-directory.md). Those masters ignore the id that a removal expects, so it can empty a newer directory, and their leader prunes nothing.
 
 **Fix.** If a directory is missing or has another id, the gateway looks up an absent path. Masters that report no namespace version are of an earlier release, and it then prunes by path again.
+[A later fix](delete-leaves-directory-under-old-leader.md) replaced that lookup.
 
 **Test.** `test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object` failed before.
 

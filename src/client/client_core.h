@@ -167,8 +167,9 @@ class ClientCore {
   // own concurrency and cannot pass a retryable error on.
   Task<absl::Status> DisableEarlyRefusals();
 
-  // These two may be called on any thread. See MasterClient::GetRollbackCount().
+  // These three may be called on any thread. MasterClient describes the counts.
   uint64_t GetRollbackCount() const;
+  uint64_t GetLegacyReplyCount() const;
   Duration GetTimeout() const;
 
  private:

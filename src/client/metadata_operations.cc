@@ -202,6 +202,8 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t
   return MutateForFile(*context_, std::move(request));
 }
 
+uint64_t ClientCore::GetLegacyReplyCount() const { return context_->masters.GetLegacyReplyCount(); }
+
 uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRollbackCount(); }
 
 Duration ClientCore::GetTimeout() const { return context_->config.timeout; }

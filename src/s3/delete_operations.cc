@@ -4,6 +4,7 @@
 
 #include <absl/strings/match.h>
 
+#include "client/administration.h"
 #include "common/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
@@ -20,6 +21,14 @@ constexpr Duration kPruneRetryDelay = 50ms;
 // The keys and file ids of the directories that a delete may have emptied. The id is zero if the
 // lookup found none, and a leader of an earlier release then removed a newer object.
 using DirectoryIds = std::map<std::string, uint64_t>;
+
+// What the removals of one request leave to PruneDirectories().
+struct PruningPlan {
+  // GetLegacyReplyCount() before the first removal.
+  uint64_t legacy_reply_count = 0;
+  bool has_level_3 = true;
+  DirectoryIds directories;
+};
 
 // Returns the key of the directory that holds `key`, which is empty for the bucket.
 std::string GetParentKey(const std::string& key) {
@@ -68,18 +77,14 @@ absl::Status UnmarkDirectory(Context& context, const ObjectName& name, uint64_t&
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
-// Returns true for masters of an earlier release. They ignore the id that a removal expects, so it
-// can empty a newer directory, and their leader prunes nothing. Their NotFound has no version at
-// any feature level. `directory` is empty or missing.
-absl::StatusOr<bool> RequiresPruningByPath(Client& client, const ObjectName& directory) {
-  const ObjectName entry{directory.bucket, directory.key + "x"};
-  absl::Status status = client.GetFileInfo(entry.GetPath()).Get().status();
-  if (IsOverloaded(status) || IsOutage(status)) return status;
-  return absl::IsNotFound(status) && !GetDetail(status, ErrorDetail::kNamespaceVersion);
+// Returns true if a leader of an earlier release has answered during the request. It ignores the id
+// that a removal expects, so that can empty a newer directory, and it prunes nothing.
+bool RequiresPruningByPath(Client& client, const PruningPlan& plan) {
+  return GetLegacyReplyCount(client) != plan.legacy_reply_count;
 }
 
 // Removes the directory `name` unless it has entries, a marker, attributes of another interface, or
-// another id than a nonzero `directory_id` that the masters check. Returns the id of its parent.
+// another id than a nonzero `directory_id`. Returns the id of its parent.
 absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectName& name,
                                                  uint64_t directory_id) {
   auto parent_lookup = client.GetFileInfo(GetParentPath(name));
@@ -88,8 +93,7 @@ absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectNam
     return absl::FailedPreconditionError("the directory is in use");
   }
   if (directory_id != 0 && directory.file_id != directory_id) {
-    ASSIGN_OR_RETURN(const bool prunes_by_path, RequiresPruningByPath(client, name));
-    if (!prunes_by_path) return absl::FailedPreconditionError("the directory was replaced");
+    return absl::FailedPreconditionError("the directory was replaced");
   }
   ASSIGN_OR_RETURN(const uint64_t parent_id, GetExpectedFileId(parent_lookup.Get()));
   RemoveOptions options = GetRemoveOptions(name);
@@ -109,21 +113,18 @@ absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectNam
 // a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
 // After a failure a leader of release 0.3.0 or later continues, and otherwise the directory remains
 // as an object. From feature level 3 on, each removal includes the ancestors.
-void PruneDirectories(Context& context, DirectoryIds directories, bool has_level_3) {
+void PruneDirectories(Context& context, PruningPlan plan) {
+  DirectoryIds& directories = plan.directories;
   const std::string& bucket = context.request.object.bucket;
   TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
   while (!directories.empty()) {
     // The greatest key has no descendant in `directories`.
     const auto [key, directory_id] = *directories.rbegin();
     if (key.empty()) return;
+    const bool prunes_by_path = RequiresPruningByPath(context.client, plan);
     absl::StatusOr<uint64_t> parent_id =
-        RemoveImplicitDirectory(context.client, {bucket, key}, directory_id);
-    if (!has_level_3 && absl::IsNotFound(parent_id.status())) {
-      const absl::StatusOr<bool> prunes_by_path =
-          RequiresPruningByPath(context.client, {bucket, key});
-      if (!prunes_by_path.ok()) parent_id = prunes_by_path.status();
-      if (prunes_by_path.value_or(false)) parent_id = uint64_t{0};
-    }
+        RemoveImplicitDirectory(context.client, {bucket, key}, prunes_by_path ? 0 : directory_id);
+    if (prunes_by_path && absl::IsNotFound(parent_id.status())) parent_id = uint64_t{0};
     const absl::Status& status = parent_id.status();
     if (IsOverloaded(status) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPruneRetryDelay);
@@ -132,7 +133,7 @@ void PruneDirectories(Context& context, DirectoryIds directories, bool has_level
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
     directories.erase(key);
-    if (!has_level_3 && status.ok()) directories[GetParentKey(key)] = *parent_id;
+    if (!plan.has_level_3 && status.ok()) directories[GetParentKey(key)] = *parent_id;
   }
 }
 
@@ -201,8 +202,8 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
 
 // Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
 // entries only loses its marker. No request follows one that has timed out.
-void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool has_level_3,
-                    DirectoryIds directories, std::vector<absl::Status>& results) {
+void FinishRemovals(Context& context, const std::vector<std::string>& keys, PruningPlan plan,
+                    std::vector<absl::Status>& results) {
   Client& client = context.client;
   const std::string& bucket = context.request.object.bucket;
   absl::Status outage;
@@ -218,7 +219,7 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool
       const auto unmark_directory = [&] { return UnmarkDirectory(context, name, directory_id); };
       status = outage.ok() ? RepeatWhileChanged(context, unmark_directory) : outage;
       // Its last entry can have been deleted while it still had the marker.
-      if (status.ok()) directories[name.key] = directory_id;
+      if (status.ok()) plan.directories[name.key] = directory_id;
     }
     if (IsMissingEntry(status)) {
       if (!bucket_status) bucket_status = outage.ok() ? CheckBucket(client, bucket) : outage;
@@ -226,7 +227,7 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, bool
     }
     if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
   }
-  if (outage.ok()) PruneDirectories(context, std::move(directories), has_level_3);
+  if (outage.ok()) PruneDirectories(context, std::move(plan));
 }
 
 // Deletes concurrently, and returns the result for each of `keys`.
@@ -242,18 +243,18 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
   }
   const bool has_directory = std::ranges::any_of(
       names, [](const auto& entry) { return absl::StrContains(entry.second.key, '/'); });
-  bool has_level_3 = true;
-  DirectoryIds directories;
+  PruningPlan plan{.legacy_reply_count = GetLegacyReplyCount(context.client)};
   const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
     std::optional<uint64_t> version;
     if (has_directory) {
       ASSIGN_OR_RETURN(version, FetchOptionalVersion(context.client));
-      has_level_3 &= IsLevel3Version(version);
+      plan.has_level_3 &= IsLevel3Version(version);
     }
-    return RemoveObjects(context, names, version, results, has_level_3 ? nullptr : &directories);
+    return RemoveObjects(context, names, version, results,
+                         plan.has_level_3 ? nullptr : &plan.directories);
   });
   for (const auto& [index, name] : names) results[index] = status;
-  FinishRemovals(context, keys, has_level_3, std::move(directories), results);
+  FinishRemovals(context, keys, std::move(plan), results);
   return results;
 }
 

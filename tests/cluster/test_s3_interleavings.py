@@ -214,9 +214,28 @@ def test_abandoned_put_below_level_3_does_not_recreate_a_deleted_key(cluster, re
             assert gateway.send_request("HEAD", "/bucket/key")[0] == 404
 
 
+def upgrade_followers(cluster):
+    """Restarts all masters but the leader with the current binary. The leader remains the same."""
+    def restart_master(name):
+        cluster.signal_nodes(signal.SIGTERM, name=name)
+        wait_until(lambda: cluster.get_nodes(name=name)[0].pid is None)
+        cluster.start_nodes()
+        cluster.run_command("wait-healthy", "--for=300ms", "--allow-write-outage")
+
+    leader_name = cluster.get_leader().name
+    for node in cluster.get_nodes(role="master"):
+        if node.name != leader_name:
+            restart_master(node.name)
+    wait_until(lambda: (name := cluster.get_leader().name) == leader_name or restart_master(name))
+
+
 @pytest.mark.upgrade
-def test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object(cluster):
+@pytest.mark.parametrize("has_upgraded_followers", [False, True])
+def test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object(cluster,
+                                                                            has_upgraded_followers):
     start_released_cluster(cluster, "0.2.0")
+    if has_upgraded_followers:
+        upgrade_followers(cluster)
     with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
         for step_count in range(1, 7):
             assert paused_gateway.send_request("PUT", "/bucket/a/b/key", b"")[0] == 200

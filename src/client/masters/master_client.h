@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
@@ -76,6 +78,10 @@ class MasterClient {
 
   // For the `history_version` of a reply that has bypassed this class.
   void ObserveHistory(uint64_t history_version);
+
+  // Counts the replies to unbatched mutations from leaders before release 0.3.0, which have no
+  // `history_version`. Increases before the caller gets such a reply. Thread-safe.
+  uint64_t GetLegacyReplyCount() const { return legacy_reply_count_; }
 
  private:
   struct Master {
@@ -229,6 +235,9 @@ class MasterClient {
     if constexpr (requires { &Response::history_version; }) {
       if (reply->header.has_history_version()) ObserveHistory(reply->header.history_version());
     }
+    if constexpr (std::is_same_v<Response, proto::MutationResponse>) {
+      if (!reply->header.has_history_version()) ++legacy_reply_count_;
+    }
     if (!is_query) CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
     co_return std::move(reply->header);
   }
@@ -266,6 +275,7 @@ class MasterClient {
   std::optional<uint64_t> history_version_;
   uint64_t rollback_count_ = 0;
   std::function<void()> rollback_handler_;
+  std::atomic<uint64_t> legacy_reply_count_ = 0;
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_;
