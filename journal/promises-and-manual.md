@@ -23,7 +23,7 @@ Six bugs were reproduced; one that is still open has a row and an expected failu
 | At least 64 descriptors are reserved | No bug. It is a documented limit that matters only below 1,024 descriptors |
 | Under a leader of 0.1.0, `status` assures nothing | No bug. It does not overstate |
 | The audit log omits frequent refusals and attributes, and can use the process log | No bug. Each request that takes effect is recorded, and metrics count the other cases |
-| `audit` cannot check the length of an open replica | **Open**, and impossible without the masters, which alone know the committed length. `audit_reports_an_open_replica_without_its_last_record` |
+| `audit` cannot check the length of an open replica | Only the masters know that length. The exit status claimed it, which is [fixed](bugs/audit-accepts-truncated-open-replica.md) |
 | `audit` reports an interrupted append as damage | No bug. The disk alone cannot distinguish them, and the report errs on the safe side |
 | With masters before 0.3.0, `fsck` fails if the path changes | No bug. They cannot list the moves, and the error says so |
 | A team can find out whether another team's name exists | No bug. It reaches no file, and a grant must name its team |

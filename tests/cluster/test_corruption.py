@@ -2,10 +2,13 @@
 
 import json
 import os
+import subprocess
+from pathlib import Path
 
 import pytest
 
 from local_cluster import BLOCK_BYTES, MIB, generate_bytes, wait_until
+from replica_damage import SECTOR_BYTES
 
 CONTENT = generate_bytes(3 * MIB)
 DAMAGED_OFFSET = MIB + 5 * BLOCK_BYTES + 100
@@ -100,6 +103,7 @@ def test_fsck_names_file_range_and_disks_of_lost_block(cluster, replica_files):
 
 
 def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
+    wait_until(lambda: all(replica["is_sealed"] for _, replica in cluster.audit_disks()))
     cluster.stop_nodes()
     directories = [node.data_directory for node in cluster.get_nodes(role="chunkserver")]
     cluster.run_command("audit", *directories)
@@ -109,3 +113,30 @@ def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
 
     assert result.returncode == 1
     assert f"{replica_files[0]}: bytes" in result.stdout.decode()
+
+
+def test_audit_reports_an_open_replica_without_its_last_record(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/file", b"")
+    node = cluster.get_nodes(role="chunkserver")[0]
+    file_sizes = []
+    with cluster.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
+                               stdin=subprocess.PIPE) as appender:
+        for size in (MIB, 2 * MIB):
+            appender.stdin.write(b"x" * MIB)
+            appender.stdin.flush()
+            wait_until(lambda: cluster.get_report("stat", "/file")["size"] == size)
+            *_, path = sorted(Path(node.data_directory, replica["path"])
+                              for holder, replica in cluster.audit_disks() if holder == node)
+            file_sizes.append(path.stat().st_size)
+        cluster.signal_nodes()
+        appender.kill()
+    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes()))
+    os.truncate(path, file_sizes[0])
+
+    for options in [], ["--json"]:
+        assert "cannot verify the length" in cluster.get_error(
+            "audit", node.data_directory, *options)
+    assert b"fsck --deep" in cluster.run_command("audit", "--allow-open", node.data_directory)
+    os.truncate(path, file_sizes[0] - 2 * SECTOR_BYTES)
+    assert "1 damaged replica" in cluster.get_error("audit", "--allow-open", node.data_directory)

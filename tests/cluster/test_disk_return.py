@@ -9,7 +9,7 @@ SETTINGS = {"chunkserver.stall_timeout": "1s"}
 
 
 def wait_until_online(cluster, disk_directory):
-    disk_id = cluster.get_report("audit", disk_directory)[0]["disk_id"]
+    disk_id = cluster.get_report("audit", "--allow-open", disk_directory)[0]["disk_id"]
     wait_until(lambda: any(disk["disk_id"] == disk_id and disk["state"] == "online"
                            for server in cluster.get_report("status", "--servers")["servers"]
                            for disk in server["disks"]))

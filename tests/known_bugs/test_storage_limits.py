@@ -1,9 +1,7 @@
 """Replicas and scrubbing, mostly below feature level 3."""
 
 import os
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
@@ -68,26 +66,3 @@ def test_upgrade_reports_no_overdue_scrub(cluster):
     age = wait_until(lambda: (cluster.get_report("status").get("scrub") or {}).get(
         "oldest_unverified_age_seconds"))
     check_promise(age <= SCRUB_PERIOD_SECONDS, f"oldest_unverified_age_seconds={age}")
-
-
-def test_audit_reports_an_open_replica_without_its_last_record(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.write_file("/file", b"")
-    node = cluster.get_nodes(role="chunkserver")[0]
-    file_sizes = []
-    with cluster.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
-                               stdin=subprocess.PIPE) as appender:
-        for size in (MIB, 2 * MIB):
-            appender.stdin.write(b"x" * MIB)
-            appender.stdin.flush()
-            wait_until(lambda: cluster.get_report("stat", "/file")["size"] == size)
-            *_, path = sorted(Path(node.data_directory, replica["path"])
-                              for holder, replica in cluster.audit_disks() if holder == node)
-            file_sizes.append(path.stat().st_size)
-        cluster.signal_nodes()
-        appender.kill()
-    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes()))
-    os.truncate(path, file_sizes[0])
-
-    check_promise(cluster.try_command("audit", node.data_directory).returncode != 0,
-                  "audit accepts an open replica that lacks an acknowledged record")

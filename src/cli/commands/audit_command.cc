@@ -17,6 +17,10 @@ bool IsDamaged(const ReplicaAudit& replica) {
   return replica.has_damaged_metadata || !replica.damaged_ranges.empty();
 }
 
+uint64_t CountOpenReplicas(const DiskAudit& audit) {
+  return std::ranges::count(audit.replicas, false, &ReplicaAudit::is_sealed);
+}
+
 Task<absl::StatusOr<DiskAudit>> AuditDirectory(LinuxRuntime& runtime, std::string directory) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDiskWithoutLock(directory));
   co_return co_await AuditDisk(runtime, *disk);
@@ -70,27 +74,36 @@ void PrintAudit(const std::string& directory, const DiskAudit& audit) {
   PrintLine(absl::StrFormat("%s: disk %016x, %s (%s), %d damaged", directory, audit.disk_id,
                             FormatCount(audit.replicas.size(), "replica"), FormatSize(total_bytes),
                             std::ranges::count_if(audit.replicas, IsDamaged)));
-  if (const auto count = std::ranges::count(audit.replicas, false, &ReplicaAudit::is_sealed)) {
+  if (const uint64_t count = CountOpenReplicas(audit)) {
     PrintLine(absl::StrFormat("%s: only `rackfs fsck --deep` can check the length of %s", directory,
                               FormatCount(count, "open replica")));
   }
 }
 
-absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json) {
+absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json, bool allows_open) {
   const std::vector<absl::StatusOr<DiskAudit>> audits = AuditDirectories(directories);
   JsonArrayPrinter json_printer;
   uint64_t damaged_count = 0;
+  uint64_t open_count = 0;
   for (size_t index = 0; index < audits.size(); ++index) {
     RETURN_IF_ERROR(AddContext(audits[index].status(), "cannot audit " + directories[index]));
     damaged_count += std::ranges::count_if(audits[index]->replicas, IsDamaged);
+    open_count += CountOpenReplicas(*audits[index]);
     is_json ? json_printer.PrintElement(ConvertAuditToJson(directories[index], *audits[index]))
             : PrintAudit(directories[index], *audits[index]);
   }
   if (is_json) json_printer.FinishArray();
-  if (damaged_count == 0) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("found %s; `rackfs fsck --deep` names the files and starts their repair",
-                      FormatCount(damaged_count, "damaged replica")));
+  if (damaged_count > 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("found %s; `rackfs fsck --deep` names the files and starts their repair",
+                        FormatCount(damaged_count, "damaged replica")));
+  }
+  if (open_count == 0 || allows_open) return absl::OkStatus();
+  // A file that has lost its last records equals an earlier, valid state of the replica.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "found no damage, but cannot verify the length of %s; run `rackfs fsck --deep`, or add "
+      "--allow-open to accept any length",
+      FormatCount(open_count, "open replica")));
 }
 
 }  // namespace
@@ -99,8 +112,10 @@ void AddAuditCommand(Command& root) {
   Command& command =
       root.AddCommand("audit", "Verify the replicas on local disks, without the cluster");
   const auto& directories = command.AddArguments("DIRECTORY", "Disk directory of a chunkserver");
+  const auto& allows_open =
+      command.AddFlag("--allow-open", "Accept open replicas, whose length cannot be verified");
   const auto& is_json = command.AddJsonFlag();
-  command.SetAction([&] { return RunAudit(directories, is_json); });
+  command.SetAction([&] { return RunAudit(directories, is_json, allows_open); });
 }
 
 }  // namespace rackfs
