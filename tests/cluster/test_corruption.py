@@ -7,8 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BLOCK_BYTES, MIB, generate_bytes, wait_until
+from local_cluster import (BLOCK_BYTES, COMMAND_TIMEOUT_SECONDS, MIB, RETRYABLE_EXIT_STATUS,
+                           generate_bytes, wait_until)
 from replica_damage import SECTOR_BYTES
+from traced_commands import TracedCommands
 
 CONTENT = generate_bytes(3 * MIB)
 DAMAGED_OFFSET = MIB + 5 * BLOCK_BYTES + 100
@@ -102,6 +104,40 @@ def test_fsck_names_file_range_and_disks_of_lost_block(cluster, replica_files):
     cluster.run_command("fsck", "--deep", "/intact")
 
 
+# With more files than jobs and queue entries, the error also ends the traversal.
+@pytest.mark.parametrize("unreachable_count", [1, 40])
+def test_fsck_reports_a_loss_although_other_files_time_out(cluster, tmp_path, unreachable_count):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/lost", b"content")
+    for replica_file in cluster.wait_for_sealed_replicas("/lost", 0):
+        replica_file.unlink()
+    cluster.get_error("fsck", "--deep")
+    wait_until(lambda: all(replica["state"] == "missing"
+                           for replica in cluster.get_report("locate", "/lost")[0]["replicas"]))
+    (tmp_path / "tree").mkdir()
+    for index in range(unreachable_count):
+        (tmp_path / "tree" / str(index)).write_bytes(b"content")
+    cluster.run_command("put", "-r", tmp_path / "tree", "/unreachable")
+
+    def check_without_chunkservers(path, timeout):
+        # The first two calls start and complete the connection to a master.
+        with TracedCommands(cluster, tmp_path / "trace") as commands:
+            fsck = commands.start_command(
+                ["connect:error=ENETUNREACH:when=3+"], "fsck", path, "--deep", "--json",
+                f"--timeout={timeout}", stdout=subprocess.PIPE)
+            output, _ = fsck.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+            return fsck.returncode, output
+
+    exit_status, output = check_without_chunkservers("/", "4s")
+
+    assert exit_status == 1
+    report = json.loads(output)
+    assert (report["lost_files"], report["is_complete"]) == (1, False)
+    assert [file["path"] for file in report["affected_files"]] == ["/lost"]
+    assert check_without_chunkservers("/unreachable", "1s") == (RETRYABLE_EXIT_STATUS, b"")
+    assert json.loads(cluster.try_command("fsck", "--json").stdout)["is_complete"]
+
+
 def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
     wait_until(lambda: all(replica["is_sealed"] for _, replica in cluster.audit_disks()))
     cluster.stop_nodes()
@@ -112,6 +148,16 @@ def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
     result = cluster.try_command("audit", *directories)
 
     assert result.returncode == 1
+    assert f"{replica_files[0]}: bytes" in result.stdout.decode()
+
+
+def test_audit_names_damage_after_an_unreadable_disk(cluster, replica_files, tmp_path):
+    cluster.stop_nodes()
+    flip_bit(replica_files[0], DAMAGED_OFFSET)
+
+    result = cluster.try_command("audit", tmp_path / "absent", replica_files[0].parents[1])
+
+    assert result.returncode == 1 and b"cannot audit" in result.stderr
     assert f"{replica_files[0]}: bytes" in result.stdout.decode()
 
 

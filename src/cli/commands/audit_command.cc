@@ -85,13 +85,18 @@ absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json,
   JsonArrayPrinter json_printer;
   uint64_t damaged_count = 0;
   uint64_t open_count = 0;
+  absl::Status first_error;
   for (size_t index = 0; index < audits.size(); ++index) {
-    RETURN_IF_ERROR(AddContext(audits[index].status(), "cannot audit " + directories[index]));
+    if (!audits[index].ok()) {
+      first_error.Update(AddContext(audits[index].status(), "cannot audit " + directories[index]));
+      continue;
+    }
     damaged_count += std::ranges::count_if(audits[index]->replicas, IsDamaged);
     open_count += CountOpenReplicas(*audits[index]);
     is_json ? json_printer.PrintElement(ConvertAuditToJson(directories[index], *audits[index]))
             : PrintAudit(directories[index], *audits[index]);
   }
+  RETURN_IF_ERROR(first_error);
   if (is_json) json_printer.FinishArray();
   if (damaged_count > 0) {
     return absl::FailedPreconditionError(

@@ -95,11 +95,17 @@ class FsckReport {
     }
   }
 
+  bool HasLostData() {
+    const MutexLock lock(mutex_);
+    return lost_count_ > 0;
+  }
+
   // Prints the summary, and returns an error if data is lost.
-  absl::Status FinishReport() {
+  absl::Status FinishReport(bool is_complete) {
     const MutexLock lock(mutex_);
     if (is_json_) {
-      PrintJson({{"checked_files", file_count_},
+      PrintJson({{"is_complete", is_complete},
+                 {"checked_files", file_count_},
                  {"checked_bytes", total_bytes_},
                  {"under_replicated_files", under_replicated_count_},
                  {"lost_files", lost_count_},
@@ -143,17 +149,18 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
     return jobs.AddJob(
         [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });
   };
-  ASSIGN_OR_RETURN(const bool is_complete, VisitStoredFiles(client, path, add_check));
+  const absl::StatusOr<bool> is_complete = VisitStoredFiles(client, path, add_check);
   // The files that could be checked are reported even if others could not.
   absl::Status omission = jobs.Finish();
-  if (!absl::IsUnknown(omission)) RETURN_IF_ERROR(omission);
-  if (omission.ok() && !is_complete) {
+  if (!is_complete.ok()) omission = is_complete.status();
+  if (!absl::IsUnknown(omission) && !report.HasLostData()) RETURN_IF_ERROR(omission);
+  if (omission.ok() && !*is_complete) {
     omission = absl::FailedPreconditionError(absl::StrFormat(
         "%s changed during the check, which can have missed moved files; repeat it without such "
         "changes, or after upgrading all masters to 0.3.0",
         path));
   }
-  absl::Status loss = report.FinishReport();
+  absl::Status loss = report.FinishReport(omission.ok());
   if (loss.ok()) return omission;
   if (!omission.ok()) PrintError(std::string(omission.message()));
   return loss;
