@@ -10,4 +10,4 @@
 
 **Tests.** `PrefixThatIsDamagedBetweenAttemptsIsNotInstalled` and `PrefixThatIsTruncatedBetweenAttemptsIsNotInstalled` failed before the fix.
 
-**Cost.** One read of the prefix, within the repair share of the disk. If the task expires during that read, the whole copy is discarded.
+**Cost.** One read of the prefix, within the repair share of the disk. A task that expired during that read [discarded the whole copy](expired-verification-discards-copy.md), which is fixed.

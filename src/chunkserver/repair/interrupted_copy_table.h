@@ -21,8 +21,8 @@ struct TemporaryCopy {
   std::shared_ptr<File> file;
   // Device::GetFailedFlushCount() before the first write.
   uint64_t initial_failed_flush_count = 0;
-  // The prefix that a later attempt need not fetch. It is written, but neither synced nor compared
-  // with the committed CRC.
+  // The prefix that a later attempt need not fetch, up to the whole chunk. It is written, but need
+  // not be synced or compared with the committed CRC.
   std::deque<RecordHeader> records;
 };
 

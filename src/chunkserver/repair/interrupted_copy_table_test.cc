@@ -29,6 +29,26 @@ class InterruptedCopyTest : public ChunkserverTest {
     world_.RunFor(1s);
   }
 
+  // Continues a copy of `chunk_`, and stalls the disk from the first read of the complete file
+  // until after the deadline.
+  void ExpireDuringVerification() {
+    InterruptCopy(chunk_, first_);
+    auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 20 * kMiB);
+    request.set_placement_log_index(12);
+    request.set_max_remaining_bytes(kMiB / 4);
+    timeout_ = 4s;
+    ASSERT_OK(Await(Call(kRepairReplicasMethod, third_, request)).status());
+    const uint64_t initial_bytes = third_.disk->GetCounters().read_bytes;
+    for (int step = 0; third_.disk->GetCounters().read_bytes == initial_bytes; ++step) {
+      ASSERT_LT(step, 100'000);
+      world_.RunFor(10us);
+    }
+    third_.disk->GetConditions().is_stalled = true;
+    world_.RunFor(std::exchange(timeout_, 1min));
+    third_.disk->GetConditions().is_stalled = false;
+    world_.RunFor(5s);
+  }
+
   // Starts a first attempt of 10 s, and returns its request once half of `chunk_` is fetched.
   proto::RepairReplicasRequest StartJob(LogIndex placement_index) {
     auto request = MakeRepairRequest(third_, {chunk_}, {&first_}, 100'000);
@@ -151,6 +171,36 @@ TEST_F(InterruptedCopyTest, PrefixThatIsTruncatedBetweenAttemptsIsNotInstalled) 
 
   EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
   EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+}
+
+TEST_F(InterruptedCopyTest, CopyThatExpiresDuringVerificationIsNotFetchedAgain) {
+  ExpireDuringVerification();
+  ASSERT_EQ(CountTemporaryFiles(), 1);
+
+  // The second server has no replica.
+  ASSERT_EQ(CopyChunk(chunk_, second_, 20 * kMiB, 1min), kOk);
+  EXPECT_EQ(CountTemporaryFiles(), 0);
+  ExpectDurableReplica();
+}
+
+TEST_F(InterruptedCopyTest, CompleteCopyThatIsDamagedBetweenAttemptsIsNotInstalled) {
+  ExpireDuringVerification();
+  ASSERT_OK(third_.disk->FlipBit(third_.FindReplicaPath(chunk_), 1'000'000));
+
+  EXPECT_EQ(CopyChunk(chunk_, first_, 20 * kMiB, 1min), kRetry);
+  EXPECT_EQ(third_.FindReplicaPath(chunk_), "");
+}
+
+TEST_F(InterruptedCopyTest, CompleteCopyIsReadOnceBeforeItReplacesAReplica) {
+  const TestChunk prefix = WriteChunk({&third_}, {chunk_.id, chunk_.data.substr(0, 1000)});
+  ASSERT_EQ(Await(Seal(third_, prefix)), kOk);
+  ExpireDuringVerification();
+  ASSERT_EQ(CountTemporaryFiles(), 1);
+
+  const uint64_t initial_bytes = third_.disk->GetCounters().read_bytes;
+  ASSERT_EQ(CopyChunk(chunk_, second_, 20 * kMiB, 1min), kOk);
+  EXPECT_LT(third_.disk->GetCounters().read_bytes - initial_bytes, kMiB * 3 / 2);
+  ExpectDurableReplica();
 }
 
 TEST_F(InterruptedCopyTest, FailedFlushBetweenAttemptsDiscardsThePrefix) {

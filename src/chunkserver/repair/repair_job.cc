@@ -153,11 +153,11 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const uint64_t prefix_length =
       temporary.records.empty() ? 0 : temporary.records.back().record.GetChunkEnd();
   absl::Status status = co_await BuildReplica(content, sources, temporary);
-  // The checksums of the prefix are from memory, and its bytes can be many attempts old.
-  if (status.ok() && prefix_length > 0) {
-    status = co_await VerifyTemporaryFile(content, path, complete_name, prefix_length);
+  if (status.ok()) {
+    status = co_await InstallCompleteReplica(content, path, complete_name, prefix_length);
+    // Unless the job was interrupted, a failure is that of the file or the disk.
+    if (CheckActive().ok()) temporary.records.clear();
   }
-  if (status.ok()) status = co_await InstallCompleteReplica(content, path, complete_name);
   if (status.ok()) {
     // An overlapping job may have left its prefix.
     co_await disk_.interrupted_copies.RemoveCopy(name.chunk_id);
@@ -191,12 +191,19 @@ Task<absl::Status> RepairJob::InstallReplica(ReplicaStore::Installation installa
 }
 
 Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committed,
-                                                     std::string path, ReplicaName name) {
+                                                     std::string path, ReplicaName name,
+                                                     uint64_t prefix_length) {
+  // The checksums of the prefix are from memory, and its bytes can be many attempts old.
+  if (prefix_length > 0) {
+    CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, prefix_length));
+  }
   ReplicaStore::Installation installation{
       .temporary_path = path, .name = name, .keeps_later_bytes = committed.keeps_later_bytes()};
   const absl::Status status = co_await InstallReplica(installation);
   if (!absl::IsAlreadyExists(status)) co_return status;
-  CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, name.length));
+  if (prefix_length == 0 || prefix_length < name.length) {
+    CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, name.length));
+  }
   installation.kind = ReplicaStore::CopyKind::kVerified;
   co_return co_await InstallReplica(std::move(installation));
 }
@@ -375,6 +382,7 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
     CO_RETURN_IF_ERROR(
         co_await device.Run(replica.file->Preallocate(0, replica.length + header_bytes)));
   }
+  std::deque<RecordHeader> resumable_records;
   // A source can match its own checksums and still be wrong. One rotation consults it last.
   for (size_t attempt = 1;; ++attempt) {
     Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime),
@@ -405,7 +413,10 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
       temporary.file = replica.file;
     }
     CO_RETURN_IF_ERROR(copy.status);
-    if (status.ok()) break;
+    if (status.ok()) {
+      if (keeps_prefix) resumable_records = std::move(copy.headers);
+      break;
+    }
     // The source of an earlier attempt may be at fault.
     if (is_resumed) co_return absl::UnavailableError(status.message());
     if (attempt >= sources.GetSourceCount()) co_return status;
@@ -415,7 +426,12 @@ Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, Repair
   device.GetQueue().ChargeRepairBytes(index.size());
   CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(replica.index.GetFileEnd(), {index})));
   CO_RETURN_IF_ERROR(co_await device.SyncFile(*replica.file));
-  co_return device.CheckFlushesSince(replica.initial_failed_flush_count);
+  CO_RETURN_IF_ERROR(device.CheckFlushesSince(replica.initial_failed_flush_count));
+  if (!resumable_records.empty()) {
+    temporary.records = std::move(resumable_records);
+    temporary.file = replica.file;
+  }
+  co_return absl::OkStatus();
 }
 
 Task<std::deque<RecordHeader>> RepairJob::TruncateToWrittenPrefix(Copy& copy) {

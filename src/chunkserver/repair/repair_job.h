@@ -67,9 +67,10 @@ class RepairJob {
   // returns those.
   Task<std::deque<RecordHeader>> TruncateToWrittenPrefix(Copy& copy);
   Task<absl::Status> InstallReplica(ReplicaStore::Installation installation);
-  // Reads the file back before it replaces another one.
+  // Reads back the `prefix_length` bytes of earlier attempts, and the whole file before it replaces
+  // another one.
   Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
-                                            ReplicaName name);
+                                            ReplicaName name, uint64_t prefix_length);
   // Reads `length` bytes of the complete copy at `path`. Returns Unavailable if they are damaged,
   // or are the whole chunk and contradict the CRC of `committed`.
   Task<absl::Status> VerifyTemporaryFile(proto::ChunkSummary committed, std::string path,
