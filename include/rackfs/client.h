@@ -60,8 +60,9 @@ class Client {
   // Copies a file or directory tree as of one instant, without copying data.
   Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
-  // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range, and
-  // InvalidArgument if it would copy more extents than docs/limits.md allows.
+  // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range. If it
+  // needs several steps (docs/limits.md), a range that changes between them gives
+  // ErrorReason::kFileChanged, and a feature level below 3 gives InvalidArgument.
   Future<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                                PublishOptions target,
                                                std::vector<uint64_t> discarded_file_ids = {});

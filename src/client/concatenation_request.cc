@@ -67,12 +67,65 @@ absl::StatusOr<proto::MutationRequest> ReplacePaths(proto::MutationRequest reque
   return request;
 }
 
-// Sends the digests of paths that are too long in total, with the same effect.
+// Returns the step for up to `max_source_count` sources from `first_index` on.
+proto::MutationRequest MakeStepRequest(const proto::Concatenate& concatenation, int first_index,
+                                       int max_source_count) {
+  proto::MutationRequest request;
+  proto::Concatenate& operation = *request.mutable_concatenate();
+  const auto& sources = concatenation.sources();
+  operation.mutable_sources()->Add(
+      sources.begin() + first_index,
+      sources.begin() + std::min(first_index + max_source_count, sources.size()));
+  *operation.mutable_step() = concatenation.step();
+  if (concatenation.has_target()) {
+    operation.mutable_target()->set_path(concatenation.target().path());
+  } else {
+    operation.set_staging_file_id(concatenation.staging_file_id());
+  }
+  return request;
+}
+
+// Splits `request` into steps if it copies too many extents for one command. It names each source
+// by a file id.
+Task<absl::StatusOr<proto::MutationResponse>> ApplyInSteps(ClientContext& context,
+                                                           proto::MutationRequest request,
+                                                           MasterCallOptions options) {
+  auto response = co_await context.session.ApplyMutation(request, options);
+  const auto max_source_count =
+      static_cast<int>(GetDetail(response.status(), ErrorDetail::kMaxSourceCount).value_or(0));
+  if (max_source_count <= 0) co_return response;
+
+  proto::Concatenate& concatenation = *request.mutable_concatenate();
+  proto::Concatenate::Step& step = *concatenation.mutable_step();
+  const MasterCallOptions step_options = {.is_continuation = true,
+                                          .rollback_count = options.rollback_count};
+  for (int index = 0; index < concatenation.sources_size(); index += max_source_count) {
+    response = co_await context.session.ApplyMutation(
+        MakeStepRequest(concatenation, index, max_source_count), step_options);
+    if (!response.ok()) break;
+    step.set_prepared_file_id(response->file().file_id());
+    if (index == 0) step.set_start_version(response->file().version());
+  }
+  if (response.ok()) {
+    step.set_is_final(true);
+    options.is_continuation = true;
+    response = co_await context.session.ApplyMutation(request, options);
+  }
+  if (!response.ok() && step.prepared_file_id() != 0) {
+    context.runtime.Spawn(context.session.DiscardStagingFile(step.prepared_file_id()));
+  }
+  co_return response;
+}
+
+// Sends the digests of paths that are too long in total or need several steps, with the same
+// effect.
 Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& context,
                                                                 proto::MutationRequest request,
                                                                 MasterCallOptions options) {
-  if (request.ByteSizeLong() + kSessionFieldBytes <= kMaxMutationBytes) {
-    co_return co_await context.session.ApplyMutation(std::move(request), options);
+  const bool is_oversized = request.ByteSizeLong() + kSessionFieldBytes > kMaxMutationBytes;
+  if (!is_oversized) {
+    auto response = co_await context.session.ApplyMutation(request, options);
+    if (!GetDetail(response.status(), ErrorDetail::kMaxSourceCount)) co_return response;
   }
   FileIdsByPath file_ids;
   for (const proto::Concatenate::Source& source : request.concatenate().sources()) {
@@ -82,10 +135,10 @@ Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& c
   const TimePoint deadline = context.GetDeadline();
   while (true) {
     CO_ASSIGN_OR_RETURN(proto::MutationRequest compact_request, ReplacePaths(request, file_ids));
-    auto response = co_await context.session.ApplyMutation(std::move(compact_request), options);
+    auto response = co_await ApplyInSteps(context, std::move(compact_request), options);
     const absl::Status& status = response.status();
     // A leader before release 0.3.0 sees sources with empty paths.
-    if (absl::IsInvalidArgument(status)) {
+    if (is_oversized && absl::IsInvalidArgument(status)) {
       co_return AddContext(status, absl::StrFormat("a concatenation whose paths total over %d "
                                                    "bytes needs feature level 3 (`rackfs "
                                                    "raise-feature-level`)",

@@ -64,5 +64,88 @@ TEST_P(ConcatenationRequestTest, PathsMayExceedTheSizeOfAMutationFromLevel3On) {
 INSTANTIATE_TEST_SUITE_P(FeatureLevels, ConcatenationRequestTest,
                          testing::Values(kFeatureLevel2, kFeatureLevel3));
 
+class FragmentedConcatenationTest : public ClientCoreTest {
+ protected:
+  static constexpr uint64_t kRecordBytes = 100;
+  static constexpr uint64_t kRangeBytes = 110 * kRecordBytes;
+
+  void SetUp() override {
+    WriteRandomFile("/log", 0);
+    // Records of alternating clients are separate extents.
+    for (int index = 0; index < 128; ++index) {
+      const ClientNode& client = index % 2 == 0 ? client_ : second_client_;
+      const Buffer record = GenerateData(kRecordBytes);
+      ASSERT_OK(client.RunTask(client.core->AppendRecord("/log", record)));
+      content_ += record.GetView();
+    }
+    for (uint64_t offset = 0; offset < 1000; ++offset)
+      sources_.push_back({"/log", {offset, kRangeBytes}});
+  }
+
+  size_t CountUploads() { return RunTask(core_.ListUploads()).value().entries.size(); }
+
+  // Runs `change` on `second_client_` between the first and the final step.
+  template <typename Result>
+  absl::Status ConcatenateDuringChange(Task<Result> change) {
+    sources_.resize(2000, sources_.front());
+    const auto result = StartInBackground(core_.Concatenate(sources_, {.path = "/joined"}));
+    const TimePoint deadline = world_.GetTime() + 10s;
+    while (CountUploads() == 0 && world_.GetTime() < deadline) continue;
+    EXPECT_OK(second_client_.RunTask(std::move(change)));
+    return WaitForResult(result).status();
+  }
+
+  const ClientNode second_client_ = cluster_.StartClient("second-client");
+  std::string content_;
+  std::vector<ConcatenationSource> sources_;
+};
+
+TEST_F(FragmentedConcatenationTest, JoinsRangesOfAGrowingFile) {
+  bool is_stopped = false;
+  second_client_.process->GetRuntime().Spawn(AppendUntilStopped(*second_client_.core, is_stopped));
+  const auto file = RunTask(core_.Concatenate(sources_, {.path = "/joined"}));
+  is_stopped = true;
+  world_.RunFor(1s);
+
+  ASSERT_OK(file);
+  EXPECT_EQ(file->size, sources_.size() * kRangeBytes);
+  EXPECT_EQ(CountUploads(), 0U);
+  for (size_t index = 0; index < sources_.size(); index += 111) {
+    ASSERT_OK_AND_ASSIGN(const Buffer data,
+                         RunTask(core_.ReadFile("/joined", {index * kRangeBytes, kRangeBytes})));
+    EXPECT_TRUE(data.GetView() == content_.substr(index, kRangeBytes)) << index;
+  }
+}
+
+TEST_F(FragmentedConcatenationTest, FillsAStagingFile) {
+  ASSERT_OK_AND_ASSIGN(const FileInfo staging_file,
+                       RunTask(core_.CreateStagingFile({.target = {.path = "/joined"}})));
+
+  ASSERT_OK_AND_ASSIGN(const FileInfo file,
+                       RunTask(core_.ConcatenateIntoStagingFile(sources_, staging_file.file_id)));
+
+  EXPECT_EQ(file.file_id, staging_file.file_id);
+  EXPECT_EQ(file.size, sources_.size() * kRangeBytes);
+  EXPECT_EQ(CountUploads(), 1U);
+}
+
+TEST_F(FragmentedConcatenationTest, HasNoEffectIfASourceIsRewrittenBetweenSteps) {
+  const absl::Status status = ConcatenateDuringChange(second_client_.core->Truncate("/log", 1));
+  world_.RunFor(1s);
+
+  EXPECT_EQ(GetReason(status), ErrorReason::kFileChanged) << status;
+  EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo("/joined")).status()));
+  EXPECT_EQ(CountUploads(), 0U);
+}
+
+TEST_F(FragmentedConcatenationTest, RestartsIfASourceIsReplacedBetweenSteps) {
+  WriteRandomFile("/empty", 0);
+
+  ASSERT_OK(
+      ConcatenateDuringChange(second_client_.core->Rename("/empty", "/log", {.overwrite = true})));
+
+  ExpectContent("/joined", "");
+}
+
 }  // namespace
 }  // namespace rackfs

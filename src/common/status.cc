@@ -25,6 +25,8 @@ const char* GetPayloadKey(ErrorDetail detail) {
       return "rackfs/progress_count";
     case ErrorDetail::kNamespaceVersion:
       return "rackfs/namespace_version";
+    case ErrorDetail::kMaxSourceCount:
+      return "rackfs/max_source_count";
   }
   return "";
 }

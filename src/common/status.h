@@ -34,6 +34,8 @@ enum class ErrorDetail {
   kProgressCount,
   // The version of the namespace in which a lookup found no entry.
   kNamespaceVersion,
+  // The number of sources that each step of a refused concatenation may have.
+  kMaxSourceCount,
 };
 
 absl::Status WithDetail(absl::Status status, ErrorDetail detail, uint64_t value);

@@ -83,6 +83,16 @@ absl::Status CheckResolvedPath(const Tables& tables, const ResolvedFile& file,
   return MakeStalePathError(path.file_id());
 }
 
+absl::StatusOr<InodeSlot> ResolvePreparedFile(const Tables& tables, TeamId caller, FileId file_id) {
+  const absl::StatusOr<ResolvedFile> file = ResolveStagingFile(tables, caller, file_id);
+  if (file.ok()) return file->slot;
+  // NotFound would tell the application that a source is missing.
+  if (!absl::IsNotFound(file.status())) return file.status();
+  return MakeFileChangedError(absl::StrFormat(
+      "the previous step of the concatenation has expired or was discarded: prepared_file_id=%d",
+      file_id));
+}
+
 }  // namespace
 
 absl::Status Mutation::AllocateChunks(const proto::AllocateChunks& request) {
@@ -239,11 +249,25 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
 }
 
 absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
-  ASSIGN_OR_RETURN(const ConcatenationPlan plan, PlanConcatenation(request));
-  ASSIGN_OR_RETURN(const std::vector<InodeSlot> discarded_slots,
+  std::optional<InodeSlot> prepared_slot;
+  if (const FileId file_id = request.step().prepared_file_id(); file_id != 0) {
+    ASSIGN_OR_RETURN(prepared_slot, ResolvePreparedFile(tables_, caller_, file_id));
+  }
+  const ExtentList empty_list;
+  ASSIGN_OR_RETURN(
+      const ConcatenationPlan plan,
+      PlanConcatenation(
+          request, prepared_slot ? tables_.inodes[*prepared_slot].GetFile().extents : empty_list));
+  ASSIGN_OR_RETURN(std::vector<InodeSlot> discarded_slots,
                    ResolveDiscardedFiles(request.discarded_file_ids()));
+  if (prepared_slot && !std::ranges::binary_search(discarded_slots, *prepared_slot)) {
+    discarded_slots.insert(std::ranges::lower_bound(discarded_slots, *prepared_slot),
+                           *prepared_slot);
+  }
   // Discarded parts offset the new file, so completing an upload needs no quota beyond them.
-  if (request.has_target()) {
+  if (request.has_step() && !request.step().is_final()) {
+    RETURN_IF_ERROR(StageConcatenation(request, plan, discarded_slots));
+  } else if (request.has_target()) {
     ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
     const Destination& destination = publication.destination;
     const StagingCharge discarded = SumStagingCharges(discarded_slots, destination.path.team_id);
@@ -271,10 +295,13 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(
-    const proto::Concatenate& request) const {
+absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(const proto::Concatenate& request,
+                                                              const ExtentList& prepared) const {
   RETURN_IF_ERROR(CheckItemCount("sources", request.sources_size()));
   ConcatenationPlan plan;
+  tables_.extents.PlanRange(prepared, 0, prepared.GetSize(), plan);
+  const proto::Concatenate::Step& step = request.step();
+  uint64_t source_bytes = 0;
   for (const proto::Concatenate::Source& source : request.sources()) {
     ASSIGN_OR_RETURN(const proto::FileReference reference, GetSourceReference(tables_, source));
     ASSIGN_OR_RETURN(const ResolvedFile file,
@@ -300,13 +327,23 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(
     }
     const uint64_t offset = std::min(source.offset(), size);
     const uint64_t length = std::min(source.has_length() ? source.length() : size, size - offset);
+    if (step.is_final()) {
+      // Without a rewrite, a range changes only by growing.
+      source_bytes += length;
+      if (content.rewrite_version <= step.start_version() && source_bytes <= plan.size) continue;
+      return MakeFileChangedError(absl::StrFormat(
+          "a source has changed between the steps of the concatenation: start_version=%d",
+          step.start_version()));
+    }
     RETURN_IF_ERROR(CheckFileRange(plan.size, length));
     tables_.extents.PlanRange(content.extents, offset, length, plan);
     RETURN_IF_ERROR(CheckSegmentCount(plan.segment_count));
     if (plan.copied_extent_count > kMaxCopiedExtents) {
-      return absl::InvalidArgumentError(absl::StrFormat(
+      absl::Status error = absl::InvalidArgumentError(absl::StrFormat(
           "the concatenation would copy more than %d extents; split it into several requests",
           kMaxCopiedExtents));
+      if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) return error;
+      return WithDetail(error, ErrorDetail::kMaxSourceCount, kMaxStepSourceCount);
     }
   }
   return plan;

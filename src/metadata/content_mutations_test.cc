@@ -113,6 +113,31 @@ TEST_F(ContentTest, ConcatenationRejoinsRangesAndOutlivesItsSource) {
   EXPECT_EQ(GetChunkCount(), 1U);
 }
 
+TEST_F(ContentTest, FinalConcatenationStepRequiresUnchangedRanges) {
+  ApplyText("cluster {raise_feature_level {feature_level: 3}}");
+  for (const char* path : {"/grown", "/rewritten"}) ASSERT_OK(PutFile(path, 10));
+  ASSERT_OK_AND_ASSIGN(
+      const proto::MutationResponse first_step,
+      Mutate("concatenate {sources {file {path: '/grown'}} target {path: '/g'} step {}}"));
+  const auto apply_final_step = [&](std::string_view source) {
+    return Mutate(
+        StrFormat("concatenate {sources {%s} target {path: '/g' overwrite: true} "
+                  "step {prepared_file_id: %d start_version: %d is_final: true}}",
+                  source, first_step.file().file_id(), first_step.file().version()));
+  };
+  ASSERT_OK(CommitData("file {path: '/grown'} record_append {}", 1));
+  ASSERT_OK(CommitData("file {path: '/rewritten'} write_at {}", 1));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+
+  EXPECT_THAT(apply_final_step("file {path: '/rewritten'}"), HasReason(ErrorReason::kFileChanged));
+  EXPECT_THAT(apply_final_step("file {path: '/grown'}"), HasReason(ErrorReason::kFileChanged));
+  EXPECT_THAT(GetFileInfo("/g"), HasCode(StatusCode::kNotFound));
+  ASSERT_OK(apply_final_step("file {path: '/grown'} length: 10"));
+  EXPECT_THAT(DescribeExtents("/g"), ElementsAre("0+10 crc"));
+  EXPECT_THAT(apply_final_step("file {path: '/grown'} length: 10"),
+              HasReason(ErrorReason::kFileChanged));
+}
+
 TEST_F(ContentTest, CompactionKeepsVersionsAndRequiresSameExtentsAndCrc) {
   const ChunkId old_chunk_id = AllocateChunk();
   ASSERT_OK(CommitBytes("create {path: '/f'}", old_chunk_id, 0, "ab"));

@@ -39,6 +39,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.Commit.receipts",
     "rackfs.proto.Concatenate.Source.cuts_range",
     "rackfs.proto.Concatenate.Source.resolved_path",
+    "rackfs.proto.Concatenate.step",
     "rackfs.proto.CreateDirectory.unchanged_since_version",
     "rackfs.proto.CreateStagingFile.is_duplicate",
     "rackfs.proto.CreateStagingFile.is_part",

@@ -14,8 +14,10 @@ inline constexpr int kMaxRequestItems = 10'000;
 
 inline constexpr size_t kMaxSegmentExtents = 128;
 inline constexpr size_t kMaxFileSegments = 131'072;
-// The extents that one concatenation may copy; it shares the other ones by segment.
+// The extents that one command of a concatenation may copy; it shares the other ones by segment.
 inline constexpr size_t kMaxCopiedExtents = 100'000;
+// Each source, and the result of the previous step, contributes at most two segments to that.
+inline constexpr size_t kMaxStepSourceCount = kMaxCopiedExtents / (2 * kMaxSegmentExtents) - 1;
 
 inline constexpr size_t kMaxAttributeCount = 256;
 inline constexpr size_t kMaxStagingKeyBytes = 2 * kMaxPathBytes;

@@ -83,7 +83,13 @@ class Mutation {
   void SetContentResult(const ResolvedFile& file);
   absl::Status Truncate(const proto::Truncate& request);
   absl::Status Concatenate(const proto::Concatenate& request);
-  absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request) const;
+  // `prepared` is the result of the previous step, or empty.
+  absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request,
+                                                      const ExtentList& prepared) const;
+  // Stores the result of a step that is not final.
+  absl::Status StageConcatenation(const proto::Concatenate& request, const ConcatenationPlan& plan,
+                                  const std::vector<InodeSlot>& discarded_slots);
+  absl::Status CheckSessionStagingCount() const;
   absl::Status UpdateFile(const proto::UpdateFile& request);
 
   // staging_mutations.cc

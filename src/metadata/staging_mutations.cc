@@ -48,12 +48,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
     return absl::OkStatus();
   }
 
-  if (const auto session = indexes.session_staging.find(session_id_);
-      request.key().empty() && session != indexes.session_staging.end() &&
-      session->second.size() >= kMaxSessionStagingFiles) {
-    return absl::ResourceExhaustedError(absl::StrFormat(
-        "the session has reached its limit of %d staging files", kMaxSessionStagingFiles));
-  }
+  if (request.key().empty()) RETURN_IF_ERROR(CheckSessionStagingCount());
   ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
   const TeamId team_id = publication.destination.path.team_id;
   const StagingRole role = GetStagingRole(tables_, request, publication.destination.path);
@@ -73,6 +68,47 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
                    .creator_team_id = caller_,
                    .session_id = request.key().empty() ? session_id_ : 0,
                    .staging_role = role});
+  SetResultFile(slot);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CheckSessionStagingCount() const {
+  const auto& staging = tables_.inodes.GetIndexes().session_staging;
+  const auto session = staging.find(session_id_);
+  if (session == staging.end() || session->second.size() < kMaxSessionStagingFiles) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the session has reached its limit of %d staging files", kMaxSessionStagingFiles));
+}
+
+absl::Status Mutation::StageConcatenation(const proto::Concatenate& request,
+                                          const ConcatenationPlan& plan,
+                                          const std::vector<InodeSlot>& discarded_slots) {
+  Detachment staging{.creator_team_id = caller_,
+                     .session_id = session_id_,
+                     .staging_role = StagingRole::kDuplicatePart};
+  if (request.has_target()) {
+    ASSIGN_OR_RETURN(const ResolvedPath path, ResolvePath(tables_, caller_, request.target().path(),
+                                                          proto::ACCESS_LEVEL_WRITE));
+    staging.team_id = path.team_id;
+    staging.path = path.GetCanonicalPath();
+  } else {
+    ASSIGN_OR_RETURN(const ResolvedFile file,
+                     ResolveStagingFile(tables_, caller_, request.staging_file_id()));
+    staging.team_id = file.team_id;
+    staging.path = tables_.inodes[file.slot].detachment->path;
+  }
+  RETURN_IF_ERROR(CheckSessionStagingCount());
+  const StagingCharge discarded = SumStagingCharges(discarded_slots, staging.team_id);
+  const StagingCharge charge =
+      GetStagingCharge(staging.staging_role, {.byte_count = static_cast<int64_t>(plan.size)});
+  RETURN_IF_ERROR(tables_.teams.CheckEntryCount(1));
+  RETURN_IF_ERROR(tables_.teams.CheckQuota(staging.team_id, charge.active - discarded.active,
+                                           charge.trashed - discarded.trashed));
+  tables_.extents.SetOwner(staging.team_id);
+  const InodeSlot slot = tree_.CreateFile(tables_.extents.BuildList(plan));
+  tree_.StageFile(slot, /*key=*/"", std::move(staging));
   SetResultFile(slot);
   return absl::OkStatus();
 }

@@ -45,12 +45,6 @@ def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_concatenation_joins_a_thousand_fragmented_ranges(measure_scenario):
-    refusal_count = measure_scenario("ConcatenationOfFragmentedRanges", "refusal_count")
-    check_promise(refusal_count == 0, "the concatenation was refused")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
     """The tolerance is that of test_overload.py."""
     percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")

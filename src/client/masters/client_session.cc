@@ -46,6 +46,12 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
   }
 }
 
+Task<> ClientSession::DiscardStagingFile(FileId file_id) {
+  proto::MutationRequest request;
+  request.mutable_discard_staging_files()->add_file_ids(file_id);
+  (co_await ApplyMutation(std::move(request), {})).IgnoreError();
+}
+
 Task<absl::Status> ClientSession::Close(TimePoint deadline) {
   is_closed_ = true;
   if (session_id_ == 0) co_return absl::OkStatus();

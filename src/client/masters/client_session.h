@@ -35,6 +35,9 @@ class ClientSession {
                                                               MasterCallOptions options = {
                                                                   .has_effect = true});
 
+  // For a staging file without a key. If this fails, the file is discarded with the session.
+  Task<> DiscardStagingFile(FileId file_id);
+
   // Later mutations fail with Cancelled.
   Task<absl::Status> Close(TimePoint deadline);
 

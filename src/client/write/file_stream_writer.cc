@@ -362,14 +362,7 @@ class FileStreamWriter : public StreamWriter,
 
   void DiscardStagingFile() {
     if (!std::exchange(has_staging_file_, false)) return;
-    context_.runtime.Spawn(SendDiscard(context_, file_.file_id));
-  }
-
-  static Task<> SendDiscard(ClientContext& context, FileId file_id) {
-    proto::MutationRequest request;
-    request.mutable_discard_staging_files()->add_file_ids(file_id);
-    // If this fails, the file is discarded with the session.
-    (co_await context.session.ApplyMutation(std::move(request), {})).IgnoreError();
+    context_.runtime.Spawn(context_.session.DiscardStagingFile(file_.file_id));
   }
 
   // Makes the error of one step retryable exactly if the writer as a whole had no effect.
