@@ -232,6 +232,23 @@ TEST_F(RestoreDataTest, DeadServerWithReplicasOfTheLastGoodBackupIsDrainedOnlyAf
   EXPECT_EQ(Drain(holders.front()->GetName()).value().wait_cause(), "");
 }
 
+TEST_F(RestoreDataTest, FreedChunksOfAReplacedDiskDoNotBlockADrainAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecoverAfterFailedBackup();
+  Nodes holders = SelectNodes();
+  std::erase_if(holders, [&](ServerNode* node) { return ListReplicas({node}).size() < 2; });
+  ServerNode* holder = holders.front();
+  CutPower({holder});
+  holder->disks.front()->Wipe();
+  StartNodes({holder});
+  GetWorld().RunFor(30s);
+
+  ASSERT_OK(Drain(holder->GetName()));
+  GetWorld().RunFor(1min);
+
+  EXPECT_EQ(Drain(holder->GetName()).value().wait_cause(), "");
+}
+
 TEST_F(RestoreDataTest, NewBackupAtLevel2FreesTheReplicasThatARecoveryKept) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   RecoverAfterFailedBackup();
