@@ -44,6 +44,20 @@ bool CommandLog::HasOnlyFutureRestoreTime() const {
          static_cast<int64_t>(state.GetRestoreEpoch()) * 1000 > GetCommandTimeMs();
 }
 
+bool CommandLog::IsRestoreTimeUnknown() const {
+  if (pending_rollback_unix_ms_ == 0 && HasOnlyFutureRestoreTime()) return true;
+  // Below level 3, a fetched snapshot can contain an acceptance but not its time.
+  const ClusterState& state = GetClusterState();
+  return state.GetEpoch() > noted_epoch_ && state.GetEpochStartUnixMs() == 0 &&
+         state_.GetAppliedAcceptanceUnixMs() == 0;
+}
+
+void CommandLog::NotePendingRollback() {
+  if (!liveness_.HasClusterTime()) return;
+  pending_rollback_unix_ms_ = GetCommandTimeMs();
+  noted_epoch_ = GetClusterState().GetEpoch();
+}
+
 uint64_t CommandLog::GetHistoryVersion() const {
   // The acceptance changes no file, so a pending rollback already has the next epoch.
   const uint64_t epoch = GetClusterState().GetEpoch() + (IsRollbackPending() ? 1 : 0);
@@ -55,16 +69,16 @@ bool CommandLog::HasClientState() const {
 }
 
 bool CommandLog::MayRestoreOtherBackup() const {
+  if (IsRestoreTimeUnknown()) return true;
   const ClusterState& state = GetClusterState();
   // Only level 3 records the time of the acceptance. The restore epoch is the second of the
   // restore, unless it is in the future.
   int64_t rollback_unix_ms = state.GetEpochStartUnixMs();
-  if (HasOnlyFutureRestoreTime()) {
-    if (pending_rollback_unix_ms_ == 0) return true;
-    rollback_unix_ms = pending_rollback_unix_ms_;
-  } else if (rollback_unix_ms == 0) {
-    rollback_unix_ms = std::max(static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000,
-                                pending_rollback_unix_ms_);
+  if (rollback_unix_ms == 0) {
+    const int64_t restore_unix_ms =
+        HasOnlyFutureRestoreTime() ? 0 : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
+    rollback_unix_ms =
+        std::max({restore_unix_ms, pending_rollback_unix_ms_, state_.GetAppliedAcceptanceUnixMs()});
   }
   return state.GetBackupHolds().GetLastBackupUnixMs() < rollback_unix_ms &&
          GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);

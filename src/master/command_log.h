@@ -37,14 +37,13 @@ class CommandLog : public MasterContext {
   bool IsRollbackPending() const;
 
   // True if neither the log nor NotePendingRollback() has recorded a time of the last restore.
-  bool IsRestoreTimeUnknown() const {
-    return pending_rollback_unix_ms_ == 0 && HasOnlyFutureRestoreTime();
-  }
+  bool IsRestoreTimeUnknown() const;
+
+  // Called once the stored state is loaded. Its epoch does not count as a recent acceptance.
+  void RecordInitialEpoch() { noted_epoch_ = GetClusterState().GetEpoch(); }
 
   // Called periodically while IsRollbackPending() or IsRestoreTimeUnknown().
-  void NotePendingRollback() {
-    if (liveness_.HasClusterTime()) pending_rollback_unix_ms_ = GetCommandTimeMs();
-  }
+  void NotePendingRollback();
 
   // See BatchResponse.history_version.
   uint64_t GetHistoryVersion() const;
@@ -99,6 +98,8 @@ class CommandLog : public MasterContext {
   const Duration trash_lifetime_;
 
   int64_t pending_rollback_unix_ms_ = 0;
+  // The epoch at `pending_rollback_unix_ms_`, or at the start of this master if that is zero.
+  uint32_t noted_epoch_ = 0;
   mutable uint64_t client_request_count_ = 0;
   uint64_t waiting_request_count_ = 0;
 };

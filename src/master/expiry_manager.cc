@@ -130,7 +130,8 @@ uint64_t ExpiryManager::GetEffectiveLifetimeMs(Duration lifetime) const {
   const bool is_suspended =
       (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
       is_recent(static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000) ||
-      is_recent(log_.GetClusterState().GetEpochStartUnixMs());
+      is_recent(log_.GetClusterState().GetEpochStartUnixMs()) ||
+      is_recent(log_.GetState().GetAppliedAcceptanceUnixMs());
   return is_suspended ? UINT64_MAX : ToMilliseconds(lifetime);
 }
 

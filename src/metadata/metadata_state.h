@@ -93,6 +93,12 @@ class MetadataState : public StateMachine {
   // Installing a snapshot invalidates the reference.
   const ClusterState& GetClusterState() const;
 
+  // Returns the time of the StartEpoch command of the current epoch at every feature level, or zero
+  // if this master has not applied that command since its start.
+  int64_t GetAppliedAcceptanceUnixMs() const {
+    return applied_epoch_ == GetClusterState().GetEpoch() ? applied_acceptance_unix_ms_ : 0;
+  }
+
   // `observer` may be null. It stays registered when a snapshot is installed.
   void SetClusterObserver(ClusterObserver* observer);
 
@@ -166,6 +172,9 @@ class MetadataState : public StateMachine {
  private:
   std::unique_ptr<metadata::Tables> tables_;
   ClusterObserver* cluster_observer_ = nullptr;
+  // Of the last applied StartEpoch. Not replicated, and kept when a snapshot is installed.
+  uint32_t applied_epoch_ = 0;
+  int64_t applied_acceptance_unix_ms_ = 0;
 };
 
 }  // namespace rackfs

@@ -1,0 +1,101 @@
+// Masters that apply a freeze and its acceptance late.
+
+#include <gmock/gmock.h>
+
+#include "metadata/metadata_state.h"
+#include "simulation/restore_fixture.h"
+
+namespace rackfs {
+namespace {
+
+using testing::HasSubstr;
+
+// The parameter is true if the paused follower catches up from a snapshot instead of the log.
+class MissedFreezeTest : public RestoreTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    options_.master_count = 3;
+    options_.master.control.initial_feature_level = kFeatureLevel2;
+    options_.master.trash_lifetime = 3min;
+    if (GetParam()) options_.master.paxos.snapshot_log_bytes = 32 * kKiB;
+    StartCluster(1);
+    ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
+    ASSERT_NO_FATAL_FAILURE(RollBackMasters());
+
+    const Nodes masters = SelectNodes("master");
+    ServerNode& follower = *masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
+    follower.process->Pause();
+    GetWorld().RunFor(10s);
+    StartNodes(SelectNodes());
+    WaitUntilFrozen();
+    GetWorld().RunFor(options_.master.trash_lifetime);
+    ASSERT_OK(AcceptRestore());
+    for (int index = 0; GetParam() && index < 1000; ++index) {
+      ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%0200d", index))));
+    }
+    follower.process->Resume();
+    GetWorld().RunFor(5s);
+    ASSERT_EQ(follower.master->GetState()->GetAppliedAcceptanceUnixMs() == 0, GetParam());
+    ElectMaster(follower);
+  }
+
+  // Loses a file with a replica on `holder_name_`. Leaves the chunkservers stopped.
+  void RollBackMasters() {
+    GetWorld().RunFor(30s);
+    const Nodes masters = SelectNodes("master");
+    std::vector<SimulatedDisk::Image> images;
+    for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
+    ASSERT_OK(WriteText("/later", "later"));
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/later")).value();
+    holder_name_ = layout.extents.front().replicas.front().server_name;
+    CreateBackup("latest");
+    GetWorld().RunFor(30s);
+    CutPower(SelectNodes(""));
+    for (size_t index = 0; index < masters.size(); ++index) {
+      masters[index]->disks.front()->RestoreImage(images[index]);
+    }
+    StartNodes(masters);
+    GetWorld().RunFor(5s);
+  }
+
+  // Pauses each other leader until `master` is elected.
+  void ElectMaster(const ServerNode& master) {
+    for (int attempt = 0; attempt < 20 && cluster_->FindLeader() != &master; ++attempt) {
+      const ServerNode* leader = cluster_->FindLeader();
+      ASSERT_NE(leader, nullptr);
+      leader->process->Pause();
+      GetWorld().RunFor(4s);
+      leader->process->Resume();
+      GetWorld().RunFor(1s);
+    }
+    ASSERT_EQ(cluster_->FindLeader(), &master);
+  }
+
+  absl::Status RemoveHolder() {
+    return Administer(
+        [&](auto& request) { request.mutable_remove_server()->set_name(holder_name_); });
+  }
+
+  std::string holder_name_;
+};
+
+TEST_P(MissedFreezeTest, HolderOfTheLatestBackupIsRemovableOnlyAfterANewBackup) {
+  ASSERT_OK(Drain(holder_name_));
+  GetWorld().RunFor(20s);
+  ASSERT_THAT(RemoveHolder().ToString(), HasSubstr("a backup from before the restore"));
+  CreateBackup("new");
+  EXPECT_OK(RemoveHolder());
+}
+
+TEST_P(MissedFreezeTest, TrashOutlastsTheAcceptanceByItsLifetime) {
+  GetWorld().RunFor(20s);
+  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 1);
+  GetWorld().RunFor(options_.master.trash_lifetime);
+  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatchUp, MissedFreezeTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "FromSnapshot" : "FromLog"; });
+
+}  // namespace
+}  // namespace rackfs
