@@ -186,12 +186,14 @@ Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::stri
 
 Task<absl::Status> UndoReplacement(Runtime& runtime, Disk& disk,
                                    absl::StatusOr<std::shared_ptr<File>> previous_file,
-                                   std::string temporary_path, std::string path) {
+                                   std::string temporary_path, std::string path,
+                                   BackupSteps steps) {
   if (absl::IsNotFound(previous_file.status())) co_return co_await disk.RemoveFile(path);
   CO_RETURN_IF_ERROR(previous_file.status());
   CO_RETURN_IF_ERROR((co_await CopySnapshot(runtime, MakeFileSource(*previous_file), nullptr, disk,
                                             temporary_path))
                          .status());
+  if (steps.restore_attributes) steps.restore_attributes(temporary_path);
   co_return co_await PublishFile(disk, std::move(temporary_path), std::move(path));
 }
 
@@ -289,8 +291,8 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
         co_await paxos::ReadBackupOrigin(output, path, options.cluster_id, parse_lineage);
     absl::Status undo_status = current.status();
     if (current.ok() && current->last.index == info.last.index) {
-      undo_status =
-          co_await paxos::UndoReplacement(runtime, output, previous_file, temporary_path, path);
+      undo_status = co_await paxos::UndoReplacement(runtime, output, previous_file, temporary_path,
+                                                    path, steps);
     }
     if (!undo_status.ok()) {
       status = AddContext(status, absl::StrFormat("cannot bring the earlier %s back (%s)", path,

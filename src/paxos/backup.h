@@ -28,12 +28,14 @@ using LineageParser = std::function<std::optional<StateLineage>(std::string_view
 // Returns the first command of a new group, which tells the state machine where it came from.
 using RestoreCommandBuilder = std::function<std::string(RestorePoint point, bool is_backup)>;
 
-// Each optional step receives the last log index of the downloaded backup.
+// Optional steps. The first two receive the last log index of the downloaded backup.
 struct BackupSteps {
   // Precedes the replacement of the file. An error discards the backup.
   std::function<Task<absl::Status>(LogIndex)> validate_backup;
   // Follows it. FailedPrecondition brings the earlier file back, if that is intact.
   std::function<Task<absl::Status>(LogIndex)> finish_backup;
+  // Gives the attributes of the earlier file to its copy at `copy_path`, before that is renamed.
+  std::function<void(const std::string& copy_path)> restore_attributes;
 };
 
 // Durably and atomically writes the file `path` of `output`: a verified snapshot that contains

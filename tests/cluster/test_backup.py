@@ -70,6 +70,8 @@ def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, releas
     path = tmp_path / "backup"
     cluster.run_command(*command, path)
     content = path.read_bytes()
+    path.chmod(0o640)
+    attributes = path.stat()
 
     # The later backup finishes during the download, and then during the replacement of the file.
     for suspended_calls in "fdatasync", "renameat,renameat2":
@@ -81,4 +83,6 @@ def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, releas
 
         assert process.returncode == 1 and b"a later backup has finished" in error
         assert path.read_bytes() == content
+        assert path.stat().st_mtime_ns == attributes.st_mtime_ns
+        assert path.stat().st_mode == attributes.st_mode
         assert not path.with_suffix(".tmp").exists()

@@ -15,7 +15,6 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import (BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine,
                            generate_bytes, wait_until)
 from replica_damage import overwrite_bytes
-from traced_commands import TracedCommands
 
 pytestmark = pytest.mark.known_bug
 
@@ -276,22 +275,3 @@ def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluste
 
     result = cluster.try_command("mkdir", "/after", "--timeout=4s")
     check_promise(result.returncode == 0, f"the accepted group refused a mkdir: {result.stderr}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_superseded_backup_keeps_the_modification_time_of_the_earlier_file(cluster, tmp_path):
-    cluster.start_nodes(*TOPOLOGY)
-    command = ("master-state", "backup", "--config",
-               cluster.get_nodes(role="master")[0].config_file)
-    path = tmp_path / "backup"
-    cluster.run_command(*command, path)
-    modification_time_ns = path.stat().st_mtime_ns
-
-    with TracedCommands(cluster, tmp_path / "trace") as commands:
-        with commands.suspend_command("renameat,renameat2", 1, [], *command, path,
-                                      stderr=subprocess.PIPE) as process:
-            cluster.run_command(*command, tmp_path / "later")
-        assert b"a later backup" in process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
-
-    check_promise(path.stat().st_mtime_ns == modification_time_ns,
-                  "the earlier backup has a new modification time")

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cerrno>
 #include <filesystem>
 
@@ -31,6 +32,19 @@ absl::StatusOr<FileDescriptor> LockBackupPath(const std::string& path) {
   if (flock(lock.GetValue(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno != EWOULDBLOCK) return MakeLocalError("cannot lock", lock_path);
   return absl::FailedPreconditionError("another backup to " + path + " is running");
+}
+
+// Sets the owner, mode and times of `path`. Ignores failures, since its content matters more.
+void SetFileAttributes(const std::string& path, const struct stat& attributes) {
+  const absl::StatusOr<FileDescriptor> file = OpenLocalFile(path, O_RDONLY | O_NOFOLLOW);
+  if (!file.ok()) return;
+  const std::array times = {attributes.st_atim, attributes.st_mtim};
+  futimens(file->GetValue(), times.data());
+  // With another owner or group, the same mode would admit other users.
+  if (fchown(file->GetValue(), attributes.st_uid, attributes.st_gid) == 0) {
+    fchmod(file->GetValue(), attributes.st_mode & ACCESSPERMS);
+  }
+  fsync(file->GetValue());
 }
 
 // Runs the procedures of paxos/backup.h for one master.
@@ -83,10 +97,16 @@ class MasterStateTool {
     proto::AdministrationRequest request;
     request.mutable_start_backup();
     CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
+    struct stat previous_attributes{};
+    const bool has_previous_file = stat(path.c_str(), &previous_attributes) == 0;
+    const auto restore_attributes = [&](const std::string& copy_path) {
+      if (has_previous_file) SetFileAttributes(path.parent_path() / copy_path, previous_attributes);
+    };
     // The end of a backup releases the chunks of the previous one, so it follows the replacement.
     const BackupSteps steps = {
         .validate_backup = [&](LogIndex log_index) { return CheckBackup(log_index, timeout); },
-        .finish_backup = [&](LogIndex log_index) { return ReportBackupEnd(log_index, timeout); }};
+        .finish_backup = [&](LogIndex log_index) { return ReportBackupEnd(log_index, timeout); },
+        .restore_attributes = restore_attributes};
     CO_ASSIGN_OR_RETURN(
         const BackupInfo backup,
         co_await ExportBackup(runtime_, rpc_client_, options_, output, path.filename(),
