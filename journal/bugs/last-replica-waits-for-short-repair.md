@@ -16,4 +16,4 @@ The chunk then had one replica for under two copy times with 30 of 30 seeds, not
 **Cost.** The cancelled copies lose their progress, which can be up to four copy times, unless they [restart on the same disk](cancelled-copies-lose-progress.md). With a fault early in the plan, the whole repair took about as long as before: 5.5 to 6.6 copy times, against 5.9 to 7.8.
 A damaged source has the same effect as a lost one.
 
-**Remains.** A new leader does not know which tasks form a plan, and does not cancel them: `test_last_replica_precedes_a_resumed_short_repair`. A chunk that loses only one replica has the priority of the plan's chunks, and follows them.
+**Remains.** A chunk that loses only one replica has the priority of the plan's chunks, and follows them. A change of the leader has [its own fix](last-replica-waits-for-resumed-repair.md).

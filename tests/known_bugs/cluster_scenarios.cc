@@ -125,14 +125,6 @@ Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) 
   }
 }
 
-TEST_F(LastReplicaTest, LastReplicaDuringAResumedShortRepair) {
-  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
-  cluster_->FindLeader()->process->Kill();
-  GetWorld().RunFor(2s);
-  ASSERT_NE(cluster_->FindLeader(), nullptr);
-  RecordProperty("copy_times", absl::StrCat(MeasureLastReplicaRepair(/*kills_source=*/true)));
-}
-
 TEST_F(LastReplicaTest, DamagedSourceLateInAShortRepair) {
   ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
   const TimePoint start_time = GetWorld().GetTime();

@@ -65,13 +65,6 @@ def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
     check_promise(ratio <= 1, f"the repair took {ratio} times its bound")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_last_replica_precedes_a_resumed_short_repair(measure_scenario):
-    """The limit is that of LastReplicaTest. Not strict, because most changes alter the plan."""
-    copy_times = measure_scenario("LastReplicaDuringAResumedShortRepair", "copy_times")
-    check_promise(copy_times < 2.25, f"the last replica was copied after {copy_times} copy times")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")

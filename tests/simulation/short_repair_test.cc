@@ -53,6 +53,14 @@ TEST_F(LastReplicaTest, ChunkWhoseSourceIsLostPrecedesTheConcurrentCopies) {
   EXPECT_LT(MeasureLastReplicaRepair(/*kills_source=*/true), kMaxCopyTimes);
 }
 
+TEST_F(LastReplicaTest, LastReplicaPrecedesTheCopiesOfAnEarlierLeader) {
+  ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
+  cluster_->FindLeader()->process->Kill();
+  GetWorld().RunFor(2s);
+  ASSERT_NE(cluster_->FindLeader(), nullptr);
+  EXPECT_LT(MeasureLastReplicaRepair(/*kills_source=*/true), kMaxCopyTimes);
+}
+
 TEST_F(LastReplicaTest, SlowCopyOfALastReplicaRestartsWithinTheCap) {
   ASSERT_NO_FATAL_FAILURE(StartConcurrentCopies());
   ObserveLinks();

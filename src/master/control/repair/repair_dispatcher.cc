@@ -170,7 +170,7 @@ bool RepairDispatcher::CheckPreemption(const RepairTask& task, TimePoint end_tim
   const bool has_last_replica = std::ranges::any_of(task.chunk_ids, [&](ChunkId chunk_id) {
     return dependencies_.tracker.FindPriority(chunk_id) == RepairPriority::kLastReplica;
   });
-  if (!task.is_concurrent && !has_last_replica) return false;
+  if (!task.is_concurrent && !task.may_be_concurrent && !has_last_replica) return false;
   if (now < plan_end_time_ && (has_last_replica || dependencies_.scheduler.HasLastReplica())) {
     plan_end_time_ = now;
     preemption_end_time_ = now + kPreemptionTime;
@@ -363,6 +363,16 @@ Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
   EndTask(task, outcomes);
 }
 
+bool RepairDispatcher::MayBelongToPlan(const RepairTask& task) const {
+  if (task.chunk_ids.size() != 1 || task.sources.size() != 1 ||
+      GetRateFractions()[static_cast<size_t>(RepairPriority::kRepair)] < 1) {
+    return false;
+  }
+  const std::optional<RepairPriority> priority =
+      dependencies_.tracker.FindPriority(task.chunk_ids.front());
+  return priority && *priority <= RepairPriority::kRepair;
+}
+
 void RepairDispatcher::AdoptLoggedTasks() {
   const ServerTable& servers = context_.GetServers();
   for (const auto& [task_id, logged_task] : context_.GetState().GetRepairTasks()) {
@@ -380,6 +390,10 @@ void RepairDispatcher::AdoptLoggedTasks() {
       task.byte_count += record == nullptr ? 0 : record->length;
     }
     task.rate_fraction = RepairScheduler::EstimateRateFraction(task, GetRateFractions());
+    task.may_be_concurrent = MayBelongToPlan(task);
+    if (task.may_be_concurrent) {
+      plan_end_time_ = std::max(plan_end_time_, context_.GetTime() + task.GetNominalDuration());
+    }
     dependencies_.budget.ReserveRate(task.resources, task.bytes_per_second);
     BeginTask(task);
     context_.Spawn(ResumeCopies(task_id, std::move(task),

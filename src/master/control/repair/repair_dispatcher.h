@@ -78,6 +78,8 @@ class RepairDispatcher {
 
   Task<> TrimReplicas(RepairTask task);
 
+  // True if the logged `task` has the form and the priority of a concurrent copy.
+  bool MayBelongToPlan(const RepairTask& task) const;
   // Charges the logged tasks that no coroutine of this term runs, and resumes them.
   void AdoptLoggedTasks();
   Task<> ResumeCopies(LogIndex task_id, RepairTask task, Duration timeout);

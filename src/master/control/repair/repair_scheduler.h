@@ -27,6 +27,8 @@ struct RepairTask {
   double rate_fraction = 1;
   // Part of a plan of concurrent copies. Its rate may be raised while it runs.
   bool is_concurrent = false;
+  // Started by an earlier leader, possibly as part of such a plan, which the log does not record.
+  bool may_be_concurrent = false;
   // Set when the task has run until its timeout, or until its destination stalled.
   bool has_expired = false;
 
