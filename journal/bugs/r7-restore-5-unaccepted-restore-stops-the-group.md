@@ -7,6 +7,10 @@ epoch, gives the earlier attempt the greater one.
 
 **Not fixed.** The master cannot be told from the seed of a real new restore, to which the group must yield. The manual says to empty such directories.
 
+**Failed attempt.** In a prototype, a seeded master named its epoch in refusals only after its group had started an election. The test below then passed, because its
+first restore never runs. A variant that starts that restore before giving it up still failed. And after a real `recover` on one of three masters, the other two
+acknowledged a `mkdir` beside it, which the recovered state lacks. That is worse than the outage, so the prototype was dropped.
+
 **Test.** `test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group`, an expected failure.
 
 Correct clocks can cause that order too: an attempt more than a minute before `--min-restore-epoch` gets an offset, and a later one does not.

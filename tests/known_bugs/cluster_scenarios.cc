@@ -63,6 +63,31 @@ TEST_F(ClusterScenario, RollbackWithOneRunningRack) {
   RecordProperty("detecting_rack_count", detecting_rack_count);
 }
 
+TEST_F(ClusterScenario, RollbackWithAServerThatMissedItsRemoval) {
+  StartCluster(1);
+  ServerNode* server = SelectNodes().back();
+  ASSERT_OK(Drain(server->GetName()));
+  GetWorld().RunFor(30s);
+  CutPower({server});
+  const Nodes masters = SelectNodes("master");
+  std::vector<SimulatedDisk::Image> images;
+  for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
+  ASSERT_OK(Administer(
+      [&](auto& request) { request.mutable_remove_server()->set_name(server->GetName()); }));
+  ASSERT_OK(WriteFile("/acknowledged"));
+  GetWorld().RunFor(5s);
+
+  CutPower(SelectNodes(""));
+  for (size_t index = 0; index < masters.size(); ++index) {
+    masters[index]->disks.front()->RestoreImage(images[index]);
+  }
+  StartNodes({server});
+  StartNodes(masters);
+  GetWorld().RunFor(5s);
+  const bool is_acknowledged = client_.RunTask(client_.core->CreateDirectory("/directory")).ok();
+  RecordProperty("acknowledged_count", is_acknowledged ? 1 : 0);
+}
+
 TEST_F(ClusterScenario, WriteBesideAnUnresponsiveReader) {
   StartCluster(1);
   const ClientNode owner = cluster_->StartClient("owner", 60s, CreateTeam("owner"));

@@ -81,3 +81,9 @@ def test_audit_at_level_2_reports_a_zeroed_end(measure_scenario):
 def test_rollback_is_detected_while_any_two_racks_are_down(measure_scenario):
     rack_count = measure_scenario("RollbackWithOneRunningRack", "detecting_rack_count")
     check_promise(rack_count >= 3, f"too few racks reveal the rollback: rack_count={rack_count}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
+    count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
+    check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")

@@ -65,6 +65,31 @@ class RestoreOrderTest : public RestoreTest {
     StartNodes(masters);
     GetWorld().RunFor(5s);
   }
+
+  void WipeServers(const Nodes& servers) {
+    CutPower(servers);
+    for (const ServerNode* server : servers) {
+      for (const auto& disk : server->disks) disk->Wipe();
+    }
+  }
+
+  // Rolls the masters back, and starts the stopped `server` before the other chunkservers.
+  void ExpectRollbackIsNotConfirmedBy(ServerNode& server) {
+    GetWorld().RunFor(5s);
+    const auto old_images = SaveImages();
+    ASSERT_OK(WriteText("/new", "text"));
+    GetWorld().RunFor(5s);
+    CutPower(SelectNodes(""));
+    StartNodes({&server});
+
+    RestartFromImages(old_images, old_images.size());
+    EXPECT_THAT(ReadText("/new"), HasSubstr("no chunkserver has confirmed"));
+    RestartMasters();
+    EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
+
+    StartNodes(SelectNodes());
+    WaitUntilFrozen();
+  }
 };
 
 TEST_F(RestoreOrderTest, AcceptanceNeedsAnEpochAboveThatOfTheGivenUpMasters) {
@@ -230,6 +255,56 @@ TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmAMasterThatAppliesTheRemoval
   GetWorld().RunFor(10s);
 
   EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+}
+
+TEST_F(RestoreOrderTest, RemovedServerFreezesMastersWhoseDisksPrecedeItsRemoval) {
+  StartCluster(1);
+  Nodes chunkservers = SelectNodes();
+  const std::string removed_name = chunkservers.back()->GetName();
+  chunkservers.pop_back();
+  ASSERT_OK(Drain(removed_name));
+  GetWorld().RunFor(30s);
+  const auto old_images = SaveImages();
+  ASSERT_OK(RemoveServer(removed_name));
+  ASSERT_OK(WriteText("/new", "text"));
+  GetWorld().RunFor(5s);
+
+  CutPower(chunkservers);
+  RestartFromImages(old_images, old_images.size());
+
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("server=" + removed_name));
+}
+
+TEST_F(RestoreOrderTest, RestartedRemovedServerDoesNotConfirmMastersWithOldDisks) {
+  StartCluster(1);
+  ServerNode* removed_server = SelectNodes().back();
+  ASSERT_OK(Drain(removed_server->GetName()));
+  GetWorld().RunFor(30s);
+  ASSERT_OK(RemoveServer(removed_server->GetName()));
+  CutPower({removed_server});
+
+  ExpectRollbackIsNotConfirmedBy(*removed_server);
+}
+
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmMastersWithOldDisks) {
+  StartCluster(1);
+  ServerNode* formatted_server = SelectNodes().back();
+  WipeServers({formatted_server});
+
+  ExpectRollbackIsNotConfirmedBy(*formatted_server);
+}
+
+TEST_F(RestoreOrderTest, AcceptanceConfirmsMastersAfterTheLossOfAllChunkserverDisks) {
+  StartCluster(1);
+  WipeServers(SelectNodes());
+  RestartMasters();
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(5s);
+  EXPECT_THAT(ReadText("/new"), HasSubstr("accept-restore"));
+
+  ASSERT_OK(AcceptRestore());
+
+  EXPECT_OK(WriteText("/new", "text"));
 }
 
 TEST_F(RestoreOrderTest, SupersededMastersStartNoBackup) {

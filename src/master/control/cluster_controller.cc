@@ -103,8 +103,8 @@ Task<absl::Status> ClusterController::AcceptRestore() {
     return CheckServersKeepLaterBytes(term->GetContext());
   };
   CO_RETURN_IF_ERROR(co_await term->GetRollbackDetector().AcceptRestore(check_precondition));
-  // Otherwise the operator's next request could be refused until the next poll.
-  if (!is_history_confirmed_) UpdateHistoryConfirmation();
+  // The operator's decision replaces the evidence of the chunkservers, which may all be new.
+  if (term->GetRollbackDetector().HasCheckedStamp()) is_history_confirmed_ = true;
   co_return absl::OkStatus();
 }
 
@@ -141,7 +141,8 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
     return absl::OkStatus();
   }
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
-                                           "since its start; start the chunkservers"),
+                                           "since its start; start the chunkservers, or, if all of "
+                                           "their disks are lost, run `accept-restore`"),
                     ErrorReason::kNotLeader);
 }
 
@@ -170,7 +171,9 @@ void ClusterController::UpdateHistoryConfirmation() {
   const ServerTable& servers = master_.GetClusterState().GetServers();
   const size_t server_count = servers.GetServerCount();
   for (ServerIndex index = 0; index < server_count && !heard_server_index_; ++index) {
-    if (liveness_.GetHeartbeat(index) != nullptr && !servers.GetServer(index).is_removed) {
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat != nullptr && !servers.GetServer(index).is_removed &&
+        CanConfirmHistory(heartbeat->highest_stamp(), master_.GetClusterState())) {
       heard_server_index_ = index;
     }
   }
@@ -178,7 +181,7 @@ void ClusterController::UpdateHistoryConfirmation() {
     is_history_confirmed_ = heard_server_index_ && master_.GetLog().GetLeader() &&
                             master_.GetLog().GetLeader()->name != liveness_.GetMasterName();
   } else if (term_->CheckReady().ok() && !term_->GetContext().IsFrozen()) {
-    is_history_confirmed_ = server_count == 0 || term_->GetRollbackDetector().HasCheckedStamp();
+    is_history_confirmed_ = server_count == 0 || term_->GetRollbackDetector().HasConfirmingStamp();
   }
 }
 
@@ -217,7 +220,7 @@ void ClusterController::UpdateTerm() {
   if (const std::optional<Leadership> leadership = master_.GetLog().GetLeadership()) {
     term_ = std::make_shared<LeaderTerm>(
         ControlEnvironment{runtime_, rpc_client_, master_, liveness_, bandwidths_, settings_,
-                           deletion_delay_tracker_},
+                           deletion_delay_tracker_, is_history_confirmed_},
         *leadership);
     master_.SetClusterObserver(term_.get());
   }

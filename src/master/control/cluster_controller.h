@@ -65,7 +65,8 @@ class ClusterController {
   // Postpones the death of the target's servers. Returns NotFound for an unknown target.
   Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
 
-  // Ends a freeze by starting an epoch above every one that a chunkserver has seen.
+  // Ends a freeze by starting an epoch above every one that a chunkserver has seen. Also confirms
+  // the history of a leader that hears only new chunkservers.
   Task<absl::Status> AcceptRestore();
 
   // Returns the current term if it is ready.
@@ -101,7 +102,7 @@ class ClusterController {
   std::shared_ptr<LeaderTerm> term_;
   // Kept until their tasks have ended.
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
-  // A registered server from which this master has received a heartbeat.
+  // A registered server from which this master has received a heartbeat; see CanConfirmHistory().
   std::optional<ServerIndex> heard_server_index_;
   bool is_history_confirmed_ = false;
   std::string superseding_server_name_;

@@ -7,6 +7,17 @@
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
+namespace {
+
+// Returns the cheapest request that can carry a stamp.
+proto::ListReplicasRequest BuildStampRequest(DiskId disk_id) {
+  proto::ListReplicasRequest request;
+  request.set_disk_id(disk_id);
+  request.set_limit(1);
+  return request;
+}
+
+}  // namespace
 
 bool LeaderContext::IsActive() const {
   has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
@@ -40,10 +51,17 @@ Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand comm
 }
 
 Task<absl::Status> LeaderContext::SendStamp(DiskIndex disk) {
-  proto::ListReplicasRequest request;
-  request.set_disk_id(GetDiskId(disk));
-  request.set_limit(1);
-  co_return (co_await CallServerOfDisk(kListReplicasMethod, disk, std::move(request))).status();
+  co_return (
+      co_await CallServerOfDisk(kListReplicasMethod, disk, BuildStampRequest(GetDiskId(disk))))
+      .status();
+}
+
+Task<absl::Status> LeaderContext::SendStampToAddress(Address address, DiskId disk_id) {
+  proto::ListReplicasRequest request = BuildStampRequest(disk_id);
+  *request.mutable_stamp() = CreateStamp();
+  co_return (co_await CallAddress(kListReplicasMethod, std::move(address), std::move(request),
+                                  kDefaultTimeout))
+      .status();
 }
 
 absl::Status LeaderContext::CheckCallable(DiskIndex disk) const {

@@ -26,6 +26,8 @@ struct ControlEnvironment {
   const BandwidthSettings& bandwidths;
   const ControlSettings& settings;
   const DeletionDelayTracker& deletion_delay_tracker;
+  // See ClusterController::CheckHistoryIsConfirmed().
+  const bool& is_history_confirmed;
 };
 
 // The consecutive failed requests to one chunkserver.
@@ -128,6 +130,8 @@ class LeaderContext : public ControlEnvironment {
 
   // Returns OK once the server of `disk` has accepted this leader's stamp.
   Task<absl::Status> SendStamp(DiskIndex disk);
+  // Like SendStamp(), for an unregistered server. Requires that the cluster is not frozen.
+  Task<absl::Status> SendStampToAddress(Address address, DiskId disk_id);
 
   absl::Status CheckActive() const;
   absl::Status CheckCallable(DiskIndex disk) const;

@@ -65,6 +65,17 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                          stamp.applied_log_index(), ballot.boot_id, entry_ballot->boot_id);
 }
 
+bool CanConfirmHistory(const proto::LeaderStamp& stamp, const ClusterState& state) {
+  // Leaders of earlier releases can have used every disk without sending a stamp.
+  if (stamp.history_id() != 0 || state.GetFeatureLevel() < kFeatureLevel3) return true;
+  const ServerTable& servers = state.GetServers();
+  // A disk stores a stamp before it is reconciled, and receives chunks only afterwards.
+  for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk) {
+    if (servers.GetDisk(disk).is_reconciled) return false;
+  }
+  return state.GetChunks().GetChunkCount() == 0;
+}
+
 RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
   const ClusterState& state = context_.GetState();
   // The stamps need not reveal a restore: the lost history may have sent none.
@@ -78,8 +89,10 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
-  // A removed server receives no stamps, so its last one can reveal a rollback but exclude none.
+  // A removed server takes no part in changes, so its stamp can reveal a rollback but exclude none.
   has_checked_stamp_ = has_checked_stamp_ || !IsServerRemoved(context_.GetServers(), server_name);
+  has_confirming_stamp_ = has_confirming_stamp_ || (context_.GetServers().FindServer(server_name) &&
+                                                    CanConfirmHistory(stamp, context_.GetState()));
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
     highest_epoch_ = std::max(highest_epoch_, stamp.epoch());

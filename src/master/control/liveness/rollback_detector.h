@@ -15,6 +15,10 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                               const Leadership& leadership, LogIndex applied_log_index,
                               std::optional<Ballot> entry_ballot);
 
+// False if the registered server that reports `stamp` has never obeyed a leader, although `state`
+// shows that some server has. Such a server is new or formatted, and cannot reveal a rollback.
+bool CanConfirmHistory(const proto::LeaderStamp& stamp, const ClusterState& state);
+
 // Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
 // master has seen a state that the leader does not have.
 class RollbackDetector {
@@ -26,6 +30,8 @@ class RollbackDetector {
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
 
   bool HasCheckedStamp() const { return has_checked_stamp_; }
+  // True once a registered server has reported a stamp for which CanConfirmHistory() holds.
+  bool HasConfirmingStamp() const { return has_confirming_stamp_; }
 
   // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
   // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
@@ -47,6 +53,7 @@ class RollbackDetector {
 
   LeaderContext& context_;
   bool has_checked_stamp_ = false;
+  bool has_confirming_stamp_ = false;
   uint32_t highest_epoch_ = 0;
   // The applied index of the latest periodic stamp that a chunkserver has accepted.
   LogIndex stamped_log_index_ = 0;

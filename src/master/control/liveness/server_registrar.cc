@@ -45,6 +45,15 @@ bool IsBootRemoved(const ServerTable& servers, const std::string& name, uint64_t
   return false;
 }
 
+// True if the name or a disk of `registration` belongs to a server that is not removed.
+bool IsServerKnown(const ServerTable& servers, const proto::GetRegistrationResponse& registration) {
+  return servers.FindServer(registration.name()) ||
+         std::ranges::any_of(registration.disks(), [&](const proto::DiskRegistration& disk) {
+           const std::optional<DiskIndex> index = servers.FindDisk(disk.disk_id());
+           return index && !servers.GetServerOfDisk(*index).is_removed;
+         });
+}
+
 }  // namespace
 
 ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector)
@@ -142,6 +151,16 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   if (IsBootRemoved(context_.GetServers(), name, registration.boot_id())) {
     RecordRefusal(boot, /*is_clone=*/false,
                   "remove-server has removed it; stop it, or restart it to add it again");
+    if (context_.IsFrozen() || registration.disks().empty()) co_return absl::OkStatus();
+    // Masters that have lost the removal count this server, so its stamp must reveal that loss.
+    co_return co_await context_.SendStampToAddress(registration.address(),
+                                                   registration.disks(0).disk_id());
+  }
+  // Once registered and stamped, a new server would confirm a history that may be rolled back.
+  if (!context_.is_history_confirmed && !context_.IsFrozen() &&
+      context_.GetServers().GetServerCount() > 0 &&
+      !(IsServerKnown(context_.GetServers(), registration) &&
+        CanConfirmHistory(registration.highest_stamp(), context_.GetState()))) {
     co_return absl::OkStatus();
   }
   proto::ClusterCommand command = BuildRegisterCommand(registration);
