@@ -181,12 +181,17 @@ class ClientCore {
     TimePoint revocation_time;
     TimePoint refusal_time;
     uint64_t conflicting_owner = 0;
+    uint64_t conflicting_first_byte = 0;
     // Nonzero if only sessions with write access caused the last refusal.
     uint64_t writer_session_id = 0;
+
+    // True if `request`, which has the same key, contains the range of `lock`, or has its owner and
+    // still overlaps the conflicting lock.
+    bool IsRetriedBy(const FileLock& request) const;
   };
 
-  // Requests with equal keys conflict with the same locks of other clients.
-  using LockKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t, bool, LockMode>;
+  // Omits the owner and the last byte, which can change between the attempts of one wait.
+  using LockKey = std::tuple<std::string, uint64_t, uint64_t, bool, LockMode>;
   static LockKey MakeLockKey(const FileReference& file, const FileLock& lock);
 
   // Returns true if `lock` has been blocked by sessions without write access for the timeout.
@@ -205,7 +210,7 @@ class ClientCore {
   std::unique_ptr<RecordAppender> record_appender_;
   std::unique_ptr<SmallFileWriter> small_file_writer_;
   std::unique_ptr<DelegationHolder> delegation_holder_;
-  std::map<LockKey, RefusedLock> refused_locks_;
+  std::multimap<LockKey, RefusedLock> refused_locks_;
 };
 
 }  // namespace rackfs

@@ -24,6 +24,12 @@ class LockRevocationTest : public ClientCoreTest {
                 .conflicting_lock;
   }
 
+  // Returns true if the writer was granted the bytes from 0 to `last_byte`.
+  bool TryLockingPrefix(uint64_t last_byte, uint64_t owner = 1) {
+    const FileLock lock = {.mode = LockMode::kExclusive, .owner = owner, .last_byte = last_byte};
+    return !writer_.RunTask(writer_.core->SetLock(kPath, lock, {})).value().conflicting_lock;
+  }
+
   void ExpectRefusals(Duration duration) {
     for (const TimePoint end_time = world_.GetTime() + duration; world_.GetTime() < end_time;) {
       ASSERT_FALSE(TryLocking(writer_, LockMode::kExclusive));
@@ -116,6 +122,58 @@ TEST_F(LockRevocationTest, GrowingRangeContinuesTheWait) {
   world_.RunFor(kWriterTimeout);
 
   EXPECT_TRUE(try_locking(20));
+}
+
+TEST_F(LockRevocationTest, GrantEndsTheWaitOfAResizedRange) {
+  for (const int growth : {10, -10}) {
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+    ASSERT_FALSE(TryLockingPrefix(100));
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kUnlocked));
+    ASSERT_TRUE(TryLockingPrefix(100 + growth));
+    ASSERT_TRUE(TryLocking(writer_, LockMode::kUnlocked));
+    world_.RunFor(kWriterTimeout);
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+
+    ASSERT_FALSE(TryLockingPrefix(100 + 2 * growth)) << "growth=" << growth;
+  }
+}
+
+TEST_F(LockRevocationTest, ResizedRangesOfTwoOwnersRevokeAReader) {
+  for (const int growth : {1, -1}) {
+    ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+    for (int index = 0; index < 5; ++index) {
+      for (const int owner : {1, 2}) ASSERT_FALSE(TryLockingPrefix(100 + index * growth, owner));
+      world_.RunFor(kWriterTimeout / 5);
+    }
+
+    ASSERT_TRUE(TryLockingPrefix(100 + 5 * growth, 1) || TryLockingPrefix(100 + 5 * growth, 2))
+        << "growth=" << growth;
+    for (const int owner : {1, 2}) ASSERT_TRUE(TryLocking(writer_, LockMode::kUnlocked, owner));
+  }
+}
+
+TEST_F(LockRevocationTest, GrantOutsideTheLockOfAReaderDoesNotEndTheWait) {
+  ASSERT_OK(reader_.RunTask(
+      reader_.core->SetLock(kPath, {.mode = LockMode::kShared, .first_byte = 50}, {})));
+  ASSERT_FALSE(TryLockingPrefix(100));
+  world_.RunFor(kWriterTimeout);
+  ASSERT_TRUE(TryLockingPrefix(10));
+
+  EXPECT_TRUE(TryLockingPrefix(100));
+}
+
+TEST_F(LockRevocationTest, RefusalByAWriterEndsTheWaitOfAContainedRange) {
+  ClientNode other = cluster_.StartClient("other");
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+  ASSERT_FALSE(TryLockingPrefix(10, /*owner=*/2));
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kUnlocked));
+  ASSERT_TRUE(TryLocking(other, LockMode::kShared));
+  ASSERT_FALSE(TryLockingPrefix(20));
+  world_.RunFor(kWriterTimeout);
+  ASSERT_TRUE(TryLocking(other, LockMode::kUnlocked));
+  ASSERT_TRUE(TryLocking(reader_, LockMode::kShared));
+
+  EXPECT_FALSE(TryLockingPrefix(20));
 }
 
 TEST_F(LockRevocationTest, OtherLocksDoNotProlongTheLockOfAReader) {

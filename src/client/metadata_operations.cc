@@ -209,47 +209,51 @@ uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRo
 Duration ClientCore::GetTimeout() const { return context_->config.timeout; }
 
 ClientCore::LockKey ClientCore::MakeLockKey(const FileReference& file, const FileLock& lock) {
-  return {file.path, file.file_id, lock.first_byte, lock.last_byte, lock.is_flock, lock.mode};
+  return {file.path, file.file_id, lock.first_byte, lock.is_flock, lock.mode};
+}
+
+bool ClientCore::RefusedLock::IsRetriedBy(const FileLock& request) const {
+  return request.last_byte >=
+         (request.owner == lock.owner ? conflicting_first_byte : lock.last_byte);
 }
 
 bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
                                const proto::MutationResponse& refusal) {
-  const uint64_t conflicting_owner = refusal.conflicting_lock().owner();
-  if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
-  const LockKey key = MakeLockKey(file, lock);
-  // An owner that changes only the end of its range, such as that of a growing file, keeps its
-  // wait.
-  const auto previous = std::ranges::find_if(refused_locks_, [&](const auto& candidate) {
-    FileLock resized_lock = lock;
-    resized_lock.last_byte = candidate.second.lock.last_byte;
-    return candidate.second.lock.owner == lock.owner &&
-           candidate.first == MakeLockKey(file, resized_lock);
-  });
-  if (previous != refused_locks_.end() && !refused_locks_.contains(key)) {
-    auto node = refused_locks_.extract(previous);
-    node.key() = key;
-    refused_locks_.insert(std::move(node));
-  }
-  const auto [entry, is_new] = refused_locks_.try_emplace(key);
-  RefusedLock& refused = entry->second;
-  refused.lock = lock;
-  const TimePoint now = context_->runtime.GetTime();
-  const Duration interval = now - std::exchange(refused.refusal_time, now);
-  const bool is_same_owner =
-      std::exchange(refused.conflicting_owner, conflicting_owner) == conflicting_owner;
-  // The wait for a writer's lock counts only if that same session then loses its write access.
+  // A leader of release 0.2.0 sends no blocker, which must then count as a reader. An empty one
+  // means that the conflicting locks were released before the reply.
   const proto::LockBlocker& blocker = refusal.lock_blocker();
-  const bool has_writer_left =
-      refused.writer_session_id != 0 && refused.writer_session_id != blocker.session_id();
-  // A leader of release 0.2.0 names no blocker, which must then count as a reader.
-  if (blocker.session_id() != 0 || !refusal.has_lock_blocker()) {
-    refused.writer_session_id = blocker.has_write_access() ? blocker.session_id() : 0;
+  if (refusal.has_lock_blocker() && blocker.session_id() == 0) return false;
+  if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
+  const TimePoint now = context_->runtime.GetTime();
+  RefusedLock refused = {
+      .lock = lock,
+      .revocation_time = context_->GetDeadline(),
+      .refusal_time = now,
+      .conflicting_owner = refusal.conflicting_lock().owner(),
+      .conflicting_first_byte = refusal.conflicting_lock().first_byte(),
+      .writer_session_id = blocker.has_write_access() ? blocker.session_id() : 0};
+  const LockKey key = MakeLockKey(file, lock);
+  for (auto [entry, end] = refused_locks_.equal_range(key); entry != end;) {
+    const auto current = entry++;
+    const RefusedLock& previous = current->second;
+    if (!previous.IsRetriedBy(lock)) continue;
+    const bool was_reader = previous.writer_session_id == 0;
+    const Duration interval = now - previous.refusal_time;
+    const bool is_recent =
+        interval <= kMaxLockPollInterval ||
+        (previous.conflicting_owner == refused.conflicting_owner && interval <= 2 * GetTimeout());
+    // The wait for a writer's lock counts only if that same session then loses its write access.
+    if (is_recent && (was_reader || previous.writer_session_id == blocker.session_id())) {
+      refused.revocation_time = std::min(refused.revocation_time, previous.revocation_time);
+    }
+    // Another owner still needs the entry of its shorter range, unless the readers have left.
+    if (previous.lock.owner == lock.owner || previous.lock.last_byte == lock.last_byte ||
+        (was_reader && blocker.has_write_access())) {
+      refused_locks_.erase(current);
+    }
   }
-  if (is_new || has_writer_left ||
-      (interval > kMaxLockPollInterval && (!is_same_owner || interval > 2 * GetTimeout()))) {
-    refused.revocation_time = context_->GetDeadline();
-  }
-  return refused.writer_session_id == 0 && now >= refused.revocation_time;
+  refused_locks_.emplace(key, refused);
+  return !blocker.has_write_access() && now >= refused.revocation_time;
 }
 
 Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLock lock,
@@ -272,7 +276,9 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
     CO_ASSIGN_OR_RETURN(response, co_await context_->session.ApplyMutation(std::move(request)));
   }
   if (!options.is_test && !response.has_conflicting_lock()) {
-    refused_locks_.erase(MakeLockKey(file, lock));
+    for (auto [entry, end] = refused_locks_.equal_range(MakeLockKey(file, lock)); entry != end;) {
+      entry = entry->second.IsRetriedBy(lock) ? refused_locks_.erase(entry) : std::next(entry);
+    }
   }
   LockResult result = {.session_id = response.session_id(),
                        .had_locks = response.had_locks(),
