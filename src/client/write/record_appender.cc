@@ -1,5 +1,7 @@
 #include "client/write/record_appender.h"
 
+#include <algorithm>
+
 #include "client/proto_conversion.h"
 #include "client/write/write_pipeline.h"
 
@@ -61,19 +63,41 @@ Task<> RecordAppender::RunWorker(FileReference file) {
 }
 
 Task<absl::Status> RecordAppender::WriteBatch(FileReference file, std::vector<Record> batch) {
+  std::span<Record> remaining = batch;
+  size_t record_count = remaining.size();
+  while (!remaining.empty()) {
+    record_count = std::min(record_count, remaining.size());
+    const absl::Status status = co_await CommitRecords(file, remaining.first(record_count));
+    if (status.ok()) {
+      remaining = remaining.subspan(record_count);
+    } else if (record_count > 1 && GetReason(status) == ErrorReason::kQuotaExceeded) {
+      // In ascending order of size, the refusal of a single record applies to all that follow it.
+      std::ranges::sort(remaining, {}, [](const Record& record) { return record.data.size(); });
+      record_count /= 2;
+    } else {
+      for (const Record& record : remaining) record.offset.SetValue(status);
+      co_return status;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RecordAppender::CommitRecords(FileReference file,
+                                                 std::span<const Record> records) {
   std::vector<Buffer> parts;
-  parts.reserve(batch.size());
-  for (const Record& record : batch) parts.push_back(record.data);
+  parts.reserve(records.size());
+  for (const Record& record : records) parts.push_back(record.data);
   proto::Commit commit;
   *commit.mutable_file() = EncodeFileReference(file);
   commit.mutable_record_append();
-  const auto response = co_await WriteAtomically(context_, std::move(parts), std::move(commit));
-  uint64_t offset = response.ok() ? response->offset() : 0;
-  for (const Record& record : batch) {
-    record.offset.SetValue(response.ok() ? absl::StatusOr<uint64_t>(offset) : response.status());
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await WriteAtomically(context_, std::move(parts), std::move(commit)));
+  uint64_t offset = response.offset();
+  for (const Record& record : records) {
+    record.offset.SetValue(offset);
     offset += record.data.size();
   }
-  co_return response.status();
+  co_return absl::OkStatus();
 }
 
 }  // namespace rackfs

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <span>
 
 #include "client/client_context.h"
 #include "rackfs/types.h"
@@ -32,7 +33,10 @@ class RecordAppender {
   };
 
   Task<> RunWorker(FileReference file);
+  // Sets the result of each record. After a quota refusal, appends as many of them as fit.
   Task<absl::Status> WriteBatch(FileReference file, std::vector<Record> batch);
+  // Appends `records`, which must outlive the task, with one commit. Sets their results only on OK.
+  Task<absl::Status> CommitRecords(FileReference file, std::span<const Record> records);
 
   ClientContext& context_;
   // An entry exists while it has workers.

@@ -63,6 +63,34 @@ TEST_F(RecordAppenderTest, RecordDoesNotWaitForSlowBatches) {
   EXPECT_EQ(LocateExtents("/records").size(), 6);
 }
 
+TEST_F(RecordAppenderTest, QuotaRefusesOnlyRecordsThatExceedIt) {
+  ASSERT_OK(RunTask(core_.CreateTeam("team")));
+  ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = 3750})));
+  WriteRandomFile("/team/records", 0);
+  std::vector<std::pair<Buffer, Promise<absl::StatusOr<uint64_t>>>> appends;
+  for (int index = 0; index < 41; ++index) {
+    const Buffer record = GenerateData(index == 20 ? 4000 : 100);
+    appends.emplace_back(record, StartInBackground(core_.AppendRecord("/team/records", record)));
+  }
+
+  std::map<uint64_t, Buffer> records_by_offset;
+  for (const auto& [record, result] : appends) {
+    const absl::StatusOr<uint64_t> offset = WaitForResult(result);
+    if (offset.ok()) {
+      records_by_offset.emplace(*offset, record);
+    } else {
+      EXPECT_EQ(GetReason(offset.status()), ErrorReason::kQuotaExceeded);
+    }
+  }
+
+  ASSERT_EQ(records_by_offset.size(), 37);
+  const Buffer content = RunTask(core_.ReadFile("/team/records")).value();
+  ASSERT_EQ(content.size(), 3700);
+  for (const auto& [offset, record] : records_by_offset) {
+    EXPECT_TRUE(content.GetView().substr(offset, record.size()) == record.GetView());
+  }
+}
+
 TEST_F(RecordAppenderTest, RefusesEmptyRecordAndMissingFile) {
   EXPECT_TRUE(absl::IsInvalidArgument(RunTask(core_.AppendRecord("/records", {})).status()));
   EXPECT_TRUE(absl::IsNotFound(RunTask(core_.AppendRecord("/records", GenerateData(1))).status()));
