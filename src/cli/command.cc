@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <system_error>
 
 #include <CLI/CLI.hpp>
 #include <absl/strings/numbers.h>
@@ -59,6 +60,8 @@ absl::Status RunAction(const Command::Action& action) {
   } catch (const std::filesystem::filesystem_error& error) {
     return absl::InternalError(
         absl::StrCat("local path ", error.path1().string(), ": ", error.code().message()));
+  } catch (const std::system_error& error) {
+    return absl::InternalError(error.what());
   }
 }
 

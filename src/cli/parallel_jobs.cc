@@ -1,21 +1,45 @@
 #include "cli/parallel_jobs.h"
 
+#include <system_error>
+
 #include <absl/strings/str_format.h>
 
 #include "cli/output.h"
 #include "rackfs/errors.h"
 
 namespace rackfs {
+namespace {
+
+// A job can start threads of its own.
+absl::Status RunJob(const std::function<absl::Status()>& job) {
+  try {
+    return job();
+  } catch (const std::system_error& error) {
+    return absl::InternalError(error.what());
+  }
+}
+
+}  // namespace
 
 ParallelJobs::ParallelJobs(size_t thread_count) {
-  while (threads_.size() < thread_count) threads_.emplace_back([this] { RunJobs(); });
+  try {
+    while (threads_.size() < thread_count) threads_.emplace_back([this] { RunJobs(); });
+  } catch (const std::system_error& error) {
+    // The started threads would leave neither threads nor address space for their jobs.
+    const size_t started_count = threads_.size();
+    Finish().IgnoreError();
+    stopping_error_ = absl::InternalError(
+        absl::StrFormat("cannot start threads: thread_count=%d started_count=%d: %s; raise `ulimit "
+                        "-u` or `ulimit -v`",
+                        thread_count, started_count, error.code().message()));
+  }
 }
 
 ParallelJobs::~ParallelJobs() { Finish().IgnoreError(); }
 
 absl::Status ParallelJobs::AddJob(std::function<absl::Status()> job) {
   MutexLock lock(mutex_);
-  while (queue_.size() >= threads_.size()) job_departure_.wait(lock);
+  while (stopping_error_.ok() && queue_.size() >= threads_.size()) job_departure_.wait(lock);
   if (stopping_error_.ok()) queue_.push_back(std::move(job));
   job_arrival_.notify_one();
   return stopping_error_;
@@ -43,7 +67,7 @@ void ParallelJobs::RunJobs() {
     queue_.pop_front();
     job_departure_.notify_one();
     lock.unlock();
-    const absl::Status status = job();
+    const absl::Status status = RunJob(job);
     lock.lock();
     RecordResult(status);
   }

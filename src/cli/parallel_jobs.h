@@ -15,8 +15,8 @@
 namespace rackfs {
 
 // Runs the per-file jobs of a recursive command on a fixed number of threads. The error of one file
-// is printed and does not stop the others. An error that would affect all of them (an interruption
-// or an unavailable cluster) does.
+// is printed and does not stop the others. An error that would affect all of them (an interruption,
+// an unavailable cluster or a failure to start the threads) does.
 //
 // Thread ownership: one thread calls the methods. Lifetime: the destructor waits for the jobs.
 class ParallelJobs {
