@@ -26,7 +26,9 @@ constexpr size_t kMaxHeaderBytes = 32 * kKiB;
 constexpr size_t kInputBufferBytes = 64 * kKiB;
 
 void AppendHeader(std::string& output, std::string_view name, std::string value) {
-  std::ranges::replace_if(value, absl::ascii_iscntrl, ' ');
+  // HTAB is the only control character that a field value may contain.
+  std::ranges::replace_if(
+      value, [](char byte) { return byte != '\t' && absl::ascii_iscntrl(byte); }, ' ');
   absl::StrAppend(&output, EncodePercent(name, "!#$%&'*+^`|"), ": ", value, "\r\n");
 }
 

@@ -69,6 +69,12 @@ def test_object_is_the_file_and_keeps_its_metadata(shared_cluster, s3, bucket, s
                 == [compute_etag(content), size, "video/mp4", {"title": "a  b"}])
 
 
+def test_user_metadata_keeps_a_tab(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="key", Metadata={"title": "a\tb"})
+
+    assert s3.head_object(Bucket=bucket, Key="key")["Metadata"] == {"title": "a\tb"}
+
+
 @pytest.mark.parametrize("command", [("append",), ("write", "--offset=0")])
 def test_etag_changes_with_a_write_through_another_interface(shared_cluster, s3, bucket, command):
     etags = [s3.put_object(Bucket=bucket, Key="key", Body=b"abc")["ETag"]]
