@@ -13,7 +13,7 @@ packages=(
 for group; do
   case $group in
     test)
-      packages+=(e2fsprogs iproute2 liburing2 openssl procps strace time
+      packages+=(e2fsprogs iproute2 liburing2 openssl procps squashfs-tools strace time
         python3-boto3 python3-pytest python3-pytest-xdist) ;;
     testbed) packages+=(nftables python3-nftables) ;;
     programs)

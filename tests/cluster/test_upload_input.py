@@ -1,5 +1,6 @@
 """What uploads consume of their input, and what their exit status says about it."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -14,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, RETRYABLE_EXIT_STATUS, wait_until
+from mounts import run_program
 from traced_commands import TracedCommands
 
 INPUT_COMMANDS = [("put", "--overwrite"), ("append",), ("append", "--record"),
@@ -52,10 +54,7 @@ def test_upload_advances_the_position_of_a_regular_file(shared_cluster, director
     assert shared_cluster.read_file(f"{directory}/log") == b"first\nsecond\nthird\n"
 
 
-@pytest.mark.parametrize("source_directory", ["tmp_path", "memory_directory"])
-def test_store_to_a_dirty_mapped_page_fails_the_upload(shared_cluster, directory, request,
-                                                       source_directory):
-    source = request.getfixturevalue(source_directory) / "source"
+def check_upload_during_mapped_store(shared_cluster, directory, source):
     source.write_bytes(bytes(12 * MIB))
     with open(source, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[:] = b"1" * len(mapping)
@@ -72,6 +71,69 @@ def test_store_to_a_dirty_mapped_page_fails_the_upload(shared_cluster, directory
         assert len(set(shared_cluster.read_file(f"{directory}/file"))) == 1
     else:
         assert b"changed during the upload" in error
+
+
+@pytest.mark.parametrize("source_directory", ["tmp_path", "memory_directory"])
+def test_store_to_a_dirty_mapped_page_fails_the_upload(shared_cluster, directory, request,
+                                                       source_directory):
+    source = request.getfixturevalue(source_directory) / "source"
+    check_upload_during_mapped_store(shared_cluster, directory, source)
+
+
+@contextlib.contextmanager
+def mount_file_system(mount_point, *arguments):
+    mount_point.mkdir(exist_ok=True)
+    run_program("mount", *arguments, mount_point)
+    try:
+        yield mount_point
+    finally:
+        run_program("umount", "--lazy", mount_point)
+
+
+@pytest.mark.root
+def test_store_to_a_mapped_page_of_an_overlay_fails_the_upload(shared_cluster, directory, tmp_path):
+    options = ["volatile"]
+    for name in ("lowerdir", "upperdir", "workdir"):
+        (tmp_path / name).mkdir()
+        options.append(f"{name}={tmp_path / name}")
+    with mount_file_system(tmp_path / "overlay", "-toverlay", "-o", ",".join(options),
+                           "overlay") as overlay:
+        check_upload_during_mapped_store(shared_cluster, directory, overlay / "source")
+
+
+def build_image(image_type, tree, marker):
+    """Returns an image with fixed times, whose file has `marker` at the start of each MiB."""
+    tree.mkdir()
+    with open(tree / "file", "wb") as file:
+        file.truncate(256 * MIB)
+        for offset in range(0, 256 * MIB, MIB):
+            os.pwrite(file.fileno(), marker, offset)
+    os.utime(tree / "file", (1, 1))
+    image = tree.with_suffix(".image")
+    if image_type == "squashfs":
+        run_program("mksquashfs", tree, image, "-processors", "1")
+    else:
+        run_program("mkfs.ext4", "-d", tree, image, "16M")
+        run_program("debugfs", "-w", "-R", "set_inode_field file ctime @1", image)
+    return image
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("image_type", ["squashfs", "ext4"])
+def test_resumed_upload_detects_another_image(shared_cluster, directory, tmp_path, image_type):
+    old_image = build_image(image_type, tmp_path / "old", b"1")
+    new_image = build_image(image_type, tmp_path / "new", b"2")
+    with mount_file_system(tmp_path / "source", "-oloop,ro", old_image) as source:
+        upload = shared_cluster.start_command("put", "--bwlimit=4MB/s", source / "file", directory)
+        wait_until(lambda: any(entry["size"] > 0 for entry in
+                               shared_cluster.get_report("uploads", "list", directory)))
+        upload.kill()
+        upload.wait()
+
+    with mount_file_system(source, "-oloop,ro", new_image):
+        result = shared_cluster.try_command("put", source / "file", directory)
+
+    assert result.returncode == 1 and b"changed during the upload" in result.stderr
 
 
 def test_delayed_upload_from_a_pipe_keeps_a_newer_file(shared_cluster, directory):

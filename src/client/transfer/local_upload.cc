@@ -56,28 +56,31 @@ void WaitForPendingWrite(const LocalFile& file) {
   }
 }
 
+// True if the file system stores a change time that cannot be set, and a write-back cleans its
+// pages. The first is false of FAT and squashfs, the second of tmpfs, and either can be false of
+// FUSE and of an overlay.
+bool HasReliableChangeTime(uint32_t file_system_type) {
+  return file_system_type == EXT4_SUPER_MAGIC || file_system_type == XFS_SUPER_MAGIC ||
+         file_system_type == BTRFS_SUPER_MAGIC;
+}
+
 // Makes every later change of the regular `file` update its times, or returns false. A store
-// through a shared mapping updates them only if the page is clean, which it never is in memory.
+// through a shared mapping updates them only if the page is clean.
 bool EnableChangeDetection(const LocalFile& file, const struct stat& attributes) {
+  const int descriptor = file.GetDescriptor();
   struct statfs file_system = {};
-  if (fstatfs(file.GetDescriptor(), &file_system) != 0) return false;
+  if (fstatfs(descriptor, &file_system) != 0) return false;
   const auto type = static_cast<uint32_t>(file_system.f_type);
   WaitForNextTimestamp(attributes.st_ctim);
   WaitForPendingWrite(file);
-  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC) return false;
+  constexpr int kWriteBackFlags =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   // An overlay passes only a full sync on to the file that has the pages.
-  if (type == OVERLAYFS_SUPER_MAGIC) return fdatasync(file.GetDescriptor()) == 0;
-  return sync_file_range(
-             file.GetDescriptor(), 0, 0,
-             SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
-}
-
-// These file systems may report the modification time as the change time.
-bool MayLackChangeTime(const LocalFile& file) {
-  struct statfs file_system = {};
-  if (fstatfs(file.GetDescriptor(), &file_system) != 0) return true;
-  const auto type = static_cast<uint32_t>(file_system.f_type);
-  return type == FUSE_SUPER_MAGIC || type == MSDOS_SUPER_MAGIC || type == EXFAT_SUPER_MAGIC;
+  const int sync_result = type == OVERLAYFS_SUPER_MAGIC
+                              ? fdatasync(descriptor)
+                              : sync_file_range(descriptor, 0, 0, kWriteBackFlags);
+  // Tools that build images set the change time in whole seconds, so two images can share it.
+  return sync_result == 0 && HasReliableChangeTime(type) && attributes.st_ctim.tv_nsec != 0;
 }
 
 // What a descriptor supplies from its current position on.
@@ -91,8 +94,7 @@ class DescriptorSource final : public UploadSource {
     if (!description_.size) {
       file.EnlargePipeBuffer();
     } else if (*description_.size > 0) {
-      description_.needs_verification =
-          !EnableChangeDetection(file, attributes) || MayLackChangeTime(file);
+      description_.needs_verification = !EnableChangeDetection(file, attributes);
     }
   }
 
