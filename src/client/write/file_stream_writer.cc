@@ -96,6 +96,11 @@ class FileStreamWriter : public StreamWriter,
     }
     if (GetReason(result.status()) != ErrorReason::kFileChanged) {
       Fail(result.ok() ? absl::FailedPreconditionError("the writer is closed") : result.status());
+    } else if (status_.ok()) {
+      // The repetition may never come, so the committer must release the memory of the content.
+      has_refused_publication_ = true;
+      commit_time_ = GetTime() + kCommitDelay;
+      WakeCommitter();
     }
     co_return result;
   }
@@ -347,11 +352,13 @@ class FileStreamWriter : public StreamWriter,
 
   Task<absl::Status> CreateStagingFile() {
     const PublishOptions& target = std::get<NewFileTarget>(target_).options;
-    auto response = co_await SendStagingRequest(target);
+    const PublishOptions unconditional_target = {
+        .path = target.path, .overwrite = true, .create_parents = true};
+    auto response =
+        co_await SendStagingRequest(has_refused_publication_ ? unconditional_target : target);
     if (GetReason(response.status()) == ErrorReason::kFileChanged) {
       condition_status_ = response.status();
-      response = co_await SendStagingRequest(
-          {.path = target.path, .overwrite = true, .create_parents = true});
+      response = co_await SendStagingRequest(unconditional_target);
       if (!response.ok()) co_return condition_status_;
     }
     CO_RETURN_IF_ERROR(response.status());
@@ -396,6 +403,8 @@ class FileStreamWriter : public StreamWriter,
   // others.
   absl::Status condition_status_;
   bool has_reported_condition_ = false;
+  // PublishFile() has replaced the conditions of `target_`, so a staging file need not meet them.
+  bool has_refused_publication_ = false;
 
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/memory_budget.h"
 #include "client/testing.h"
 
 namespace rackfs {
@@ -143,6 +144,26 @@ TEST_F(ConditionalWriterTest, WriteReportsTheFalseConditionAndEndsTheWriter) {
 
   EXPECT_EQ(GetReason(RunTask(writer_->Write(content_))), ErrorReason::kFileChanged);
   EXPECT_TRUE(absl::IsFailedPrecondition(RunTask(writer_->PublishFile(current_target_)).status()));
+}
+
+TEST_F(FileStreamWriterTest, RefusedPublicationsReleaseTheirMemoryAndKeepTheirContent) {
+  WriteRandomFile("/file", 10);
+  const Buffer content = GenerateData(3 * kMiB);
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  while (writers.size() * content.size() <= MemoryBudget::kWriteBytes) {
+    // The masters would refuse these options, which PublishFile() replaces.
+    const auto writer = writers.emplace_back(core_.CreateFile({.path = "/file"}));
+    ASSERT_OK(RunTask(writer->Write(content)));
+    const auto refusal =
+        RunTask(writer->PublishFile({.path = "/file", .overwrite = true, .expected_file_id = 0}));
+    ASSERT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+    world_.RunFor(100ms);
+  }
+
+  for (const auto& writer : writers) {
+    ASSERT_OK(RunTask(writer->PublishFile({.path = "/file", .overwrite = true})));
+    if (writer == writers.front()) ExpectContent("/file", content.GetView());
+  }
 }
 
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
