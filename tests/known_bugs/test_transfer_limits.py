@@ -1,12 +1,19 @@
 """Changes of their destination that `get` and `put` do not detect."""
 
+import mmap
+import os
+import select
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
+from mounts import open_descriptor
 from test_older_levels import start_released_cluster
+from test_upload_input import block_page_faults
 from traced_commands import TracedCommands
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
@@ -53,3 +60,25 @@ def test_overwrite_at_level_2_recreates_no_purged_directory_path(cluster):
         cluster.run_command("mkdir", "/top/name")
         cluster.run_command("rm", "--purge", "/top/name")
     check_promise("name" not in cluster.list_names("/top"), "put recreated the purged path")
+
+
+@pytest.mark.root
+@pytest.mark.skipif(not os.path.exists("/dev/userfaultfd"), reason="needs /dev/userfaultfd")
+def test_upload_waits_for_a_direct_write(shared_cluster, directory, tmp_path):
+    source = tmp_path / "file"
+    source.write_bytes(b"1" * 8 * MIB)
+    data = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+    with (open_descriptor(source, os.O_WRONLY | os.O_DIRECT) as descriptor,
+          ThreadPoolExecutor() as executor):
+        os.fsync(descriptor)
+        with block_page_faults(data, 4 * MIB) as faults:
+            data[:4 * MIB] = b"2" * 4 * MIB
+            write = executor.submit(os.write, descriptor, data)
+            assert select.select([faults], [], [], COMMAND_TIMEOUT_SECONDS)[0]
+            upload = shared_cluster.start_command("put", source, directory)
+            with suppress(subprocess.TimeoutExpired):
+                upload.wait(COMMAND_TIMEOUT_SECONDS)
+        assert write.result() == len(data)
+
+    check_promise(upload.wait() != 0 or shared_cluster.read_file(f"{directory}/file") == data[:],
+                  "put overtook the direct write")
