@@ -4,7 +4,15 @@
 namespace rackfs {
 namespace {
 
-using DrainTest = ControlTest;
+class DrainTest : public ControlTest {
+ protected:
+  void CancelDrain(const std::string& target) {
+    proto::DrainRequest request;
+    request.set_target(target);
+    request.set_is_cancellation(true);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+  }
+};
 
 TEST_F(DrainTest, ConcurrentDrainsLeaveThreeRacks) {
   options_.rack_count = 4;
@@ -28,12 +36,6 @@ TEST_F(DrainTest, CancellationRestoresTheFaultOfAFailedDiskButNotOfARemovedOne) 
   StartCluster(1);
   ServerNode& node = cluster_->GetNode("chunkserver0-0");
   const std::string removed_disk = node.GetName() + ":" + node.disk_directories.back();
-  const auto cancel_drain = [&](const std::string& target) {
-    proto::DrainRequest request;
-    request.set_target(target);
-    request.set_is_cancellation(true);
-    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
-  };
   ASSERT_OK(Drain("rack0"));
   GetWorld().RunFor(30s);
   CutPower({&node});
@@ -44,13 +46,40 @@ TEST_F(DrainTest, CancellationRestoresTheFaultOfAFailedDiskButNotOfARemovedOne) 
   GetWorld().RunFor(30s);
   ASSERT_EQ(FetchStatus().faulty_disks(), 0);
 
-  cancel_drain("rack0");
+  CancelDrain("rack0");
   const proto::ClusterStatus status = FetchStatus();
   ASSERT_EQ(status.faults_size(), 1);
   EXPECT_EQ(status.faults(0).disk_path(), node.disk_directories.front());
 
-  cancel_drain(removed_disk);
+  CancelDrain(removed_disk);
   EXPECT_EQ(FetchStatus().faulty_disks(), 2);
+}
+
+TEST_F(DrainTest, CancellationCoversAReplacedDiskThatReturns) {
+  options_.disks_per_chunkserver = 1;
+  StartCluster(1);
+  ServerNode& node = cluster_->GetNode("chunkserver0-0");
+  SimulatedDisk& disk = *node.disks.front();
+  CutPower({&node});
+  const SimulatedDisk::Image original_image = disk.SaveImage();
+  disk.Wipe();
+  StartNodes({&node});
+  GetWorld().RunFor(30s);
+  ASSERT_OK(Drain(node.GetName()));
+  CancelDrain(node.GetName());
+
+  CutPower({&node});
+  disk.RestoreImage(original_image);
+  StartNodes({&node});
+  GetWorld().RunFor(30s);
+
+  proto::GetClusterStatusRequest request;
+  request.set_include_servers(true);
+  ASSERT_OK_AND_ASSIGN(const auto status, client_.RunTask(client_.core->GetClusterStatus(request)));
+  ASSERT_GT(status.servers_size(), 0);
+  for (const auto& server : status.servers()) {
+    for (const auto& entry : server.disks()) EXPECT_FALSE(entry.is_draining()) << server.name();
+  }
 }
 
 }  // namespace

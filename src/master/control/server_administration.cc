@@ -60,11 +60,12 @@ absl::StatusOr<absl::btree_set<DiskIndex>> ResolveDisks(const ServerTable& serve
   return disks;
 }
 
-// True if the server reports that it lacks `disk_index` and is not configured to have it either.
+// True if the server reports that it lacks `disk_index` and has no disk configured at its path.
 bool IsDiskRemoved(const LeaderContext& context, DiskIndex disk_index) {
   const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
   const auto heartbeat = context.liveness.GetHeartbeat(disk.server_index);
-  return disk.is_failed && heartbeat != nullptr && heartbeat->has_failed_paths() &&
+  return disk.is_failed && !context.GetServers().IsDiskReplaced(disk_index) &&
+         heartbeat != nullptr && heartbeat->has_failed_paths() &&
          heartbeat->boot_id() == context.GetServers().GetServerOfDisk(disk_index).boot_id &&
          std::ranges::count(heartbeat->disks(), disk.disk_id, &proto::DiskHealth::disk_id) == 0 &&
          std::ranges::count(heartbeat->failed_paths().crc32cs(), ComputeCrc32c(disk.path)) == 0;
