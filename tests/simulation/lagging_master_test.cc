@@ -1,7 +1,8 @@
-// Masters that apply a freeze and its acceptance late.
+// Masters that catch up with the log between two polls of their state.
 
 #include <gmock/gmock.h>
 
+#include "master/control/cluster_controller.h"
 #include "metadata/metadata_state.h"
 #include "simulation/restore_fixture.h"
 
@@ -96,6 +97,34 @@ TEST_P(MissedFreezeTest, TrashOutlastsTheAcceptanceByItsLifetime) {
 
 INSTANTIATE_TEST_SUITE_P(CatchUp, MissedFreezeTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "FromSnapshot" : "FromLog"; });
+
+TEST_F(RestoreTest, ApplyingARemovalWithdrawsTheConfirmationOfThatServerImmediately) {
+  StartCluster(1);
+  Nodes chunkservers = SelectNodes();
+  const std::string removed_name = chunkservers.back()->GetName();
+  chunkservers.pop_back();
+  ASSERT_OK(Drain(removed_name));
+  GetWorld().RunFor(30s);
+  Nodes masters = SelectNodes("master");
+  ServerNode* follower = masters[masters.front() == cluster_->FindLeader() ? 1 : 0];
+  std::erase(masters, follower);
+  CutPower({follower});
+  ASSERT_OK(
+      Administer([&](auto& request) { request.mutable_remove_server()->set_name(removed_name); }));
+  CutPower(chunkservers);
+  CutPower(masters);
+  StartNodes({follower});
+  GetWorld().RunFor(10s);
+  ASSERT_OK(follower->master->GetController()->CheckHistoryIsConfirmed());
+
+  StartNodes(masters);
+  const auto is_removal_applied = [&] {
+    return !follower->master->GetState()->GetClusterState().GetServers().FindServer(removed_name);
+  };
+  ASSERT_TRUE(GetWorld().RunUntil(is_removal_applied, 30s));
+
+  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+}
 
 }  // namespace
 }  // namespace rackfs

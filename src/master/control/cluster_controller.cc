@@ -135,15 +135,24 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
   }
   const ClusterState& state = master_.GetClusterState();
   const bool is_frozen = !state.GetFreezeReason().empty();
-  if (is_history_confirmed_ || (is_frozen && IsRestorePending()) ||
-      state.GetServers().GetServerCount() == 0 ||
-      (heard_server_index_ && (is_frozen || !master_.GetLog().GetLeadership()))) {
+  const bool has_confirmation =
+      is_history_confirmed_ ||
+      (heard_server_index_ && (is_frozen || !master_.GetLog().GetLeadership()));
+  // A query can wait for the removal to be applied, and get here before the next poll.
+  if ((has_confirmation && !IsHeardServerRemoved()) || (is_frozen && IsRestorePending()) ||
+      state.GetServers().GetServerCount() == 0) {
     return absl::OkStatus();
   }
   return WithReason(absl::UnavailableError("no chunkserver has confirmed the state of this master "
                                            "since its start; start the chunkservers, or, if all of "
                                            "their disks are lost, run `accept-restore`"),
                     ErrorReason::kNotLeader);
+}
+
+bool ClusterController::IsHeardServerRemoved() const {
+  const ServerTable& servers = master_.GetClusterState().GetServers();
+  return heard_server_index_ && *heard_server_index_ < servers.GetServerCount() &&
+         servers.GetServer(*heard_server_index_).is_removed;
 }
 
 bool ClusterController::IsRestorePending() const {
@@ -196,10 +205,7 @@ Task<> ClusterController::FollowLeadership() {
       const std::shared_ptr<const proto::Heartbeat> heartbeat = FindServerOfNewerGroup();
       superseding_server_name_ = heartbeat == nullptr ? "" : heartbeat->name();
     }
-    // A starting master can hear a server before it has applied the removal of that server.
-    const ServerTable& servers = master_.GetClusterState().GetServers();
-    if (heard_server_index_ && *heard_server_index_ < servers.GetServerCount() &&
-        servers.GetServer(*heard_server_index_).is_removed) {
+    if (IsHeardServerRemoved()) {
       heard_server_index_.reset();
       is_history_confirmed_ = false;
     }

@@ -85,6 +85,8 @@ class ClusterController {
   // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
   std::shared_ptr<const proto::Heartbeat> FindServerOfNewerGroup() const;
   absl::Status CheckNotSuperseded() const;
+  // A starting master can hear a server before it has applied the removal of that server.
+  bool IsHeardServerRemoved() const;
   bool IsRestorePending() const;
 
   // Replaces `term_` if the leadership has changed.
