@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <map>
 
+#include <spdlog/spdlog.h>
+
 #include "common/status.h"
 #include "paxos/log_store.h"
 #include "paxos/snapshot_io.h"
@@ -212,19 +214,29 @@ absl::Status ValidateNewGroup(const PaxosOptions& options, uint64_t min_restore_
       absl::StrFormat("restored master must be one of the new members: name=%s", options.name));
 }
 
-// Returns an epoch above `previous_epoch`. The clock makes the epochs of two restores from one
-// backup differ, also if it is far behind the clock that chose `previous_epoch`.
-Task<uint64_t> ChooseRestoreEpoch(Runtime& runtime, uint64_t previous_epoch) {
+// Returns an epoch of at least `min_restore_epoch` and above that of `promised_ballot`. The clock
+// makes the epochs of two restores from one backup differ, also if it is far behind these bounds.
+// Can wait for a minute, so it must precede the first write to the data directory.
+Task<uint64_t> ChooseRestoreEpoch(Runtime& runtime, Ballot promised_ballot,
+                                  uint64_t min_restore_epoch) {
   constexpr uint64_t kMaxClockSkewSeconds = 60;
   // Two restores on either side of a wrap of the offset are ordered backwards.
   constexpr uint64_t kOffsetPeriodSeconds = 7 * 24 * 3600;
+  const uint64_t previous_epoch =
+      std::max(GetRestoreEpoch(promised_ballot), std::max<uint64_t>(min_restore_epoch, 1) - 1);
   const uint64_t time_unix_seconds = std::max<int64_t>(runtime.GetUnixTimeMs(), 0) / 1000;
   if (time_unix_seconds + kMaxClockSkewSeconds < previous_epoch) {
     co_return previous_epoch + 1 + time_unix_seconds % kOffsetPeriodSeconds;
   }
   const uint64_t epoch = std::max(previous_epoch + 1, time_unix_seconds);
   // The next restore must find the clock at `epoch`, or it would choose the same one.
-  co_await runtime.Sleep(std::chrono::seconds(epoch - time_unix_seconds));
+  const uint64_t wait_seconds = epoch - time_unix_seconds;
+  if (wait_seconds > 1) {
+    spdlog::warn(
+        "waiting for the clock to reach the restore epoch: restore_epoch={} wait_seconds={}", epoch,
+        wait_seconds);
+  }
+  co_await runtime.Sleep(std::chrono::seconds(wait_seconds));
   co_return epoch;
 }
 
@@ -232,10 +244,7 @@ Task<uint64_t> ChooseRestoreEpoch(Runtime& runtime, uint64_t previous_epoch) {
 Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
                                                  const PaxosOptions& options, StoredState state,
                                                  RestoreCommandBuilder build_command,
-                                                 bool is_backup, uint64_t min_restore_epoch) {
-  const uint64_t previous_epoch = std::max(GetRestoreEpoch(state.acceptor.promised_ballot),
-                                           std::max<uint64_t>(min_restore_epoch, 1) - 1);
-  const uint64_t restore_epoch = co_await ChooseRestoreEpoch(runtime, previous_epoch);
+                                                 bool is_backup, uint64_t restore_epoch) {
   wire::ControlEntry control;
   *control.mutable_ballot() = Encode(GetInitialBallot(restore_epoch));
   *control.mutable_membership() = Encode(Membership{.members = options.initial_members});
@@ -348,6 +357,9 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
         absl::StrFormat("backup belongs to another cluster: expected=%s actual=%s",
                         options.cluster_id, info.cluster_id));
   }
+  state.acceptor.promised_ballot = std::max(state.acceptor.promised_ballot, info.last.ballot);
+  const uint64_t restore_epoch = co_await paxos::ChooseRestoreEpoch(
+      runtime, state.acceptor.promised_ballot, min_restore_epoch);
   CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(paxos::kDirectoryPath));
   CO_RETURN_IF_ERROR((co_await paxos::CopySnapshot(runtime, paxos::MakeFileSource(file), nullptr,
                                                    disk, paxos::kIncomingSnapshotPath))
@@ -357,10 +369,9 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
       co_await disk.RenameFile(paxos::kIncomingSnapshotPath, paxos::GetSnapshotPath(file_id)));
   state.manifest.snapshot_file_id = file_id;
   state.acceptor.log.Reset(info.last, info.membership);
-  state.acceptor.promised_ballot = std::max(state.acceptor.promised_ballot, info.last.ballot);
   co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
                                               std::move(build_command), /*is_backup=*/true,
-                                              min_restore_epoch);
+                                              restore_epoch);
 }
 
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
@@ -380,9 +391,11 @@ Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
     co_return absl::FailedPreconditionError(
         absl::StrFormat("data directory holds no master state: name=%s", options.name));
   }
+  const uint64_t restore_epoch = co_await paxos::ChooseRestoreEpoch(
+      runtime, state.acceptor.promised_ballot, min_restore_epoch);
   co_return co_await paxos::StartRestoreEpoch(runtime, disk, options, std::move(state),
                                               std::move(build_command), /*is_backup=*/false,
-                                              min_restore_epoch);
+                                              restore_epoch);
 }
 
 }  // namespace rackfs

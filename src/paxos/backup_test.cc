@@ -5,6 +5,15 @@
 namespace rackfs::paxos {
 namespace {
 
+// Restores the backup with an epoch that is 50 s ahead. The process must be killed before that.
+Task<> RestoreWithNearEpoch(Runtime& runtime, PaxosOptions options) {
+  const auto backup_disk = *runtime.OpenDisk("/backup");
+  const auto disk = *runtime.OpenDisk(SimulatedGroup::kDataDirectory);
+  const auto epoch = co_await RestoreFromBackup(runtime, *backup_disk, "backup", *disk, options,
+                                                nullptr, runtime.GetUnixTimeMs() / 1000 + 50);
+  ADD_FAILURE() << "the restore has ended: " << epoch.status();
+}
+
 class BackupTest : public GroupTest {
  protected:
   absl::StatusOr<BackupInfo> Export() {
@@ -72,6 +81,24 @@ TEST_F(BackupTest, RestoresExportedStateInNewEpoch) {
   EXPECT_EQ(GetLeadership().restore_epoch, restore_epoch);
   EXPECT_GT(restore_epoch, old_leadership.restore_epoch);
   EXPECT_GT(GetLeadership().ballot, old_leadership.ballot);
+}
+
+TEST_F(BackupTest, RestoreThatIsKilledWhileWaitingForItsEpochCanBeRepeated) {
+  StartGroup(5);
+  ASSERT_OK(Export());
+  WipeAllDisks();
+  SimulatedMaster& master = masters_[0];
+  master.host.AddDisk("/backup").RestoreImage(GetBackupDisk().SaveImage());
+  SimulatedProcess& process = master.host.StartProcess();
+  PaxosOptions options = group_.GetOptions();
+  options.name = master.member.name;
+  process.GetRuntime().Spawn(RestoreWithNearEpoch(process.GetRuntime(), options));
+  world_.RunFor(10s);
+  process.Kill();
+
+  ASSERT_OK(RestoreBackup(master));
+  StartGroup(1);
+  EXPECT_EQ(GetLeaderCommandCount(), 6U);
 }
 
 TEST_F(BackupTest, ExportOutlastsItsTimeoutWhileTheSnapshotAdvances) {
