@@ -1,23 +1,24 @@
-# `F_SETLKW` failed with `EBADF` but left its lock
+# `F_SETLKW` fails with `EBADF` but leaves its lock
 
-**Found by** a model that tested the mount's locks. The model that fixed it found the second effect.
+**Found by** a model that tested the mount's locks. The model that attempted a fix found the second effect.
 
-**How it showed.** One thread waits in `F_SETLKW`, and another closes that descriptor. The call returned `EBADF` after the grant. If a duplicate stayed open, other
-processes were still refused. Without a duplicate, the release of the handle also released the locks that the process had set through another descriptor since the `close`.
+**How it shows.** One thread waits in `F_SETLKW`, and another closes that descriptor. The call returns `EBADF` after the grant. If a duplicate stays open, other
+processes are still refused. Without a duplicate, the release of the handle also releases the locks that the process has set through another descriptor since the `close`.
 
 **Cause.** The flush of `close` releases only existing locks. `fcntl_setlk` notices the race after the mount's reply and calls `locks_remove_posix`, but no release reaches
 the mount. Before July 2024, Linux sent one for the range of the call.
 
-**Fix.** Such a request fails before its next attempt, so no lock has to be released. A flush does not say which duplicate was closed, so `PendingRecordLocks` compares the descriptors in the system calls
-of both threads. If either is unknown, the request fails with `ENOLCK`. A flush can also overtake the request, so every attempt on a handle that has had a flush checks that its descriptor is open.
-The check holds the mutex of the file's locks, so a later flush releases the new lock.
+**Open; one fix was built and reverted.** A flush does not say which duplicate was closed, so 3989a44 read the descriptor numbers of both system calls from `/proc`, and failed a request
+whose number was closed. That removed both effects for a waiting call, but failed valid calls:
 
-**Test.** `tests/cluster/test_mount_closed_locks.py`. Five of its seven cases fail without the fix; the other two check that the close of a duplicate ends no call.
+- Linux frees a number before it sends the flush, so another thread's `dup` and lock request can precede that flush. A model that tested the fix ran four threads that each locked, wrote and closed
+  their own duplicate: 145 of 400 `F_SETLKW` and 47 of 400 `F_SETLK` calls got `EBADF`.
+- Without ptrace permission the numbers are unknown, so the close of any duplicate ended a waiting call with `ENOLCK`.
 
-**Cost.** One inspection of `/proc` for each attempt on a handle that has had a flush, also that of a child process. A lock and unlock took 4.0 to 6.3 ms with it and 3.4 to 5.7 ms without, in three alternating runs
-on a loaded machine. Without ptrace permission, or with `close_range`, a call also fails if its process closes only a duplicate meanwhile.
+Both hit correct programs, while the bug needs a program that closes a descriptor in use.
 
-**Not built.** A release after the grant could remove a range that another thread has locked. Checking only that the descriptor is open misses the reuse of its number.
+**Not built.** A release after the grant could remove a range that another thread has locked. Checking only that the descriptor is still open misses the reuse of its number,
+needs ptrace permission, and reads `/proc` for each lock attempt.
 
-**What remains.** If the flush overtakes the request, the mount receives the same requests as for a valid call after the close of a duplicate. Without ptrace permission, or if the number
-already refers to the file again, both effects are then still possible. `test_close_before_a_lock_request_needs_no_ptrace_permission` is an expected failure; it delays the request with a page fault.
+**Tests.** `test_lock_request_on_a_closed_descriptor_leaves_no_lock` and `test_lock_request_on_a_closed_handle_releases_no_later_lock` are expected failures.
+`tests/cluster/test_mount_closed_locks.py` has the valid calls that a fix must not fail.

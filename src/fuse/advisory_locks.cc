@@ -29,13 +29,11 @@ void RemoveRange(const FileLock& lock, std::map<uint64_t, uint64_t>& ranges) {
 
 absl::StatusOr<std::optional<FileLock>> AdvisoryLocks::SetLock(const FileLock& lock,
                                                                uint64_t handle_id,
-                                                               TimePoint start_time,
-                                                               absl::FunctionRef<bool()> may_send) {
+                                                               TimePoint start_time) {
   AddOwnerReference(lock);
   const absl::Cleanup remove_reference = [&] { RemoveOwnerReference(lock); };
   const BlockingLock mutex_lock(mutex_);
   if (!lock.is_flock) RETURN_IF_ERROR(SendPendingRelease(lock.owner, start_time));
-  if (!may_send()) return absl::CancelledError("may_send has refused the lock request");
   return SendLock(lock, handle_id, start_time);
 }
 

@@ -7,8 +7,6 @@
 #include <set>
 #include <utility>
 
-#include <absl/functional/function_ref.h>
-
 #include "common/mutex.h"
 #include "fuse/request_loop.h"
 #include "fuse/write_queue.h"
@@ -25,12 +23,9 @@ class AdvisoryLocks {
   AdvisoryLocks(Client& client, WriteQueue& writes) : client_(client), writes_(writes) {}
 
   // Returns the conflicting lock, if there is one. `handle_id` identifies the descriptor. Fails
-  // if another request for the file has timed out since `start_time`, or without a request if
-  // `may_send` returns false. A ReleaseProcessLocks() that begins during or after `may_send` takes
-  // effect after the request.
-  absl::StatusOr<std::optional<FileLock>> SetLock(
-      const FileLock& lock, uint64_t handle_id, TimePoint start_time,
-      absl::FunctionRef<bool()> may_send = [] { return true; });
+  // if another request for the file has timed out since `start_time`.
+  absl::StatusOr<std::optional<FileLock>> SetLock(const FileLock& lock, uint64_t handle_id,
+                                                  TimePoint start_time);
 
   // Releases the record locks of a process, as each of its calls of close() must. After an error,
   // the release stays pending, and precedes the next lock request of `owner`. Does not block unless

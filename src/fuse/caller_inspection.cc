@@ -329,27 +329,4 @@ std::optional<WriteCall> GetWriteCall(pid_t thread_id, FileIdentity file) {
   return RunInspection(inspect).value_or(std::nullopt);
 }
 
-std::optional<RecordLockCall> GetRecordLockCall(pid_t thread_id, FileIdentity file) {
-  const auto inspect = [=]() -> std::optional<RecordLockCall> {
-    const SystemCall call = WaitForBlockedCall(thread_id);
-    const auto command = static_cast<int>(call.arguments[1]);
-    if (!call.IsAnyOf({SYS_fcntl}) || (command != F_SETLK && command != F_SETLKW)) {
-      return std::nullopt;
-    }
-    return RecordLockCall{call.GetDescriptor(),
-                          IsDescriptorOf(thread_id, call.GetDescriptor(), file)};
-  };
-  return RunInspection(inspect).value_or(std::nullopt);
-}
-
-std::optional<int> GetClosingDescriptor(pid_t thread_id) {
-  const auto inspect = [=]() -> std::optional<int> {
-    const SystemCall call = WaitForBlockedCall(thread_id);
-    if (call.IsAnyOf({SYS_close})) return call.GetDescriptor();
-    if (call.IsAnyOf({SYS_dup2, SYS_dup3})) return static_cast<int>(call.arguments[1]);
-    return std::nullopt;
-  };
-  return RunInspection(inspect).value_or(std::nullopt);
-}
-
 }  // namespace rackfs

@@ -79,16 +79,4 @@ struct WriteCall {
 // Returns nullopt unless the thread is known to be blocked in a synchronous write to `file`.
 std::optional<WriteCall> GetWriteCall(pid_t thread_id, FileIdentity file);
 
-struct RecordLockCall {
-  int descriptor = 0;
-  // False if `descriptor` no longer refers to the file.
-  bool is_descriptor_open = false;
-};
-
-// Returns nullopt unless the thread is known to be blocked in F_SETLK or F_SETLKW.
-std::optional<RecordLockCall> GetRecordLockCall(pid_t thread_id, FileIdentity file);
-
-// Returns nullopt unless the thread is known to be blocked in a call that closes one descriptor.
-std::optional<int> GetClosingDescriptor(pid_t thread_id);
-
 }  // namespace rackfs

@@ -451,7 +451,6 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
       descriptor.may_be_closed = true;
       status = FlushWrites(descriptor);
     }
-    descriptor.pending_record_locks.RecordClose(file->lock_owner, fuse_req_ctx(request)->pid);
     const absl::Status release_status =
         descriptor.file->locks.ReleaseProcessLocks(file->lock_owner);
     if (!release_status.ok()) {

@@ -19,7 +19,6 @@
 #include "fuse/open_file_table.h"
 #include "fuse/outage_check.h"
 #include "fuse/pending_page_reads.h"
-#include "fuse/pending_record_locks.h"
 #include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
@@ -151,7 +150,6 @@ class FileSystem {
     std::atomic<uint64_t> reported_failure_count = initial_failure_count;
     ReadCursor reads{client, stream_slots, FileReference::FromId(file->file_id)};
     PositionGuard position_guard{identity};
-    PendingRecordLocks pending_record_locks{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
     // Set once the descriptor has had O_APPEND, which fcntl() can add.

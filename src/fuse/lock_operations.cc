@@ -77,23 +77,10 @@ void FileSystem::SetLock(fuse_req_t request, const fuse_file_info& file, const F
   descriptor.may_have_locks = true;
   // The reply can lead to the release of the descriptor.
   const std::shared_ptr<SharedFile> shared_file = descriptor.file;
-  PendingRecordLocks& pending_locks = descriptor.pending_record_locks;
-  const auto pending_request =
-      lock.is_flock || lock.mode == LockMode::kUnlocked
-          ? nullptr
-          : pending_locks.AddRequest(lock.owner, fuse_req_ctx(request)->pid);
   // Returns true if it has replied.
-  const auto try_locking = [=, handle_id = file.fh, &pending_locks,
+  const auto try_locking = [=, handle_id = file.fh,
                             &locks = shared_file->locks](TimePoint start_time) {
-    int error_number = 0;
-    auto conflict = locks.SetLock(lock, handle_id, start_time, [&] {
-      if (pending_request) error_number = pending_locks.CheckRequest(*pending_request);
-      return error_number == 0;
-    });
-    if (error_number != 0) {
-      fuse_reply_err(request, error_number);
-      return true;
-    }
+    auto conflict = locks.SetLock(lock, handle_id, start_time);
     const bool has_conflict = conflict.ok() && conflict->has_value();
     // As in Linux, a conversion gives up the old lock, so that two of them do not deadlock.
     if (has_conflict && lock.is_flock) {

@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import mmap
 import os
+import struct
 import subprocess
 import sys
 import time
@@ -15,9 +16,11 @@ import pytest
 import io_uring
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import MIB, CommandLine, wait_until
-from mounts import open_descriptor, run_mount
+from mounts import get_errno, open_descriptor, run_mount
+from test_mount_closed_locks import block_lock_call, is_locked, pack_byte_lock
 from test_mount_lapses import CLUSTER_OPTIONS, has_extended_size
 from test_mount_liveness import MAPPING_PROGRAM, is_waiting_for_page
+from test_mount_locks import CREATE_FLAGS, FLOCK_FORMAT
 from test_mount_pages import send_range
 from test_mount_races import repeat_call
 from test_s3_limits import RACE_SECONDS
@@ -144,3 +147,44 @@ def test_sendfile_returns_no_zeros_during_a_lapse(memory_cluster, tmp_path):
                 wait_until(lambda: has_extended_size(descriptor))
                 content = send_range(descriptor, size, 8)
     check_promise(content == b"", f"sendfile returned {content!r} after the end of the file")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_lock_request_on_a_closed_descriptor_leaves_no_lock(mount):
+    """Not strict, because the descriptor must be closed after the request has begun."""
+    def set_lock(descriptor, lock_type):
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK,
+                    struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, 0, 0, 0))
+
+    with (ThreadPoolExecutor(1) as executor,
+          open_descriptor(mount / "file", CREATE_FLAGS) as waiter,
+          open_descriptor(mount / "file", os.O_RDWR) as holder):
+        set_lock(holder, fcntl.F_WRLCK)
+        duplicate = os.dup(waiter)
+        result = executor.submit(get_errno, fcntl.lockf, duplicate, fcntl.LOCK_EX)
+        time.sleep(1)
+        os.close(duplicate)
+        set_lock(holder, fcntl.F_UNLCK)
+        assert result.result() == errno.EBADF
+        time.sleep(1)
+
+        try:
+            set_lock(holder, fcntl.F_WRLCK)
+        except BlockingIOError as error:
+            raise BrokenPromiseError("the failed request has set its lock") from error
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_lock_request_on_a_closed_handle_releases_no_later_lock(mount):
+    """Not strict, because older versions of Linux release the lock of the failed call."""
+    with (open_descriptor(mount / "file", CREATE_FLAGS) as descriptor,
+          open_descriptor(mount / "file", os.O_RDWR) as holder):
+        waiter = os.open(mount / "file", os.O_RDWR)
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+        with block_lock_call(holder, waiter) as result:
+            os.close(waiter)
+            fcntl.fcntl(descriptor, fcntl.F_SETLK, pack_byte_lock(1))
+        assert get_errno(result.result) == errno.EBADF
+        # This waits for the release of the closed handle.
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        check_promise(is_locked(holder, 1), "the failed request has released a later lock")

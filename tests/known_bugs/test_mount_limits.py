@@ -12,7 +12,6 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import CommandLine
 from mounts import open_descriptor, run_abortable_mount, run_mount
-from test_mount_closed_locks import close_before_request, is_locked, run_mount_without_ptrace
 from test_mount_liveness import MAPPING_PROGRAM
 from test_mount_races import repeat_call
 
@@ -59,14 +58,3 @@ def test_mapping_from_another_pid_namespace_is_readable(shared_cluster, director
                                 input=b"", stdout=subprocess.DEVNULL, timeout=60, check=False)
     assert result.returncode in (0, -signal.SIGBUS)
     check_promise(result.returncode == 0, "the read of the mapping raised SIGBUS")
-
-
-@pytest.mark.root
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_close_before_a_lock_request_needs_no_ptrace_permission(shared_cluster, directory,
-                                                                tmp_path):
-    """Not strict, because older versions of Linux send a release."""
-    with (run_mount_without_ptrace(shared_cluster, directory, tmp_path) as mount,
-          open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor):
-        close_before_request(shared_cluster, directory, tmp_path, os.dup(descriptor))
-        check_promise(not is_locked(descriptor, 0), "the failed call has set its lock")
