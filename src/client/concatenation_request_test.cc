@@ -129,6 +129,19 @@ TEST_F(FragmentedConcatenationTest, FillsAStagingFile) {
   EXPECT_EQ(CountUploads(), 1U);
 }
 
+TEST_F(FragmentedConcatenationTest, ReportsAnInvalidTargetBeforeTheQuota) {
+  ASSERT_OK(RunTask(core_.CreateTeam("team")));
+  ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = 10})));
+  WriteRandomFile("/team/existing", 0);
+  const auto concatenate_to = [&](PublishOptions target) {
+    return RunTask(core_.Concatenate(sources_, std::move(target))).status();
+  };
+
+  EXPECT_TRUE(absl::IsAlreadyExists(concatenate_to({.path = "/team/existing"})));
+  EXPECT_TRUE(absl::IsNotFound(concatenate_to({.path = "/team/missing/new"})));
+  EXPECT_EQ(GetReason(concatenate_to({.path = "/team/new"})), ErrorReason::kQuotaExceeded);
+}
+
 TEST_F(FragmentedConcatenationTest, HasNoEffectIfASourceIsRewrittenBetweenSteps) {
   const absl::Status status = ConcatenateDuringChange(second_client_.core->Truncate("/log", 1));
   world_.RunFor(1s);

@@ -343,6 +343,8 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(const proto::Conca
           "the concatenation would copy more than %d extents; split it into several requests",
           kMaxCopiedExtents));
       if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) return error;
+      // The steps need quota, and only the final one would check the target.
+      if (request.has_target()) RETURN_IF_ERROR(PlanPublication(request.target()).status());
       return WithDetail(error, ErrorDetail::kMaxSourceCount, kMaxStepSourceCount);
     }
   }
