@@ -598,6 +598,20 @@ TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesTheReplicasWithLaterBytes) {
   EXPECT_EQ(ReadText("/second"), "second");
 }
 
+TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesAChunkWithAnotherFileOfALaterBackup) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/first", "first"));
+  CreateBackup("older");
+  ASSERT_OK(client_.RunTask(client_.core->Concatenate({{"/first", {0, 5}}}, {.path = "/copy"})));
+  CreateBackup("latest");
+  RestoreBackup("older");
+  ASSERT_OK(AcceptRestore());
+  PurgeAcceptedFiles();
+
+  RestoreBackup("latest");
+  EXPECT_EQ(ReadText("/copy"), "first");
+}
+
 TEST_F(RestoreDataTest, PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes) {
   AcceptOlderOfTwoBackups();
   CreateBackup("new");

@@ -15,11 +15,9 @@ constexpr uint32_t kPageSize = 1024;
 bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                      const PendingDeletion& deletion) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
-    // Below level 3, an acceptance finishes a failed backup and ends the holds of the one before.
-    // It also records no time.
+    // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     const ClusterState& state = context_.GetState();
-    return state.GetEpochStartUnixMs() != 0 ||
-           state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
+    return state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
            !context_.master.MayRestoreOtherBackup();
   }
   if (IsChunkAtRisk(chunk_id)) return false;

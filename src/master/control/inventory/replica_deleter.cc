@@ -58,17 +58,9 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
          ++index) {
       if (reply.outcomes(index) != proto::REPLICA_OUTCOME_OK) continue;
       const ChunkId chunk_id = request.deletions(index).chunk_id();
-      // The disk also reports OK if it has kept a file above `max_length`. No listing schedules a
-      // freed chunk of an earlier epoch again, so its deletion stays pending while a file exists.
-      if (request.deletions(index).has_max_length() &&
-          context_.GetChunks().FindChunk(chunk_id) == nullptr) {
-        kept_chunk_ids.push_back(chunk_id);
-        continue;
-      }
       completion.add_chunk_ids(chunk_id);
       release_checker_.ForgetReplica(disk, chunk_id);
     }
-    std::ranges::sort(kept_chunk_ids);
   }
   if (!completion.chunk_ids().empty()) {
     CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
@@ -97,11 +89,9 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
     deletion.set_chunk_id(entry->first);
     deletion.set_deletion_log_index(context_.AddEpochToIndex(entry->second.log_index));
     const ChunkRecord* record = context_.GetChunks().FindChunk(entry->first);
-    uint32_t length = context_.master.MayRestoreOtherBackup() ? entry->second.length : 0;
-    if (record != nullptr) length = record->length;
-    if (length != 0 &&
+    if (record != nullptr && record->length != 0 &&
         !context_.GetChunks().WasIssued(entry->first, context_.GetState().GetEpoch())) {
-      deletion.set_max_length(length);
+      deletion.set_max_length(record->length);
     }
   }
   if (entry == deletions.end()) {
