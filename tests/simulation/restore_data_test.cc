@@ -612,6 +612,31 @@ TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesAChunkWithAnotherFileOfALate
   EXPECT_EQ(ReadText("/copy"), "first");
 }
 
+TEST_F(RestoreDataTest, ServerThatMissedTheAcceptanceKeepsItsOpenReplicaWithLaterBytes) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/first", "first"));
+  CreateBackup("older");
+  ASSERT_OK(WriteText("/second", "second"));
+  CreateBackup("latest");
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/second")).value();
+  const std::string server_name = layout.extents.front().replicas.front().server_name;
+  const Nodes absent_nodes = SelectNodes(server_name);
+  CutPower(absent_nodes);
+  RestoreBackup("older");
+  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(Drain(server_name));
+  GetWorld().RunFor(options_.master.control.dead_timeout + 1min);
+  StartNodes(absent_nodes);
+  GetWorld().RunFor(1min);
+
+  EXPECT_THAT(absent_nodes.front()->disks.front()->ListFiles(),
+              testing::Contains(testing::EndsWith(".open")));
+  EXPECT_THAT(Drain(server_name).value().wait_cause(),
+              HasSubstr("a backup from before the restore"));
+  CreateBackup("new");
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
+}
+
 TEST_F(RestoreDataTest, PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes) {
   AcceptOlderOfTwoBackups();
   CreateBackup("new");

@@ -20,6 +20,15 @@ constexpr Duration kMaxReadDuration = 500ms;
 // Further obsolete files stay until the next start-up.
 constexpr size_t kMaxDeferredRemovalCount = 1024;
 
+// An open file that is absent or cannot be parsed counts as empty. `device` must outlive the call.
+Task<absl::StatusOr<bool>> ExceedsLength(Device& device, ReplicaName name, uint64_t max_length) {
+  if (name.is_sealed || max_length == UINT64_MAX) co_return name.length > max_length;
+  const auto file = co_await LoadReplica(device, name);
+  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) co_return false;
+  CO_RETURN_IF_ERROR(file.status());
+  co_return (*file)->length > max_length;
+}
+
 }  // namespace
 
 ReplicaStore::ReplicaStore(Device& device, DiskId disk_id, FindingQueue& findings,
@@ -199,14 +208,16 @@ Task<absl::Status> ReplicaStore::DeleteReplica(ChunkId chunk_id, LogIndex deleti
   const ChunkLock lock = co_await LockChunk(chunk_id);
   tombstones_.AddTombstone(chunk_id, deletion_index, runtime_.GetTime());
   const auto entry = inventory_.find(chunk_id);
-  if (entry == inventory_.end() || entry->second.name.placement_index >= deletion_index ||
-      entry->second.name.length > max_length) {
+  if (entry == inventory_.end() || entry->second.name.placement_index >= deletion_index) {
     co_return absl::OkStatus();
   }
-  const std::string path = entry->second.name.FormatPath();
+  const ReplicaName replica_name = entry->second.name;
   co_await StopWriter(chunk_id, "deleted");
+  CO_ASSIGN_OR_RETURN(const bool is_longer,
+                      co_await ExceedsLength(device_, replica_name, max_length));
+  if (is_longer) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(co_await RemoveShortDuplicates(chunk_id, max_length));
-  CO_RETURN_IF_ERROR(co_await device_.RemoveFile(path));
+  CO_RETURN_IF_ERROR(co_await device_.RemoveFile(replica_name.FormatPath()));
   ForgetReplica(chunk_id);
   if (const std::vector<ReplicaName> names = duplicates_.ListFiles(chunk_id); !names.empty()) {
     const ReplicaName name = std::ranges::max(names, {}, &ReplicaName::length);
@@ -289,17 +300,9 @@ Task<absl::Status> ReplicaStore::RemoveShortDuplicates(ChunkId chunk_id, uint64_
   absl::Status first_error;
   const std::vector<ReplicaName> names = duplicates_.ListFiles(chunk_id);
   for (const ReplicaName& name : names) {
-    uint64_t length = name.length;
-    if (!name.is_sealed && max_length != UINT64_MAX) {
-      const auto file = co_await LoadReplica(device_, name);
-      if (file.ok()) {
-        length = (*file)->length;
-      } else if (!absl::IsNotFound(file.status()) && !absl::IsDataLoss(file.status())) {
-        first_error.Update(file.status());
-        continue;
-      }
-    }
-    if (length > max_length) continue;
+    const absl::StatusOr<bool> is_longer = co_await ExceedsLength(device_, name, max_length);
+    first_error.Update(is_longer.status());
+    if (is_longer.value_or(true)) continue;
     const absl::Status status = co_await device_.RemoveFile(name.FormatPath());
     if (status.ok()) duplicates_.EraseFile(name);
     first_error.Update(status);

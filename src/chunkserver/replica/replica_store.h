@@ -103,7 +103,7 @@ class ReplicaStore {
   Task<absl::Status> SealReplica(proto::ChunkSummary committed);
 
   // Removes the replica and its duplicates, unless its placement index is at least
-  // `deletion_index` or its sealed length exceeds `max_length`. A duplicate that exceeds
+  // `deletion_index` or its length exceeds `max_length`. A duplicate that exceeds
   // `max_length` becomes the replica.
   Task<absl::Status> DeleteReplica(ChunkId chunk_id, LogIndex deletion_index,
                                    uint64_t max_length = UINT64_MAX);

@@ -83,7 +83,9 @@ Task<absl::StatusOr<std::optional<ChunkId>>> ReleaseChecker::FindReplicaOfOtherB
       const ChunkId chunk_id = page.chunk_ids(index);
       if (context_.GetChunks().WasIssued(chunk_id, context_.GetState().GetEpoch())) continue;
       const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
-      if (record == nullptr || page.lengths(index) > record->length) co_return chunk_id;
+      // An open replica is listed with length zero, whatever it holds.
+      const uint32_t length = page.lengths(index);
+      if (record == nullptr || length == 0 || length > record->length) co_return chunk_id;
     }
     if (!page.has_more()) co_return std::nullopt;
     request.set_start_after_chunk_id(*page.chunk_ids().rbegin());
