@@ -145,6 +145,22 @@ TEST_F(HeartbeatTest, FollowsNewMasters) {
   EXPECT_TRUE(keys_.Verify(SignaturePurpose::kHeartbeat, datagram.bytes).has_value());
 }
 
+TEST_F(HeartbeatTest, KeepsALearnedAddressThatTheOnlyRunningMasterLacks) {
+  heartbeat_reply_.set_master_name("current");
+  heartbeat_reply_.add_master_addresses("new-master:7000");
+  world_.RunFor(1s);
+  heartbeat_reply_.set_master_name("replaced");
+  heartbeat_reply_.clear_master_addresses();
+  world_.RunFor(1min);
+
+  SimulatedProcess& process = world_.StartProcess("new-master");
+  DatagramSocket& socket = process.AdoptComponent(
+      process.GetRuntime().GetNetwork().OpenDatagramSocket("new-master:7000").value());
+  const Promise<Datagram> datagram = StartTask(process.GetRuntime(), socket.Receive());
+  world_.RunFor(1s);
+  EXPECT_TRUE(datagram.IsSet());
+}
+
 class DiskFaultTest : public ChunkserverTest {
  protected:
   void SetUp() override {

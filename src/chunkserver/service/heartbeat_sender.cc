@@ -22,7 +22,11 @@ constexpr uint64_t kWarningPeriod = 240;
 
 HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
                                  const ChunkserverOptions& options, HeartbeatExchange& exchange)
-    : runtime_(runtime), keys_(std::move(keys)), options_(options), exchange_(exchange) {}
+    : runtime_(runtime),
+      keys_(std::move(keys)),
+      options_(options),
+      exchange_(exchange),
+      master_addresses_(options.master_addresses.begin(), options.master_addresses.end()) {}
 
 Task<> HeartbeatSender::SendHeartbeats() {
   const std::unique_ptr<DatagramSocket> socket = co_await OpenSocket();
@@ -43,7 +47,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
                              settings.heartbeat_interval + settings.stall_timeout);
     const std::string datagram =
         keys_.Sign(SignaturePurpose::kHeartbeat, heartbeat.SerializeAsString());
-    for (const Address& address : GetMasterAddresses()) socket->Send(address, datagram);
+    for (const Address& address : master_addresses_) socket->Send(address, datagram);
     WarnIfUnanswered();
     // The jitter separates the heartbeats of servers that started together.
     co_await runtime_.Sleep(settings.heartbeat_interval -
@@ -79,8 +83,8 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
            .host_server_count = reply.host_server_count(),
            .rack_server_count = reply.rack_server_count(),
            .is_repair_active = reply.is_repair_active(),
-           .master_addresses = {reply.master_addresses().begin(), reply.master_addresses().end()},
            .max_failing_balance = reply.max_failing_balance_seconds() * 1s};
+  master_addresses_.insert(reply.master_addresses().begin(), reply.master_addresses().end());
   if (reply.has_time_unix_ms()) {
     entry.clock_offset_ms =
         reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());
@@ -118,14 +122,6 @@ void HeartbeatSender::WarnIfUnanswered() const {
 
 bool HeartbeatSender::IsRecent(uint64_t sequence) const {
   return sequence <= sequence_ && sequence_ - sequence <= kMaxReplyAge;
-}
-
-std::set<Address> HeartbeatSender::GetMasterAddresses() const {
-  std::set<Address> addresses(options_.master_addresses.begin(), options_.master_addresses.end());
-  for (const auto& [name, master] : replies_) {
-    addresses.insert(master.master_addresses.begin(), master.master_addresses.end());
-  }
-  return addresses;
 }
 
 }  // namespace rackfs

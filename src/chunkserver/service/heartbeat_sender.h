@@ -6,7 +6,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "chunkserver/chunkserver_options.h"
 #include "chunkserver/heartbeat_exchange.h"
@@ -35,7 +34,6 @@ class HeartbeatSender {
     uint32_t host_server_count = 0;
     uint32_t rack_server_count = 0;
     bool is_repair_active = false;
-    std::vector<Address> master_addresses;
     Duration max_failing_balance{};
   };
 
@@ -44,12 +42,13 @@ class HeartbeatSender {
   void HandleReply(const proto::HeartbeatReply& reply);
   void WarnIfUnanswered() const;
   bool IsRecent(uint64_t sequence) const;
-  std::set<Address> GetMasterAddresses() const;
 
   Runtime& runtime_;
   const ClusterKeys keys_;
   const ChunkserverOptions& options_;
   HeartbeatExchange& exchange_;
+  // Configured or learned. None is removed, because a reply may come from a replaced master.
+  std::set<Address> master_addresses_;
   // Both are those of the last heartbeat.
   uint64_t boot_id_ = 0;
   uint64_t sequence_ = 0;
