@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/disk/disk_identity.h"
+#include "protocol/boot_id.h"
 
 namespace rackfs {
 namespace {
@@ -140,7 +141,7 @@ Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
   }
   // The disk may have lost writes or be an older copy. As after a restart, a new boot id makes the
   // leader compare its inventory with the log.
-  if (is_remounted) server.boot_id = server.runtime.GetRandom() | 1;
+  if (is_remounted) server.boot_id = RenewBootId(server.boot_id, server.runtime.GetRandom());
   server.disks.push_back(std::move(disk));
   co_return absl::OkStatus();
 }

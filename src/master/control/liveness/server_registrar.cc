@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/coverage_probe.h"
+#include "protocol/boot_id.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -40,7 +41,9 @@ bool IsBootRemoved(const ServerTable& servers, const std::string& name, uint64_t
   if (servers.FindServer(name)) return false;
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
-    if (server.is_removed && server.boot_id == boot_id && server.name == name) return true;
+    if (server.is_removed && IsSameProcess(server.boot_id, boot_id) && server.name == name) {
+      return true;
+    }
   }
   return false;
 }
