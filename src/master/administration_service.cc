@@ -133,6 +133,7 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       co_return co_await log_.GetLog().ReplaceMember(change.old_name(), member, deadline);
     }
     case proto::AdministrationRequest::kRaiseFeatureLevel:
+      CO_RETURN_IF_ERROR(CheckNotFrozen());
       CO_RETURN_IF_ERROR(
           co_await level_checker_.CheckNewLevel(request.raise_feature_level().feature_level()));
       *command.mutable_raise_feature_level() = request.raise_feature_level();

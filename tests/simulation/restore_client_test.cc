@@ -108,6 +108,20 @@ TEST_F(RestoreTest, FrozenClusterRefusesAdministrativeChanges) {
               HasSubstr("frozen"));
 }
 
+TEST_F(RestoreTest, FeatureLevelIsRaisedOnlyAfterTheAcceptance) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  GetWorld().RunFor(5s);
+  const auto raise_level = [](auto& request) {
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+  };
+  EXPECT_THAT(Administer(raise_level).message(), HasSubstr("frozen"));
+  ASSERT_OK(AcceptRestore());
+  EXPECT_OK(Administer(raise_level));
+}
+
 TEST_F(RestoreTest, AcceptanceWaitsForTheEpochThatChunkserversHaveSeen) {
   StartCluster(1);
   CreateBackup();
