@@ -58,7 +58,7 @@ class FileTraversal {
       }
       page_token = page.next_page_token;
     }
-    if (root_.ok() && is_first_walk_) RETURN_IF_ERROR(VisitUploads());
+    if (is_first_walk_) RETURN_IF_ERROR(VisitUploads());
     return digest_;
   }
 
@@ -108,7 +108,6 @@ class FileTraversal {
     do {
       ASSIGN_OR_RETURN(const proto::MovedFiles page, ListMovedFiles(client_, request).Get());
       for (const proto::MovedFiles::Entry& entry : page.entries()) {
-        is_found_ = true;
         FileName name = {.path = entry.path()};
         if (entry.has_trash_id()) name.trash_id = entry.trash_id();
         RETURN_IF_ERROR(VisitFile(name, entry.file_id()));
@@ -119,6 +118,7 @@ class FileTraversal {
   }
 
   absl::Status VisitFile(const FileName& name, uint64_t file_id) {
+    is_found_ = true;
     return visited_ids_.insert(file_id).second ? visit_file_(name, file_id) : absl::OkStatus();
   }
 
