@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import re
 import signal
@@ -120,6 +121,15 @@ class MixedCluster(DeployedCluster):
             self.start_node(node.name)
             self.wait_until_healthy()
 
+    def verify_replicas(self):
+        if self.initial_level > 1 or all(self.binaries[name] == BINARY for name in self.masters):
+            self.run_command("fsck", "--deep")
+            return
+        # Masters of 0.1.0 cannot list uploads. A loss or a failed check has another message.
+        result = self.try_command("fsck", "--deep", "--json")
+        assert result.returncode == 1 and b"the check of / is incomplete" in result.stderr
+        assert json.loads(result.stdout)["lost_files"] == 0
+
     @contextlib.contextmanager
     def run_verified_load(self):
         content = generate_bytes(20 * MIB)
@@ -134,7 +144,7 @@ class MixedCluster(DeployedCluster):
             workload.verify_results()
             assert client.read_file("/archive") == content
         self.wait_until_healthy()
-        self.run_command("fsck", "--deep")
+        self.verify_replicas()
 
 
 @pytest.fixture(params=RELEASE_LEVELS)

@@ -17,32 +17,33 @@ class FileTraversal {
   FileTraversal(Client& client, const std::string& path, const FileVisitor& visit_file)
       : client_(client), path_(path), visit_file_(visit_file) {}
 
-  absl::StatusOr<bool> VisitFiles() {
+  absl::StatusOr<TraversalResult> VisitFiles() {
     proto::ListMovedFiles request;
     request.set_path(path_);
     const absl::StatusOr<proto::MovedFiles> start = ListMovedFiles(client_, request).Get();
     if (!absl::IsUnimplemented(start.status())) RETURN_IF_ERROR(start.status());
     ASSIGN_OR_RETURN(const size_t digest, WalkPath());
-    if (root_.ok() && !root_->is_directory) return true;
+    if (root_.ok() && !root_->is_directory) return FinishTraversal(/*may_miss_moves=*/false);
     if (start.ok()) {
       request.set_after_version(start->current_version());
       if (root_.ok()) request.set_directory_id(root_->file_id);
       const absl::Status status = VisitMovedFiles(request);
       if (!absl::IsUnimplemented(status)) {
         RETURN_IF_ERROR(status);
-        return FinishTraversal(/*is_complete=*/true);
+        return FinishTraversal(/*may_miss_moves=*/false);
       }
     }
     // If no directory has changed between two walks, the first one has seen a single state.
     is_first_walk_ = false;
     ASSIGN_OR_RETURN(const size_t second_digest, WalkPath());
-    return FinishTraversal(digest == second_digest);
+    return FinishTraversal(digest != second_digest);
   }
 
  private:
-  absl::StatusOr<bool> FinishTraversal(bool is_complete) const {
+  absl::StatusOr<TraversalResult> FinishTraversal(bool may_miss_moves) const {
     if (!is_found_) return root_.status();
-    return is_complete;
+    if (may_miss_moves) return TraversalResult::kNamespaceChanged;
+    return has_unlisted_files_ ? TraversalResult::kListingUnsupported : TraversalResult::kComplete;
   }
 
   // Returns a hash of the entries, and of the modification times of the directories.
@@ -123,8 +124,9 @@ class FileTraversal {
   }
 
   // The traversal continues, so that it stays usable during an upgrade.
-  absl::Status ReportUnlistedFiles(const std::string& description) const {
+  absl::Status ReportUnlistedFiles(const std::string& description) {
     if (is_first_walk_) {
+      has_unlisted_files_ = true;
       PrintError("not checked, because a master of version 0.1.0 cannot list it: " + description);
     }
     return absl::OkStatus();
@@ -137,6 +139,7 @@ class FileTraversal {
   absl::flat_hash_set<uint64_t> visited_ids_;
   size_t digest_ = 0;
   bool is_found_ = false;
+  bool has_unlisted_files_ = false;
   bool is_first_walk_ = true;
 };
 
@@ -148,8 +151,8 @@ std::string FormatFileName(const FileName& name) {
   return absl::StrFormat("%s (in trash entry %d)", name.path, *name.trash_id);
 }
 
-absl::StatusOr<bool> VisitStoredFiles(Client& client, const std::string& path,
-                                      const FileVisitor& visit_file) {
+absl::StatusOr<TraversalResult> VisitStoredFiles(Client& client, const std::string& path,
+                                                 const FileVisitor& visit_file) {
   return FileTraversal(client, path, visit_file).VisitFiles();
 }
 

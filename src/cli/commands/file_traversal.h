@@ -25,10 +25,17 @@ std::string FormatFileName(const FileName& name);
 // An error ends the traversal.
 using FileVisitor = std::function<absl::Status(const FileName& name, uint64_t file_id)>;
 
+enum class TraversalResult {
+  kComplete,
+  // A file can have been moved past the traversal. Only with masters before release 0.3.0.
+  kNamespaceChanged,
+  // A master of release 0.1.0 lists neither uploads nor the entries of a directory in the trash.
+  kListingUnsupported,
+};
+
 // Calls `visit_file` once for each file that is at or below `path`, was deleted there, or is being
-// uploaded there, however the files are renamed, removed and restored meanwhile. Returns false if
-// it may have missed one, which takes such a change and masters before release 0.3.0.
-absl::StatusOr<bool> VisitStoredFiles(Client& client, const std::string& path,
-                                      const FileVisitor& visit_file);
+// uploaded there, however the files are renamed, removed and restored meanwhile.
+absl::StatusOr<TraversalResult> VisitStoredFiles(Client& client, const std::string& path,
+                                                 const FileVisitor& visit_file);
 
 }  // namespace rackfs

@@ -149,16 +149,19 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
     return jobs.AddJob(
         [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });
   };
-  const absl::StatusOr<bool> is_complete = VisitStoredFiles(client, path, add_check);
+  const absl::StatusOr<TraversalResult> traversal = VisitStoredFiles(client, path, add_check);
   // The files that could be checked are reported even if others could not.
   absl::Status omission = jobs.Finish();
-  if (!is_complete.ok()) omission = is_complete.status();
+  if (!traversal.ok()) omission = traversal.status();
   if (!absl::IsUnknown(omission) && !report.HasLostData()) RETURN_IF_ERROR(omission);
-  if (omission.ok() && !*is_complete) {
+  if (omission.ok() && *traversal == TraversalResult::kNamespaceChanged) {
     omission = absl::FailedPreconditionError(absl::StrFormat(
         "%s changed during the check, which can have missed moved files; repeat it without such "
         "changes, or after upgrading all masters to 0.3.0",
         path));
+  } else if (omission.ok() && *traversal == TraversalResult::kListingUnsupported) {
+    omission = absl::FailedPreconditionError(absl::StrFormat(
+        "the check of %s is incomplete; repeat it after upgrading the masters of 0.1.0", path));
   }
   absl::Status loss = report.FinishReport(omission.ok());
   if (loss.ok()) return omission;
