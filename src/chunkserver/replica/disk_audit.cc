@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <memory>
 #include <optional>
 
 #include "chunkserver/disk/disk_identity.h"
@@ -61,21 +62,35 @@ Task<absl::StatusOr<bool>> HasHeaderlessData(const ReplicaFile& replica) {
   }
 }
 
-// Audits the first `length` bytes, by default all. Follows the file if a server renames it.
-Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
-                                             std::optional<uint64_t> length) {
+// Follows the file if a server renames it, and updates `name`, which must outlive the call.
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadCurrentReplica(Device& device,
+                                                                      ReplicaName& name) {
   auto replica = co_await LoadReplica(device, name);
   for (int attempt = 1; attempt < kMaxOpenAttemptCount && absl::IsNotFound(replica.status());
        ++attempt) {
     CO_ASSIGN_OR_RETURN(name, co_await FindReplicaName(device.GetDisk(), name.chunk_id));
     replica = co_await LoadReplica(device, name);
   }
-  CO_RETURN_IF_ERROR(replica.status());
-  const uint64_t replica_length = (*replica)->length;
+  co_return replica;
+}
+
+// Audits the first `length` bytes, by default all.
+Task<absl::StatusOr<ReplicaAudit>> AuditFile(Device& device, ReplicaName name,
+                                             std::optional<uint64_t> length) {
+  CO_ASSIGN_OR_RETURN(auto replica, co_await LoadCurrentReplica(device, name));
+  uint64_t replica_length = replica->length;
   CO_ASSIGN_OR_RETURN(Inspection inspection,
-                      co_await InspectReplica(**replica, 0, length.value_or(replica_length), {}));
+                      co_await InspectReplica(*replica, 0, length.value_or(replica_length), {}));
+  for (int attempt = 1; attempt < kTailReadCount && !name.is_sealed && !length; ++attempt) {
+    if (inspection.damaged_ranges.empty() && !inspection.has_damaged_metadata) break;
+    co_await device.GetRuntime().Sleep(kTailReadInterval);
+    CO_ASSIGN_OR_RETURN(replica, co_await LoadCurrentReplica(device, name));
+    // The records that have been appended since the first scan can be incomplete in turn.
+    replica_length = name.is_sealed ? replica->length : std::min(replica_length, replica->length);
+    CO_ASSIGN_OR_RETURN(inspection, co_await InspectReplica(*replica, 0, replica_length, {}));
+  }
   if (!name.is_sealed && !length) {
-    CO_ASSIGN_OR_RETURN(const bool has_headerless_data, co_await HasHeaderlessData(**replica));
+    CO_ASSIGN_OR_RETURN(const bool has_headerless_data, co_await HasHeaderlessData(*replica));
     inspection.has_damaged_metadata |= has_headerless_data;
   }
   co_return ReplicaAudit{.chunk_id = name.chunk_id,

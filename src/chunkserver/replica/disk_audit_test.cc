@@ -3,7 +3,9 @@
 namespace rackfs {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::IsEmpty;
 
 class DiskAuditTest : public ChunkserverTest {
@@ -46,6 +48,33 @@ TEST_F(DiskAuditTest, ReportsDamagedAndAbsentRanges) {
   EXPECT_THAT(audit.damaged_ranges, ElementsAre(DamagedRange{1000, 1000}, DamagedRange{3000, 500}));
   EXPECT_EQ(audit.crc32c, open_chunk_.GetPrefix(1000).GetSummary().crc32c());
   EXPECT_TRUE(absl::IsNotFound(audit_replica(99).status()));
+}
+
+TEST_F(DiskAuditTest, WaitsForTheSectorsOfConcurrentAppends) {
+  const std::string path = first_.FindReplicaPath(open_chunk_);
+  ASSERT_OK_AND_ASSIGN(const std::string content, first_.disk->ReadFile(path));
+  // Each of the three records has one sector: the data of the last, and the header of the second.
+  for (const uint64_t offset : {2 * 4096 + 500, 4096}) {
+    ASSERT_OK(first_.disk->FlipBit(path, offset));
+    const auto result = StartTask(process_.GetRuntime(), AuditDisk(process_.GetRuntime(), *disk_));
+    world_.RunFor(50ms);
+    ASSERT_OK(first_.disk->OverwriteBytes(path, 0, content));
+
+    ASSERT_OK_AND_ASSIGN(const DiskAudit audit, *world_.RunTask(process_, result.TakeValue()));
+    ASSERT_EQ(audit.replicas.size(), 2);
+    for (const ReplicaAudit& replica : audit.replicas) {
+      EXPECT_THAT(replica.damaged_ranges, IsEmpty()) << "offset=" << offset;
+      EXPECT_FALSE(replica.has_damaged_metadata) << "offset=" << offset;
+    }
+  }
+}
+
+TEST_F(DiskAuditTest, ReportsPersistentDamageInTheLastRecord) {
+  ASSERT_OK(first_.disk->FlipBit(first_.FindReplicaPath(open_chunk_), 2 * 4096 + 500));
+  ASSERT_OK_AND_ASSIGN(const DiskAudit audit,
+                       world_.RunTask(process_, AuditDisk(process_.GetRuntime(), *disk_)));
+  EXPECT_THAT(audit.replicas, Contains(Field(&ReplicaAudit::damaged_ranges,
+                                             ElementsAre(DamagedRange{2000, 1000}))));
 }
 
 }  // namespace
