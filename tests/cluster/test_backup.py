@@ -51,6 +51,20 @@ def test_failed_backup_keeps_the_previous_one(cluster, backup_command, tmp_path)
     assert (tmp_path / "backup").read_bytes() == content
 
 
+def test_failure_after_the_replacement_is_not_retryable(cluster, backup_command, tmp_path):
+    cluster.run_command(*backup_command)
+    cluster.run_command("mkdir", "/after-first-backup")
+
+    with TracedCommands(cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("renameat,renameat2", 1, [], *backup_command, "--timeout=5s",
+                                      stderr=subprocess.PIPE) as process:
+            cluster.stop_nodes()
+        error = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+
+    assert b"after-first-backup" in (tmp_path / "backup").read_bytes()
+    assert process.returncode == 1 and b"the file has the new state" in error
+
+
 def test_backup_does_not_replace_another_file(cluster, backup_command, tmp_path):
     (tmp_path / "backup").write_text("other content")
 

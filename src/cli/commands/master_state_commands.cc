@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands/commands.h"
+#include "cli/exit_status.h"
 #include "cli/node/data_directories.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
@@ -119,9 +120,15 @@ class MasterStateTool {
   Task<absl::Status> ReportBackupEnd(LogIndex log_index, Duration timeout) {
     proto::AdministrationRequest request;
     request.mutable_finish_backup()->set_log_index(log_index);
-    CO_RETURN_IF_ERROR(co_await SendToLeader(request, timeout));
+    absl::Status status = co_await SendToLeader(request, timeout);
     // A leader before release 0.3.0 acknowledges the end of a superseded backup.
-    co_return co_await CheckBackup(log_index, timeout);
+    if (status.ok()) status = co_await CheckBackup(log_index, timeout);
+    // Only FailedPrecondition undoes the replacement of the file.
+    if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
+    co_return MarkPartiallyApplied(
+        status,
+        "the file has the new state, but the masters have not confirmed it as the latest "
+        "backup, so repeat the command");
   }
 
   // Returns FailedPrecondition if a backup that started after `log_index` has finished.
