@@ -385,6 +385,14 @@ bool MasterClient::Call::HasAttempted(size_t master_index) const {
   return master_index < start_times_.size() && start_times_[master_index] != TimePoint();
 }
 
+std::optional<size_t> MasterClient::Call::FindUnattemptedMaster(size_t master_index) const {
+  for (size_t step = 1; step < client_.masters_.size(); ++step) {
+    const size_t index = (master_index + step) % client_.masters_.size();
+    if (!HasAttempted(index)) return index;
+  }
+  return std::nullopt;
+}
+
 size_t MasterClient::Call::ChooseHedgeTarget() const {
   // The master that answers queries knows the leader and needs no handshake.
   const size_t query_index = client_.query_route_.successful_master_index;
@@ -456,9 +464,16 @@ void MasterClient::Call::ChooseNextTarget(size_t master_index, const absl::Statu
       GetReason(error) == ErrorReason::kNotLeader && (!needs_leader_ || !GetLeaderHint(error));
   const bool should_stay = route_.probe_count % kProbesPerMaster != 0;
   const std::string hint = needs_leader_ ? GetLeaderHint(error).value_or("") : "";
-  if (is_from_leader || (lacks_leader && should_stay)) {
+  // A new client tries each master once before it assumes an election: its configuration can list
+  // replaced masters, which are down or never know a leader.
+  const bool is_first_search =
+      route_.success_count == 0 && (lacks_leader || GetReason(error) == ErrorReason::kNotSent);
+  const std::optional<size_t> unattempted_index = FindUnattemptedMaster(master_index);
+  if (is_first_search && unattempted_index) {
+    target_index_ = *unattempted_index;
+  } else if (is_from_leader || (lacks_leader && should_stay)) {
     target_index_ = master_index;
-  } else if (!hint.empty() && failure_count_ % 4 != 3) {
+  } else if (!hint.empty() && (failure_count_ % 4 != 3 || !HasAttempted(client_.AddMaster(hint)))) {
     // Some hints are passed over, so that two masters that name each other cannot trap the call.
     target_index_ = client_.AddMaster(hint);
     if (should_stay) referring_index_ = master_index;

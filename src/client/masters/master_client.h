@@ -145,6 +145,8 @@ class MasterClient {
     // True if the awaited master is probably busy and not lost, so that a copy would only add load.
     bool IsQueuedAtMaster(TimePoint now) const;
     bool HasAttempted(size_t master_index) const;
+    // Returns the first master without an attempt after `master_index`, in cyclic order.
+    std::optional<size_t> FindUnattemptedMaster(size_t master_index) const;
     // Returns the master to try if the current target stays silent.
     size_t ChooseHedgeTarget() const;
     void ChooseNextTarget(size_t master_index, const absl::Status& error);
