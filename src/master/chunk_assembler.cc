@@ -17,6 +17,10 @@ constexpr uint64_t kMaxRequestBytes = kMaxFrameBytes;
 constexpr int kMaxRequestPieceCount = 128;
 // A request carries the bytes of one second divided by this, within the size limits.
 constexpr uint64_t kRequestsPerSecond = 4;
+// A source reads a whole sector for each tiny append, which the leader cannot see. A request that
+// its sources do not complete is therefore repeated with its length divided by this.
+constexpr uint64_t kRetryLengthDivisor = 16;
+constexpr uint64_t kMinRetryBytes = 16;
 // A request starts only with this fraction of the capacity of its narrowest resource.
 constexpr double kMinRateFraction = 0.25;
 constexpr Duration kBudgetPollInterval = 20ms;
@@ -62,7 +66,8 @@ ChunkAssembler::ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex des
       chunk_id_(chunk_id),
       destination_(destination),
       sources_(std::move(sources)),
-      crc32cs_(sources_.size()) {}
+      crc32cs_(sources_.size()),
+      request_limit_bytes_(kMaxRequestBytes) {}
 
 Task<absl::StatusOr<std::vector<uint32_t>>> ChunkAssembler::WriteReplica() {
   while (source_index_ < sources_.size()) CO_RETURN_IF_ERROR(co_await SendNextRequest());
@@ -140,7 +145,7 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
   CO_ASSIGN_OR_RETURN(const uint64_t rate, co_await ReserveRate(resources));
   const uint64_t max_bytes =
       std::clamp(std::bit_floor(rate / kRequestsPerSecond), kBlockBytes, kMaxRequestBytes);
-  proto::AssembleReplicaRequest request = BuildRequest(max_bytes).first;
+  auto [request, source_disks] = BuildRequest(std::min(max_bytes, request_limit_bytes_));
   request.set_bytes_per_second(rate);
 
   const TimePoint nominal_end_time =
@@ -152,7 +157,11 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
   if (!reply.ok()) co_await context_.Sleep(nominal_end_time - context_.GetTime());
   term_.GetBudget().ReleaseRate(resources, rate);
   CO_RETURN_IF_ERROR(reply.status());
-  CO_RETURN_IF_ERROR(DecodeError(reply->error()));
+  if (const absl::Status error = DecodeError(reply->error()); !error.ok()) {
+    const bool is_transient = absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error);
+    co_return is_transient&& ReduceRequestLimit(request, source_disks) ? absl::OkStatus() : error;
+  }
+  request_limit_bytes_ = std::min(request_limit_bytes_ * 5 / 4, kMaxRequestBytes);
   if (reply->crc32cs_size() != request.pieces_size()) {
     co_return absl::InternalError(absl::StrFormat("malformed reply: piece_count=%d crc32c_count=%d",
                                                   request.pieces_size(), reply->crc32cs_size()));
@@ -161,6 +170,15 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
     RecordPiece(request.pieces(index).length(), reply->crc32cs(index));
   }
   co_return absl::OkStatus();
+}
+
+bool ChunkAssembler::ReduceRequestLimit(const proto::AssembleReplicaRequest& failed_request,
+                                        const DiskList& source_disks) {
+  uint64_t length = 0;
+  for (const auto& piece : failed_request.pieces()) length += piece.length();
+  request_limit_bytes_ = length / kRetryLengthDivisor;
+  const auto is_callable = [&](DiskIndex disk) { return context_.CheckCallable(disk).ok(); };
+  return request_limit_bytes_ >= kMinRetryBytes && std::ranges::all_of(source_disks, is_callable);
 }
 
 void ChunkAssembler::RecordPiece(uint64_t length, uint32_t crc32c) {

@@ -51,7 +51,13 @@ class ChunkAssembler {
 
   // Returns the request for the next `max_bytes` at most, and the disks that it reads.
   std::pair<proto::AssembleReplicaRequest, DiskList> BuildRequest(uint64_t max_bytes) const;
+
+  // Also returns OK, without progress, if a shorter request must follow.
   Task<absl::Status> SendNextRequest();
+
+  // Returns false if no request shorter than `failed_request` can be expected to succeed.
+  bool ReduceRequestLimit(const proto::AssembleReplicaRequest& failed_request,
+                          const DiskList& source_disks);
   void RecordPiece(uint64_t length, uint32_t crc32c);
 
   LeaderTerm& term_;
@@ -60,6 +66,8 @@ class ChunkAssembler {
   const DiskIndex destination_;
   const std::vector<Source> sources_;
   std::vector<uint32_t> crc32cs_;
+  // Decreases after a failed request, and increases after a successful one.
+  uint64_t request_limit_bytes_;
   // The position of the next byte in `sources_`, and in the new chunk.
   size_t source_index_ = 0;
   uint64_t source_offset_ = 0;
