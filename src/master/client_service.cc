@@ -357,7 +357,12 @@ Task<absl::Status> ClientService::ApplyFencedPublications(
 }
 
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
+  if (const absl::Status refusal = log_.AdmitLeaderRequest(context); !refusal.ok()) {
+    // A client reports its last error, which can be the redirection of a follower.
+    const absl::Status history_status = controller_.CheckHistoryIsConfirmed();
+    if (history_status.ok() || !log_.GetLog().GetLeader()) co_return refusal;
+    co_return AddContext(refusal, std::string(history_status.message()));
+  }
   if (IsFreezePending(log_)) {
     co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
   }
