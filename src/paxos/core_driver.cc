@@ -109,7 +109,6 @@ Task<> CoreDriver::RunWriteLoop() {
       continue;
     }
     const TimePoint start_time = runtime_.GetTime();
-    store_.SetKeepsTailCopies(!core_.GetMembership().ToleratesOldDisk());
     const absl::Status status =
         co_await store_.Append(*std::move(record), core_.GetAcceptor().GetLog().GetLastIndex());
     latency.Observe(ToSeconds(runtime_.GetTime() - start_time));

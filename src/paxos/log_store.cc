@@ -137,10 +137,9 @@ Task<absl::Status> LogStore::AppendToOpenSegment(std::string payload) {
     parts.push_back(Buffer::AllocateZeroed(fill_bytes));
     zeroed_length_ = length_ + record_bytes + fill_bytes;
   }
-  std::optional<Promise<absl::Status>> copy_status;
-  if (keeps_tail_copies_) copy_status = StartTask(runtime_, tail_copies_.WriteCopy(parts.front()));
-  absl::Status status = co_await file_->WriteAndSync(length_, std::move(parts));
-  if (copy_status) status.Update((co_await copy_status->TakeValue()).value_or(absl::OkStatus()));
+  // The writes must not overlap, or one power cut could destroy both.
+  absl::Status status = co_await tail_copies_.WriteCopy(parts.front());
+  if (status.ok()) status = co_await file_->WriteAndSync(length_, std::move(parts));
   if (!status.ok()) {
     file_.reset();
     co_return status;

@@ -29,9 +29,6 @@ class LogStore {
   // Writes and syncs a file that holds no state. May run concurrently with any other method.
   Task<absl::Status> ProbeDisk();
 
-  // Makes later appends also write TailCopies.
-  void SetKeepsTailCopies(bool keeps_tail_copies) { keeps_tail_copies_ = keeps_tail_copies; }
-
   // Removes kIncomingSnapshotPath, which must not be in use, and the files that the manifest no
   // longer names. The latter stay while the log is damaged. `initial_integrity` applies until the
   // first append. A failed removal is repeated by the next call.
@@ -70,7 +67,6 @@ class LogStore {
   Manifest manifest_;
 
   TailCopies tail_copies_;
-  bool keeps_tail_copies_ = false;
 
   // The newest segment, which may not be in the manifest yet. `file_` is null after an error.
   uint64_t file_id_ = 0;

@@ -69,16 +69,17 @@ TEST_F(PaxosNodeTest, ConcurrentCommandsKeepTheirOrderAndShareSyncs) {
   for (size_t index = 0; index < results.size(); ++index) {
     ASSERT_EQ(results[index], absl::StatusOr<std::string>(std::to_string(index + 1)));
   }
-  EXPECT_LE(disk.GetCounters().sync_count - sync_count, 2U);
+  // Two records, each with its copy.
+  EXPECT_LE(disk.GetCounters().sync_count - sync_count, 4U);
 }
 
-TEST_F(PaxosNodeTest, LoneCommitTakesOneSyncAndOneRoundTrip) {
+TEST_F(PaxosNodeTest, LoneCommitTakesTwoSyncsAndOneRoundTrip) {
   StartGroup(1);
   for (SimulatedMaster& master : masters_) master.disk.GetConditions().sync_latency = 10ms;
   world_.RunFor(1s);
   const TimePoint start = world_.GetTime();
   group_.CommitCommands(1);
-  EXPECT_LT(world_.GetTime() - start, 16ms);
+  EXPECT_LT(world_.GetTime() - start, 31ms);
 }
 
 TEST_F(PaxosNodeTest, ReadsWaitForNoTimerAndNoDisk) {

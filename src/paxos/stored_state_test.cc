@@ -28,16 +28,16 @@ class StoredStateTest : public GroupTest {
     }));
   }
 
-  // Makes the stopped first master a group of its own, and returns the commands that it has.
-  uint64_t CountSalvagedCommands() {
-    group_.GetOptions().initial_members = {masters_[0].member};
+  // Makes the stopped `master` a group of its own, and returns the commands that it has.
+  uint64_t CountSalvagedCommands(SimulatedMaster& master) {
+    group_.GetOptions().initial_members = {master.member};
     const auto epoch =
-        RunOffline(masters_[0], [](Runtime& runtime, Disk& disk, const PaxosOptions& options) {
+        RunOffline(master, [](Runtime& runtime, Disk& disk, const PaxosOptions& options) {
           return RestoreFromSurvivor(runtime, disk, options, /*allow_damage=*/true);
         });
     EXPECT_OK(epoch);
     if (!epoch.ok()) return 0;
-    StartMasters({0});
+    group_.Start(master);
     return ElectsLeader() ? GetLeaderCommandCount() : 0;
   }
 
@@ -95,7 +95,7 @@ TEST_F(StoredStateTest, RecordsBeforeAnUnreadableBlockAreSalvaged) {
   StartGroup(20);
   CutAllPower();
   MakeLogUnreadable(masters_[0], FindLogEnd(masters_[0]));
-  EXPECT_EQ(CountSalvagedCommands(), 20U);
+  EXPECT_EQ(CountSalvagedCommands(masters_[0]), 20U);
 }
 
 TEST_F(StoredStateTest, UnreadableBlockThatWasNeverUsedIsNoDamage) {
@@ -125,13 +125,15 @@ TEST_F(StoredStateTest, SurvivorWithDamagedManifestIsSalvagedFromItsFiles) {
   StartMasters({0});
   world_.RunFor(5s);
   CutAllPower();
-  EXPECT_EQ(CountSalvagedCommands(), 103U);
+  EXPECT_EQ(CountSalvagedCommands(masters_[0]), 103U);
 }
 
 TEST_F(StoredStateTest, DamageThatTheSnapshotCoversLosesNoLaterRecord) {
   settings_.snapshot_log_bytes = kMiB;
   StartGroup(1);
-  SimulatedDisk& disk = masters_[0].disk;
+  // A follower stores the next entry before it applies the one that starts the snapshot.
+  SimulatedMaster& follower = *group_.GetFollowers().front();
+  SimulatedDisk& disk = follower.disk;
   uint64_t command_count = 1;
   for (; FindFiles(disk, ".snapshot").empty(); ++command_count) group_.CommitCommands(1);
   group_.CommitCommands(5);
@@ -145,7 +147,7 @@ TEST_F(StoredStateTest, DamageThatTheSnapshotCoversLosesNoLaterRecord) {
   };
   ASSERT_EQ(paths.size(), 2U);
   ASSERT_OK(disk.FlipBit(std::ranges::max(paths, {}, get_size), kBlockBytes + 20));
-  EXPECT_EQ(CountSalvagedCommands(), command_count + 5);
+  EXPECT_EQ(CountSalvagedCommands(follower), command_count + 5);
 }
 
 TEST_F(StoredStateTest, IdleMastersReplaceADamagedSegment) {

@@ -10,9 +10,10 @@
 
 namespace rackfs::paxos {
 
-// Second copies of the last two log records, each in its own file. A last record that has turned to
-// zeros looks like an append that a power cut interrupted, so only a copy can show that it was
-// acknowledged. There are two, because an interrupted write destroys the copy that it replaces.
+// Second copies of the last two log records, each in its own file. A last record that has decayed
+// looks like an append that a power cut interrupted. Its copy is durable before that append starts,
+// and restores it in both cases. There are two, because an interrupted write destroys the copy that
+// it replaces.
 //
 // Thread ownership: belongs to the runtime of `disk`. Lifetime: `disk` must outlive the object.
 class TailCopies {

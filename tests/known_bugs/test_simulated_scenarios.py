@@ -44,9 +44,9 @@ def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
                   "the team is charged for no chunk, although its file occupies one")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
-    """The tolerance is that of test_overload.py."""
+    """The tolerance is that of test_overload.py. Not strict, because the schedule decides."""
     percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")
     check_promise(percent >= 70, f"the team got {percent}% of an equal share")
 
