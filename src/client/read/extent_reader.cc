@@ -11,6 +11,7 @@
 namespace rackfs {
 namespace {
 
+constexpr int kMaxTimeoutFactor = 4;
 // With a longer backoff, new reads keep taking the memory that a refused one waits for.
 constexpr Duration kMaxRefusalBackoff = 200ms;
 
@@ -90,10 +91,14 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     const uint64_t part_length = std::min(length, GetExtentEnd(*extent) - offset);
     absl::StatusOr<Part> part =
         co_await (this->*fetch_part)(extent, chunk_offset, part_length, deadline);
+    if (part.ok()) timeout_factor_ = 1;
     if (part.ok() || is_cancelled_) co_return part;
 
     deadline = std::max(deadline, progress_deadline_);
     const absl::Status& error = part.status();
+    if (absl::IsDeadlineExceeded(error)) {
+      timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
+    }
     const bool is_damaged = IsReplicaDamage(error) || absl::IsAborted(error);
     // The first verdict may rest on locations from before a repair or a compaction.
     if (is_damaged && damaged_extent && HaveSameReplicas(*damaged_extent, *extent)) {
@@ -145,7 +150,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                          .chunk_range = {chunk_offset, length},
                          .deadline = deadline,
                          .uses_fetch_workers = IsFast(),
-                         .is_continuation = has_made_progress_};
+                         .is_continuation = has_made_progress_,
+                         .timeout_factor = timeout_factor_};
   CO_ASSIGN_OR_RETURN(const HedgedReadResult result,
                       co_await ReadWithHedges(context_, read, order, is_cancelled_));
   if (const auto preference = FindPreference(chunk_id);

@@ -38,7 +38,8 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_is_continuation(read.is_continuation && read.GetLane() == kLargeReadLane);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
-  const Duration timeout = std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
+  const Duration timeout =
+      read.timeout_factor * std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
   ChunkFetch fetch{.address = replica.address(),
                    .chunk_id = chunk_id,
                    .request = std::move(request),

@@ -17,6 +17,8 @@ struct ReplicaRead {
   bool uses_fetch_workers = false;
   // An earlier read of the same operation has succeeded.
   bool is_continuation = false;
+  // Multiplies the timeout of each call.
+  int timeout_factor = 1;
 };
 
 // Returns a nonempty verified prefix of the range. Follows ReadHealth::RecordStart().
