@@ -1,6 +1,8 @@
 // Restores whose order differs from that of their hosts' clocks, and the masters that they give up.
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "master/control/cluster_controller.h"
 #include "simulation/restore_fixture.h"
@@ -71,6 +73,23 @@ class RestoreOrderTest : public RestoreTest {
     for (const ServerNode* server : servers) {
       for (const auto& disk : server->disks) disk->Wipe();
     }
+  }
+
+  // Returns a stopped chunkserver whose name is not registered.
+  ServerNode* RemoveLastServer() {
+    ServerNode* server = SelectNodes().back();
+    EXPECT_OK(Drain(server->GetName()));
+    GetWorld().RunFor(30s);
+    EXPECT_OK(RemoveServer(server->GetName()));
+    CutPower({server});
+    return server;
+  }
+
+  // Stops all nodes, and starts `server` with the disk of the first chunkserver.
+  void RestartFirstServerAs(ServerNode* server) {
+    CutPower(SelectNodes(""));
+    server->disks.front()->RestoreImage(SelectNodes().front()->disks.front()->SaveImage());
+    StartNodes({server});
   }
 
   // Rolls the masters back, and starts the stopped `server` before the other chunkservers.
@@ -277,13 +296,8 @@ TEST_F(RestoreOrderTest, RemovedServerFreezesMastersWhoseDisksPrecedeItsRemoval)
 
 TEST_F(RestoreOrderTest, RestartedRemovedServerDoesNotConfirmMastersWithOldDisks) {
   StartCluster(1);
-  ServerNode* removed_server = SelectNodes().back();
-  ASSERT_OK(Drain(removed_server->GetName()));
-  GetWorld().RunFor(30s);
-  ASSERT_OK(RemoveServer(removed_server->GetName()));
-  CutPower({removed_server});
 
-  ExpectRollbackIsNotConfirmedBy(*removed_server);
+  ExpectRollbackIsNotConfirmedBy(*RemoveLastServer());
 }
 
 TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmMastersWithOldDisks) {
@@ -305,6 +319,88 @@ TEST_F(RestoreOrderTest, AcceptanceConfirmsMastersAfterTheLossOfAllChunkserverDi
   ASSERT_OK(AcceptRestore());
 
   EXPECT_OK(WriteText("/new", "text"));
+}
+
+TEST_F(RestoreOrderTest, UnconfirmedMastersRefuseAnAcceptanceUntilAServerReports) {
+  StartCluster(1);
+  WipeServers(SelectNodes());
+  RestartMasters();
+
+  EXPECT_THAT(AcceptRestore().ToString(), HasSubstr("start the chunkservers"));
+
+  StartNodes(SelectNodes());
+  ASSERT_OK(AcceptRestore());
+  EXPECT_OK(WriteText("/new", "text"));
+}
+
+TEST_F(RestoreOrderTest, UnconfirmedLeaderLogsADeferredRegistrationOnce) {
+  StartCluster(1);
+  WipeServers(SelectNodes());
+  RestartMasters();
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  spdlog::default_logger()->sinks() = {sink};
+  spdlog::default_logger()->set_level(spdlog::level::warn);
+
+  StartNodes({SelectNodes().front()});
+  GetWorld().RunFor(10s);
+
+  EXPECT_THAT(sink->last_formatted(),
+              testing::Contains(HasSubstr("registration deferred")).Times(1));
+}
+
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAMasterThatAppliesLevel3Late) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  const Nodes masters = SelectNodes("master");
+  ServerNode* follower = masters[masters.front() == cluster_->FindLeader() ? 1 : 0];
+  const SimulatedDisk::Image level_2_image = follower->disks.front()->SaveImage();
+  ASSERT_OK(Administer([](auto& request) {
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+  }));
+  ServerNode* formatted_server = SelectNodes().back();
+  CutPower(SelectNodes(""));
+  WipeServers({formatted_server});
+  follower->disks.front()->RestoreImage(level_2_image);
+  StartNodes({formatted_server, follower});
+  GetWorld().RunFor(10s);
+
+  StartNodes(masters);
+  GetWorld().RunFor(10s);
+
+  ASSERT_EQ(follower->master->GetState()->GetClusterState().GetFeatureLevel(), kFeatureLevel3);
+  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+}
+
+TEST_F(RestoreOrderTest, RenamedServerConfirmsStartingMasters) {
+  options_.master.control.dead_timeout = 5min;
+  StartCluster(1);
+  RestartFirstServerAs(RemoveLastServer());
+
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(10s);
+
+  for (const ServerNode* master : SelectNodes("master")) {
+    EXPECT_OK(master->master->GetController()->CheckHistoryIsConfirmed());
+  }
+  EXPECT_OK(client_.RunTask(client_.core->CreateDirectory("/new")));
+}
+
+TEST_F(RestoreOrderTest, RenamedServerOfALaterRestoreDoesNotConfirmSupersededMasters) {
+  options_.master.control.dead_timeout = 5min;
+  StartCluster(1);
+  ServerNode* renamed_server = RemoveLastServer();
+  CreateBackup();
+  const auto old_images = SaveImages();
+  AcceptRestoreInTheFuture();
+  RestartFirstServerAs(renamed_server);
+
+  RestartFromImages(old_images, old_images.size());
+  const ClusterController& controller = *SelectNodes("master").front()->master->GetController();
+  EXPECT_THAT(controller.CheckHistoryIsConfirmed().ToString(), HasSubstr("superseded"));
+
+  CutPower({renamed_server});
+  GetWorld().RunFor(30s);
+  EXPECT_FALSE(controller.CheckHistoryIsConfirmed().ok());
 }
 
 TEST_F(RestoreOrderTest, SupersededMastersStartNoBackup) {

@@ -138,8 +138,8 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
   const bool has_confirmation =
       is_history_confirmed_ ||
       (heard_server_index_ && (is_frozen || !master_.GetLog().GetLeadership()));
-  // A query can wait for the removal to be applied, and get here before the next poll.
-  if ((has_confirmation && !IsHeardServerRemoved()) || (is_frozen && IsRestorePending()) ||
+  // A query can wait for a removal or a raise to be applied, and get here before the next poll.
+  if ((has_confirmation && !IsConfirmationOutdated()) || (is_frozen && IsRestorePending()) ||
       state.GetServers().GetServerCount() == 0) {
     return absl::OkStatus();
   }
@@ -149,9 +149,11 @@ absl::Status ClusterController::CheckHistoryIsConfirmed() const {
                     ErrorReason::kNotLeader);
 }
 
-bool ClusterController::IsHeardServerRemoved() const {
+bool ClusterController::IsConfirmationOutdated() const {
+  if (!heard_server_index_) return false;
+  if (master_.GetClusterState().GetFeatureLevel() != heard_feature_level_) return true;
   const ServerTable& servers = master_.GetClusterState().GetServers();
-  return heard_server_index_ && *heard_server_index_ < servers.GetServerCount() &&
+  return *heard_server_index_ < servers.GetServerCount() &&
          servers.GetServer(*heard_server_index_).is_removed;
 }
 
@@ -163,9 +165,7 @@ std::shared_ptr<const proto::Heartbeat> ClusterController::FindServerOfNewerGrou
   const ClusterState& state = master_.GetClusterState();
   uint64_t min_restore_epoch = master_.GetLog().GetRestoreEpoch() + (IsRestorePending() ? 0 : 1);
   std::shared_ptr<const proto::Heartbeat> result;
-  for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
-    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
-    if (heartbeat == nullptr) continue;
+  for (const auto& heartbeat : ListServerHeartbeats()) {
     const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
     if (stamp.history_id() == state.GetHistoryId() && stamp.epoch() > state.GetEpoch() &&
         GetStampRestoreEpoch(*heartbeat) >= min_restore_epoch) {
@@ -176,15 +176,34 @@ std::shared_ptr<const proto::Heartbeat> ClusterController::FindServerOfNewerGrou
   return result;
 }
 
-void ClusterController::UpdateHistoryConfirmation() {
+std::vector<std::shared_ptr<const proto::Heartbeat>> ClusterController::ListServerHeartbeats()
+    const {
   const ServerTable& servers = master_.GetClusterState().GetServers();
-  const size_t server_count = servers.GetServerCount();
-  for (ServerIndex index = 0; index < server_count && !heard_server_index_; ++index) {
-    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
-    if (heartbeat != nullptr && !servers.GetServer(index).is_removed &&
-        CanConfirmHistory(heartbeat->highest_stamp(), master_.GetClusterState())) {
-      heard_server_index_ = index;
-    }
+  auto heartbeats = liveness_.GetUnregisteredHeartbeats();
+  std::erase_if(heartbeats,
+                [&](const auto& heartbeat) { return !FindKnownServer(servers, *heartbeat); });
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    if (auto heartbeat = liveness_.GetHeartbeat(index)) heartbeats.push_back(std::move(heartbeat));
+  }
+  return heartbeats;
+}
+
+std::optional<ServerIndex> ClusterController::FindConfirmingServer() const {
+  // The heartbeat of a renamed server expires, and a confirmation by it would remain.
+  if (!superseding_server_name_.empty()) return std::nullopt;
+  const ClusterState& state = master_.GetClusterState();
+  for (const auto& heartbeat : ListServerHeartbeats()) {
+    const std::optional<ServerIndex> index = FindKnownServer(state.GetServers(), *heartbeat);
+    if (index && CanConfirmHistory(heartbeat->highest_stamp(), state)) return index;
+  }
+  return std::nullopt;
+}
+
+void ClusterController::UpdateHistoryConfirmation() {
+  const size_t server_count = master_.GetClusterState().GetServers().GetServerCount();
+  if (!heard_server_index_) {
+    heard_server_index_ = FindConfirmingServer();
+    heard_feature_level_ = master_.GetClusterState().GetFeatureLevel();
   }
   if (term_ == nullptr) {
     is_history_confirmed_ = heard_server_index_ && master_.GetLog().GetLeader() &&
@@ -205,10 +224,6 @@ Task<> ClusterController::FollowLeadership() {
       const std::shared_ptr<const proto::Heartbeat> heartbeat = FindServerOfNewerGroup();
       superseding_server_name_ = heartbeat == nullptr ? "" : heartbeat->name();
     }
-    if (IsHeardServerRemoved()) {
-      heard_server_index_.reset();
-      is_history_confirmed_ = false;
-    }
     if (!is_history_confirmed_) UpdateHistoryConfirmation();
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {
       return !term->GetContext().HasRunningTasks();
@@ -218,6 +233,10 @@ Task<> ClusterController::FollowLeadership() {
 }
 
 void ClusterController::UpdateTerm() {
+  if (IsConfirmationOutdated()) {
+    heard_server_index_.reset();
+    is_history_confirmed_ = false;
+  }
   if (term_ != nullptr && !term_->GetContext().IsActive()) {
     master_.SetClusterObserver(nullptr);
     ended_terms_.push_back(std::exchange(term_, nullptr));

@@ -80,16 +80,20 @@ class ClusterController {
 
  private:
   Task<> FollowLeadership();
+  // Returns the latest heartbeat of each server in the table, also under a new name.
+  std::vector<std::shared_ptr<const proto::Heartbeat>> ListServerHeartbeats() const;
+  std::optional<ServerIndex> FindConfirmingServer() const;
   void UpdateHistoryConfirmation();
   // Returns the heartbeat with the greatest restore epoch among those of the chunkservers that have
   // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
   std::shared_ptr<const proto::Heartbeat> FindServerOfNewerGroup() const;
   absl::Status CheckNotSuperseded() const;
-  // A starting master can hear a server before it has applied the removal of that server.
-  bool IsHeardServerRemoved() const;
+  // A starting master can hear a server before it has applied the removal of that server, or the
+  // feature level from which an empty stamp confirms nothing.
+  bool IsConfirmationOutdated() const;
   bool IsRestorePending() const;
 
-  // Replaces `term_` if the leadership has changed.
+  // Replaces `term_` if the leadership has changed. A new term inherits no outdated confirmation.
   void UpdateTerm();
 
   Runtime& runtime_;
@@ -106,6 +110,8 @@ class ClusterController {
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
   // A registered server from which this master has received a heartbeat; see CanConfirmHistory().
   std::optional<ServerIndex> heard_server_index_;
+  // The feature level of the state in which `heard_server_index_` was chosen.
+  FeatureLevel heard_feature_level_ = kFeatureLevel1;
   bool is_history_confirmed_ = false;
   std::string superseding_server_name_;
 };

@@ -91,7 +91,7 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
   // A removed server takes no part in changes, so its stamp can reveal a rollback but exclude none.
   has_checked_stamp_ = has_checked_stamp_ || !IsServerRemoved(context_.GetServers(), server_name);
-  has_confirming_stamp_ = has_confirming_stamp_ || (context_.GetServers().FindServer(server_name) &&
+  has_confirming_stamp_ = has_confirming_stamp_ || (IsServerKnown(server_name) &&
                                                     CanConfirmHistory(stamp, context_.GetState()));
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
@@ -123,15 +123,16 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
         "on it to keep them, or stop it and empty its data directory: master=%s",
         name));
   }
-  if (!context_.IsFrozen()) co_return absl::OkStatus();
+  if (!context_.IsFrozen()) {
+    co_return context_.is_history_confirmed ? absl::OkStatus() : CheckServerHasReported();
+  }
   if (context_.GetState().GetFreezeReason().empty()) {
     co_return absl::UnavailableError("the leader is still examining a possible rollback");
   }
   // ExpiryManager ends the sessions of a frozen cluster. The lost history may have published their
   // staging files, so these must be released before StartEpoch, which cancels pending deletions.
   const auto is_ready = [this] {
-    return !context_.master.HasClientState() &&
-           (has_checked_stamp_ || context_.GetServers().GetServerCount() == 0);
+    return !context_.master.HasClientState() && CheckServerHasReported().ok();
   };
   const TimePoint deadline = context_.GetTime() + kAcceptanceTimeout;
   while (!is_ready() && context_.GetTime() < deadline) {
@@ -141,11 +142,7 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
   if (context_.master.HasClientState()) {
     co_return MakeOverloadedError("the restored sessions have not ended yet", kRetryInterval);
   }
-  if (!is_ready()) {
-    co_return WithReason(
-        absl::UnavailableError("no chunkserver has reported its epoch; start the chunkservers"),
-        ErrorReason::kTooFewRacks);
-  }
+  CO_RETURN_IF_ERROR(CheckServerHasReported());
   CO_RETURN_IF_ERROR(check_precondition());
   proto::ClusterCommand command;
   command.mutable_start_epoch()->set_epoch(
@@ -153,6 +150,19 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
   command.mutable_start_epoch()->set_restore_epoch(context_.GetLeadership().restore_epoch);
   spdlog::warn("accepting the restored master state: epoch={}", command.start_epoch().epoch());
   co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+bool RollbackDetector::IsServerKnown(const std::string& server_name) const {
+  if (context_.GetServers().FindServer(server_name)) return true;
+  const auto heartbeat = context_.liveness.FindRecentHeartbeat(server_name);
+  return heartbeat != nullptr && FindKnownServer(context_.GetServers(), *heartbeat);
+}
+
+absl::Status RollbackDetector::CheckServerHasReported() const {
+  if (has_checked_stamp_ || context_.GetServers().GetServerCount() == 0) return absl::OkStatus();
+  return WithReason(
+      absl::UnavailableError("no chunkserver has reported its epoch; start the chunkservers"),
+      ErrorReason::kTooFewRacks);
 }
 
 std::string RollbackDetector::FindConflict(const proto::LeaderStamp& stamp) const {

@@ -15,7 +15,21 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                               const Leadership& leadership, LogIndex applied_log_index,
                               std::optional<Ballot> entry_ballot);
 
-// False if the registered server that reports `stamp` has never obeyed a leader, although `state`
+// Returns the server, not a removed one, that has the name or else a disk of `report`, which is a
+// heartbeat or a registration. A renamed server cannot register until its previous name is dead.
+template <typename Report>
+std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Report& report) {
+  if (const std::optional<ServerIndex> index = servers.FindServer(report.name())) return index;
+  for (const auto& disk : report.disks()) {
+    const std::optional<DiskIndex> index = servers.FindDisk(disk.disk_id());
+    if (index && !servers.GetServerOfDisk(*index).is_removed) {
+      return servers.GetDisk(*index).server_index;
+    }
+  }
+  return std::nullopt;
+}
+
+// False if the known server that reports `stamp` has never obeyed a leader, although `state`
 // shows that some server has. Such a server is new or formatted, and cannot reveal a rollback.
 bool CanConfirmHistory(const proto::LeaderStamp& stamp, const ClusterState& state);
 
@@ -30,15 +44,18 @@ class RollbackDetector {
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
 
   bool HasCheckedStamp() const { return has_checked_stamp_; }
-  // True once a registered server has reported a stamp for which CanConfirmHistory() holds.
+  // True once a known server has reported a stamp for which CanConfirmHistory() holds.
   bool HasConfirmingStamp() const { return has_confirming_stamp_; }
 
   // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
   // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
-  // Also fails if `check_precondition` does, before or after the wait for those.
+  // Also fails if `check_precondition` does, before or after the wait for those. Without a
+  // freeze, only a leader whose history is unconfirmed needs the report.
   Task<absl::Status> AcceptRestore(std::function<absl::Status()> check_precondition);
 
  private:
+  bool IsServerKnown(const std::string& server_name) const;
+  absl::Status CheckServerHasReported() const;
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
   Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);
   // Returns an empty string if there is none.

@@ -48,15 +48,6 @@ bool IsBootRemoved(const ServerTable& servers, const std::string& name, uint64_t
   return false;
 }
 
-// True if the name or a disk of `registration` belongs to a server that is not removed.
-bool IsServerKnown(const ServerTable& servers, const proto::GetRegistrationResponse& registration) {
-  return servers.FindServer(registration.name()) ||
-         std::ranges::any_of(registration.disks(), [&](const proto::DiskRegistration& disk) {
-           const std::optional<DiskIndex> index = servers.FindDisk(disk.disk_id());
-           return index && !servers.GetServerOfDisk(*index).is_removed;
-         });
-}
-
 }  // namespace
 
 ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector)
@@ -162,8 +153,15 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   // Once registered and stamped, a new server would confirm a history that may be rolled back.
   if (!context_.is_history_confirmed && !context_.IsFrozen() &&
       context_.GetServers().GetServerCount() > 0 &&
-      !(IsServerKnown(context_.GetServers(), registration) &&
+      !(FindKnownServer(context_.GetServers(), registration) &&
         CanConfirmHistory(registration.highest_stamp(), context_.GetState()))) {
+    // RecordRefusal() would delay the registration by kRefusalInterval after the confirmation.
+    if (!std::exchange(examinations_[boot].is_deferral_logged, true)) {
+      spdlog::warn(
+          "chunkserver registration deferred until a known chunkserver confirms the state of this "
+          "master; if all earlier disks are lost, run `accept-restore`: server={}",
+          name);
+    }
     co_return absl::OkStatus();
   }
   proto::ClusterCommand command = BuildRegisterCommand(registration);

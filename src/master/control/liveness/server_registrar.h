@@ -55,6 +55,7 @@ class ServerRegistrar {
   // What is known about a boot that is not registered, or not with all its disks.
   struct Examination {
     bool is_clone = false;
+    bool is_deferral_logged = false;
     std::optional<TimePoint> refusal_time;
     // When a heartbeat first asked for the next examination.
     std::optional<TimePoint> request_time;
