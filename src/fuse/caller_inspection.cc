@@ -105,6 +105,21 @@ std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, FileIde
   return fields >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
 }
 
+// Avoids statfs(), which an overlay can forward to this mount.
+bool IsOverlayDescriptor(pid_t thread_id, int descriptor) {
+  std::istringstream fields(ReadThreadFile(thread_id, "fdinfo/" + std::to_string(descriptor)));
+  std::string mount_id;
+  for (std::string key; mount_id.empty() && fields >> key;) {
+    if (key == "mnt_id:") fields >> mount_id;
+  }
+  const std::string prefix = mount_id + " ";
+  std::istringstream mounts(ReadThreadFile(thread_id, "mountinfo"));
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.starts_with(prefix)) return absl::StrContains(line, " - overlay ");
+  }
+  return false;
+}
+
 std::vector<int> ListAllDescriptors(pid_t thread_id) {
   const PrivateDescriptor directory(AT_FDCWD, GetThreadFilePath(thread_id, "fd"), O_RDONLY);
   std::vector<int> descriptors;
@@ -226,7 +241,7 @@ bool MayBePosition(pid_t thread_id, FileIdentity file, uint64_t offset,
   return true;
 }
 
-TransferCall GetTransferCall(pid_t thread_id, FileIdentity file) {
+TransferCall GetTransferCall(pid_t thread_id, FileIdentity file, bool has_descriptor) {
   if (IsIoWorker(thread_id)) return TransferCall::kAsynchronous;
   const SystemCall call = WaitForBlockedCall(thread_id);
   if (call.state.empty()) return TransferCall::kUnknown;
@@ -234,10 +249,14 @@ TransferCall GetTransferCall(pid_t thread_id, FileIdentity file) {
   if (call.IsAnyOf({SYS_io_submit, SYS_io_getevents})) return TransferCall::kAtOffset;
   const bool has_offset =
       call.IsAnyOf({SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2});
-  if (!(has_offset || call.IsAnyOf({SYS_read, SYS_write, SYS_readv, SYS_writev})) ||
-      !IsDescriptorOf(thread_id, call.GetDescriptor(), file)) {
+  if (!(has_offset || call.IsAnyOf({SYS_read, SYS_write, SYS_readv, SYS_writev}))) {
     return TransferCall::kAsynchronous;
   }
+  // A descriptor that was opened through an overlay does not show the identity of `file`.
+  const bool is_call_on_file = has_descriptor
+                                   ? IsDescriptorOf(thread_id, call.GetDescriptor(), file)
+                                   : IsOverlayDescriptor(thread_id, call.GetDescriptor());
+  if (!is_call_on_file) return TransferCall::kAsynchronous;
   return has_offset && static_cast<int64_t>(call.arguments[3]) != -1 ? TransferCall::kAtOffset
                                                                      : TransferCall::kAtPosition;
 }
@@ -310,7 +329,7 @@ PositionInspection InspectPosition(pid_t thread_id, FileIdentity file, uint64_t 
   const auto inspect = [=, descriptors = std::move(descriptors)] {
     PositionInspection result = {.descriptors = descriptors};
     if (MayBePosition(thread_id, file, offset, result.descriptors)) {
-      result.call = GetTransferCall(thread_id, file);
+      result.call = GetTransferCall(thread_id, file, !result.descriptors.empty());
     }
     return result;
   };

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
@@ -32,6 +33,18 @@ def test_overlay_copies_files_up(mount, tmp_path):
         cd ../layers/upper; cat appended changed moved"""
     output = run_program("unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
     assert output == content + b"x" + content + content
+
+
+@pytest.mark.root
+def test_overlay_repeats_a_nonblocking_read(mount, tmp_path):
+    (mount / "file").write_bytes(b"content")
+    for name in ("empty", "overlay"):
+        (tmp_path / name).mkdir()
+    program = ("import os; descriptor = os.open('overlay/file', os.O_NONBLOCK); "
+               "os.write(1, os.pread(descriptor, 7, 0) + os.pread(descriptor, 7, 0))")
+    script = (f"mount -t overlay overlay -o lowerdir=empty:{mount} overlay && "
+              f'{sys.executable} -c "{program}"')
+    assert run_program("unshare", "--mount", "sh", "-c", script, cwd=tmp_path) == b"content" * 2
 
 
 def test_mount_follows_the_rename_of_its_parent(shared_cluster, directory, tmp_path):
