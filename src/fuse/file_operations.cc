@@ -66,7 +66,7 @@ absl::Status FileSystem::CreateFile(fuse_req_t request, fuse_ino_t parent, const
   const NodeTable::Link link(parent, name);
   PublishOptions target;
   ASSIGN_OR_RETURN(target.path, GetPath(link));
-  if ((mode & ALLPERMS) != kDefaultFileMode) SetModeAttribute(mode, target.attributes);
+  SetModeAttribute(mode, target.attributes);
   StartCreate(request, link, target, *file);
   return absl::OkStatus();
 }

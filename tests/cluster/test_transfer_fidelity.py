@@ -262,3 +262,10 @@ def test_skipped_file_and_directory_mode_survive_a_local_power_cut(
 
     assert (file_system.mount_point / "file").read_bytes() == CONTENT
     assert stat.S_IMODE((file_system.mount_point / "read_only").stat().st_mode) == 0o550
+
+
+def test_get_preserves_the_default_mode_of_a_mount(shared_cluster, directory, mount, tmp_path):
+    (mount / "file").touch(0o644, exist_ok=False)
+    download = shared_cluster.start_command("get", f"{directory}/file", tmp_path, umask=0o002)
+    assert download.wait() == 0
+    assert (tmp_path / "file").stat().st_mode == (mount / "file").stat().st_mode
