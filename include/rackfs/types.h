@@ -195,6 +195,10 @@ struct CreateDirectoryOptions {
   // Like PublishOptions::absent_since_version, but the directory may exist, and a change of its
   // attributes also fails the call.
   std::optional<uint64_t> unchanged_since_version;
+  // Set in the same step, also on an existing directory. Ignored below feature level 3.
+  Attributes attributes;
+  // If neither is empty, `attributes` replace all attributes whose keys have this prefix.
+  std::string replaced_attribute_prefix;
 };
 
 struct RenameOptions {

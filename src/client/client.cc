@@ -55,7 +55,8 @@ Future<absl::StatusOr<ListPage>> Client::ListDirectory(FileReference directory,
 
 Future<absl::StatusOr<FileInfo>> Client::CreateDirectory(std::string path,
                                                          CreateDirectoryOptions options) {
-  return loop_->StartOperation(loop_->GetCore().CreateDirectory(std::move(path), options));
+  return loop_->StartOperation(
+      loop_->GetCore().CreateDirectory(std::move(path), std::move(options)));
 }
 
 Future<absl::StatusOr<FileInfo>> Client::OpenOrCreateFile(std::string path) {

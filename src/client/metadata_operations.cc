@@ -135,10 +135,13 @@ Task<absl::StatusOr<proto::MovedFiles>> ClientCore::ListMovedFiles(proto::ListMo
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateDirectory(std::string path,
                                                            CreateDirectoryOptions options) {
   proto::MutationRequest request;
-  request.mutable_create_directory()->set_path(std::move(path));
-  request.mutable_create_directory()->set_create_parents(options.create_parents);
+  proto::CreateDirectory& operation = *request.mutable_create_directory();
+  operation.set_path(std::move(path));
+  operation.set_create_parents(options.create_parents);
+  EncodeAttributes(options.attributes, *operation.mutable_attributes());
+  operation.set_replaced_attribute_prefix(std::move(options.replaced_attribute_prefix));
   if (const auto version = options.unchanged_since_version) {
-    request.mutable_create_directory()->set_unchanged_since_version(*version);
+    operation.set_unchanged_since_version(*version);
   }
   return MutateForFile(*context_, std::move(request));
 }

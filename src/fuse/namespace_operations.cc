@@ -133,10 +133,12 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
                                          mode_t mode) {
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
-  ASSIGN_OR_RETURN(FileInfo directory, WaitForResult(client_.CreateDirectory(path)));
-  if ((mode & ALLPERMS) != kDefaultDirectoryMode) {
-    FileUpdate update;
-    SetModeAttribute(mode, update.set_attributes);
+  CreateDirectoryOptions options;
+  if ((mode & ALLPERMS) != kDefaultDirectoryMode) SetModeAttribute(mode, options.attributes);
+  ASSIGN_OR_RETURN(FileInfo directory, WaitForResult(client_.CreateDirectory(path, options)));
+  // Below feature level 3, the creation ignores `options.attributes`.
+  if (directory.attributes != options.attributes) {
+    const FileUpdate update{.set_attributes = options.attributes};
     const absl::StatusOr<FileInfo> updated =
         WaitForResult(client_.UpdateFile(FileReference::FromId(directory.file_id), update));
     // Another client can already have removed the directory.

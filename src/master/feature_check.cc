@@ -26,6 +26,10 @@ void DropOptionalFields(proto::MutationRequest& mutation, FeatureLevel level) {
     for (auto& source : *mutation.mutable_concatenate()->mutable_sources())
       source.clear_cuts_range();
   }
+  if (mutation.has_create_directory()) {
+    mutation.mutable_create_directory()->clear_attributes();
+    mutation.mutable_create_directory()->clear_replaced_attribute_prefix();
+  }
   if (IsLogIndexVersion(mutation.create_directory().unchanged_since_version())) {
     mutation.mutable_create_directory()->clear_unchanged_since_version();
   }

@@ -40,6 +40,8 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.Concatenate.Source.cuts_range",
     "rackfs.proto.Concatenate.Source.resolved_path",
     "rackfs.proto.Concatenate.step",
+    "rackfs.proto.CreateDirectory.attributes",
+    "rackfs.proto.CreateDirectory.replaced_attribute_prefix",
     "rackfs.proto.CreateDirectory.unchanged_since_version",
     "rackfs.proto.CreateStagingFile.is_duplicate",
     "rackfs.proto.CreateStagingFile.is_part",

@@ -114,6 +114,8 @@ class Mutation {
   void RecordRemoval(const ResolvedPath& path, bool is_pruning = false);
   // Returns ErrorReason::kFileChanged unless the directory `path` is unchanged since `version`.
   absl::Status CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const;
+  // Makes CheckDirectoryUnchanged() fail for earlier versions. Needs feature level 3.
+  void RecordAttributeChange(const ResolvedPath& path);
   // Checks the condition of `request` for the linked directory `slot`, and records a change of its
   // attributes. Nothing may fail after it.
   absl::Status AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request);

@@ -3,6 +3,7 @@
 #include <limits>
 #include <map>
 
+#include "common/check.h"
 #include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
@@ -15,6 +16,18 @@ bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
   return path.components.size() > ancestor.components.size() &&
          std::equal(ancestor.components.begin(), ancestor.components.end(),
                     path.components.begin());
+}
+
+absl::StatusOr<EncodedAttributes> MergeAttributes(const EncodedAttributes& current,
+                                                  const proto::CreateDirectory& request) {
+  const std::string& prefix = request.replaced_attribute_prefix();
+  proto::FileInfo directory;
+  if (current && !prefix.empty()) RACKFS_CHECK(directory.ParseFromString(*current));
+  google::protobuf::RepeatedPtrField<std::string> removed_keys;
+  for (const proto::Attribute& attribute : directory.attributes()) {
+    if (attribute.key().starts_with(prefix)) *removed_keys.Add() = attribute.key();
+  }
+  return EncodeAttributes(request.attributes(), current, removed_keys);
 }
 
 }  // namespace
@@ -40,6 +53,12 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
     RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
   }
   if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
+    if (!request.attributes().empty()) {
+      ASSIGN_OR_RETURN(EncodedAttributes merged_attributes,
+                       MergeAttributes(tables_.inodes[path.slot].attributes, request));
+      RecordAttributeChange(path);
+      tree_.SetAttributes(path.slot, std::move(merged_attributes));
+    }
     SetResultFile(path.slot);
     return absl::OkStatus();
   }
@@ -47,7 +66,13 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
                    PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
                                    request.create_parents()));
   RETURN_IF_ERROR(CheckQuota(destination, {.directory_count = 1}));
-  LinkInode(tree_.CreateDirectory(), destination);
+  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
+  const InodeSlot slot = tree_.CreateDirectory();
+  if (attributes) {
+    RecordAttributeChange(destination.path);
+    tree_.SetAttributes(slot, std::move(attributes));
+  }
+  LinkInode(slot, destination);
   return absl::OkStatus();
 }
 
@@ -178,11 +203,13 @@ absl::Status Mutation::AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateF
   if (request.has_unchanged_since_version()) {
     RETURN_IF_ERROR(CheckDirectoryUnchanged(*path, request.unchanged_since_version()));
   }
-  if (changes_attributes) {
-    tables_.removal_history.AddRemoval(path->team_id, GetAttributePath(path->components),
-                                       tables_.IssueSequence());
-  }
+  if (changes_attributes) RecordAttributeChange(*path);
   return absl::OkStatus();
+}
+
+void Mutation::RecordAttributeChange(const ResolvedPath& path) {
+  tables_.removal_history.AddRemoval(path.team_id, GetAttributePath(path.components),
+                                     tables_.IssueSequence());
 }
 
 absl::Status Mutation::Undelete(const proto::Undelete& request) {

@@ -62,6 +62,20 @@ TEST_F(AbsentPathTest, AttributeChangeConcernsADirectoryButNotItsEntries) {
   EXPECT_OK(Mutate("update_file {file {path: '/'} set_attributes {key: 'marker'}}"));
 }
 
+TEST_F(AbsentPathTest, CreationWithAttributesChangesANewOrExistingDirectory) {
+  for (const char* key : {"prefix.first", "prefix.second"}) {
+    const std::string request = StrFormat(
+        "create_directory {path: '/top/a' create_parents: true attributes {key: '%s'} "
+        "replaced_attribute_prefix: 'prefix.' unchanged_since_version: %d}",
+        key, LookUpAbsentPath());
+    const auto response = Mutate(request);
+    ASSERT_OK(response);
+    ASSERT_EQ(response->file().attributes_size(), 1);
+    EXPECT_EQ(response->file().attributes(0).key(), key);
+    EXPECT_THAT(Mutate(request), HasReason(ErrorReason::kFileChanged));
+  }
+}
+
 class OlderVersionTest : public AbsentPathTest {
  protected:
   void SetUp() override { ApplyText("cluster {raise_feature_level {feature_level: 2}}"); }

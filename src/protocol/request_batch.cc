@@ -51,8 +51,11 @@ bool IsBatchable(const proto::MutationRequest& request) {
       return !request.publish_staging_file().target().overwrite();
     case Request::kOpenOrCreateFile:
     case Request::kCreateStagingFile:
-    case Request::kCreateDirectory:
       return true;
+    case Request::kCreateDirectory:
+      // Below feature level 3, the leader drops these fields only outside a batch.
+      return request.create_directory().attributes().empty() &&
+             request.create_directory().replaced_attribute_prefix().empty();
     default:
       return false;
   }

@@ -18,7 +18,6 @@ namespace {
 
 // "1 SIZE MODIFICATION_TIME ETAG [ALGORITHM CHECKSUM]", where 1 is the format version.
 constexpr const char* kDigestAttribute = "s3.digest";
-constexpr std::string_view kHeaderAttributePrefix = "s3.header.";
 // The rest is left for the digest and for other interfaces.
 constexpr size_t kMaxHeaderAttributeBytes = kMaxAttributeBytes - kKiB;
 // Of the 256 attributes of a file, a completed upload needs three for itself.

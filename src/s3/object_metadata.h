@@ -65,6 +65,8 @@ http::Fields DecodeHeaders(const Attributes& attributes);
 // Returns the ETag header and the checksum headers.
 http::Fields FormatDigestHeaders(const ContentDigest& digest);
 
+inline constexpr std::string_view kHeaderAttributePrefix = "s3.header.";
+
 // A directory is an object, whose key ends in "/", if it is empty or has this attribute.
 inline constexpr const char* kDirectoryMarkerAttribute = "s3.marker";
 

@@ -1,3 +1,4 @@
+#include "common/namespace_version.h"
 #include "s3/conditions.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
@@ -21,7 +22,6 @@ absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory
                                        const Attributes& attributes,
                                        std::optional<uint64_t> version) {
   FileUpdate update{.set_attributes = attributes, .unchanged_since_version = version};
-  update.set_attributes[kDirectoryMarkerAttribute] = "1";
   for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
     if (!attributes.contains(key)) update.removed_attribute_keys.push_back(key);
   }
@@ -46,20 +46,25 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
   RETURN_IF_ERROR(version.status());
   // A later deletion of the bucket fails the condition on `version`.
   RETURN_IF_ERROR(CheckBucket(client, context.request.object.bucket));
+  CreateDirectoryOptions options{.create_parents = true,
+                                 .unchanged_since_version = *version,
+                                 .attributes = target.attributes,
+                                 .replaced_attribute_prefix = std::string(kHeaderAttributePrefix)};
+  options.attributes[kDirectoryMarkerAttribute] = "1";
+  const bool has_feature_level_3 =
+      options.unchanged_since_version && !IsLogIndexVersion(*options.unchanged_since_version);
   absl::StatusOr<FileInfo> directory;
   for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
     RETURN_IF_ERROR(CheckClientConnected(context));
-    directory = client
-                    .CreateDirectory(target.path,
-                                     {.create_parents = true, .unchanged_since_version = *version})
-                    .Get();
+    directory = client.CreateDirectory(target.path, options).Get();
     if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
     if (attempt > 0) RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
     if (absl::IsAlreadyExists(directory.status())) {
       return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
     }
     RETURN_IF_ERROR(directory.status());
-    directory = MarkDirectory(client, *directory, target.attributes, *version);
+    if (has_feature_level_3) return directory;
+    directory = MarkDirectory(client, *directory, options.attributes, *version);
     if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
     // A concurrent deletion of its key, or of the last object below it, can remove the directory.
     if (!absl::IsNotFound(directory.status())) break;

@@ -1,0 +1,16 @@
+# A directory was visible before its attributes
+
+**Found by** a model that tested the clients. An S3 put of `dir/` whose gateway paused undid an acknowledged delete, and HEAD saw the object without its metadata.
+`mkdir(path, 0700)` showed 0755 to another mount, and undid that mount's `chmod`.
+
+**Cause.** `CreateDirectory` took no attributes, so both clients sent a second mutation. The gateway began again if a delete came in between.
+
+**Fix.** From level 3 on, `CreateDirectory` sets attributes in the same command. On an existing directory it replaces those with a given prefix, which the gateway uses for the headers.
+A leader drops the new fields below level 3, where the clients still send the second mutation. Files and symbolic links already get their attributes with their publication.
+`put -r` still sets the mode of a directory separately; a tree copy is not atomic, and also sets the modes of existing directories.
+
+**Still open** below level 3, whose log has no such command. A gateway cannot report success after a refused second step, because an evicted history refuses it too.
+
+**Tests.** `test_directory_attributes.py` and `AbsentPathTest.CreationWithAttributesChangesANewOrExistingDirectory`; `test_directory_key_at_level_2_appears_with_its_metadata` is an expected failure.
+
+**Cost.** Two fields of level 3. A creation with attributes is not batched, like the update that it replaces.
