@@ -86,6 +86,12 @@ void AddDigest(const WrittenContent& content, PublishOptions& attempt) {
       EncodeDigest(content.digest, content.size, *attempt.modification_time_unix_ns));
 }
 
+// The bucket has to exist only at the publication, where FencePublication() checks it.
+FileWriter CreateObjectWriter(Client& client, PublishOptions target) {
+  target.create_parents = true;
+  return client.CreateFile(std::move(target));
+}
+
 absl::Status PublishWrittenFile(Context& context, const PublishOptions& target,
                                 const FileWriter& writer, const WrittenContent& content) {
   return RepeatWhileChanged(context, [&]() -> absl::Status {
@@ -98,7 +104,7 @@ absl::Status PublishWrittenFile(Context& context, const PublishOptions& target,
 }
 
 absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& target) {
-  const FileWriter writer = context.client.CreateFile(target);
+  const FileWriter writer = CreateObjectWriter(context.client, target);
   const absl::StatusOr<WrittenContent> content = WritePayload(context, writer);
   // The writer checks the conditions of `target` early.
   if (absl::IsAlreadyExists(content.status()) ||
@@ -147,7 +153,7 @@ Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOption
     co_return MakePreconditionError();
   }
   if (!is_changed && !absl::IsNotFound(status)) co_return status;
-  const FileWriter writer = client->CreateFile(target);
+  const FileWriter writer = CreateObjectWriter(*client, target);
   CO_RETURN_IF_ERROR(writer.Write(data).Get());
   CO_RETURN_IF_ERROR(PublishWrittenFile(context, target, writer, content));
   co_return content.digest;

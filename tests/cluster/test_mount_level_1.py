@@ -59,3 +59,10 @@ def test_renamed_directory_does_not_appear_empty(stored_cluster, tmp_path):  # n
             assert get_errno(os.listdir, descriptor) == errno.ESTALE
             assert get_errno(lambda: os.stat("file", dir_fd=descriptor)) == errno.ESTALE
         assert get_errno(os.stat, mount / "old/file") == errno.ENOENT
+
+
+def test_mkdir_stores_its_mode(stored_cluster, tmp_path):  # noqa: F811
+    stored_cluster.start_nodes()
+    with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:
+        (mount / "new").mkdir(0o700)
+    assert stored_cluster.get_report("stat", "/early/new")["attributes"] == {"posix.mode": "700"}

@@ -266,3 +266,19 @@ def test_concurrent_writes_of_one_key_all_succeed(gateway, bucket, size):
     with ThreadPoolExecutor(len(contents)) as executor:
         assert list(executor.map(put_and_delete, contents * 2)) == [[204, 200]] * 16
     assert gateway.send_request("GET", target)[1] in contents
+
+
+def test_put_succeeds_in_a_recreated_bucket(gateway, bucket):
+    connection = gateway.start_request("PUT", f"/{bucket}/key", None,
+                                       {"Content-Length": str(MIB + 1), "Expect": "100-continue"})
+    # The interim response follows the first check of the bucket.
+    assert connection.sock.recv(1024).startswith(b"HTTP/1.1 100")
+    assert gateway.send_request("DELETE", f"/{bucket}")[0] == 204
+    connection.send(bytes(MIB))
+    # The gateway creates its staging file meanwhile.
+    time.sleep(1)
+    assert gateway.send_request("PUT", f"/{bucket}")[0] == 200
+    connection.send(b"x")
+
+    assert read_response(connection) == (200, b"")
+    assert gateway.send_request("GET", f"/{bucket}/key") == (200, bytes(MIB) + b"x")
