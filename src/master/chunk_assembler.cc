@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
+#include <span>
 
 #include "common/crc32c.h"
 #include "common/error_proto.h"
@@ -28,6 +30,11 @@ constexpr Duration kBudgetPollInterval = 20ms;
 // scheduler examines them, which it does in each second.
 constexpr Duration kMaxPause = 1s;
 
+std::optional<DiskIndex> SelectDisk(const DiskList& disks, ChunkId chunk_id, uint64_t salt) {
+  if (disks.empty()) return std::nullopt;
+  return disks[HashReplica(chunk_id, salt) % disks.size()];
+}
+
 }  // namespace
 
 DiskList ListSourceDisks(const LeaderContext& context, ChunkId chunk_id) {
@@ -47,9 +54,7 @@ DiskList ListSourceDisks(const LeaderContext& context, ChunkId chunk_id) {
 
 std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
                                         uint64_t salt) {
-  const DiskList disks = ListSourceDisks(context, chunk_id);
-  if (disks.empty()) return std::nullopt;
-  return disks[HashReplica(chunk_id, salt) % disks.size()];
+  return SelectDisk(ListSourceDisks(context, chunk_id), chunk_id, salt);
 }
 
 double GetCompactionRateFraction(LeaderTerm& term) {
@@ -122,7 +127,7 @@ std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
   for (size_t index = source_index_;
        index < sources_.size() && max_bytes > 0 && request.pieces_size() < kMaxRequestPieceCount;
        ++index) {
-    const auto& [extent, disk, required_chunk] = sources_[index];
+    const auto& [extent, disk, required_chunk, is_disk_replaceable] = sources_[index];
     const uint64_t copied_bytes = index == source_index_ ? source_offset_ : 0;
     proto::AssembleReplicaRequest::Piece& piece = *request.add_pieces();
     piece.set_chunk_id(extent.chunk_id());
@@ -159,7 +164,10 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
   CO_RETURN_IF_ERROR(reply.status());
   if (const absl::Status error = DecodeError(reply->error()); !error.ok()) {
     const bool is_transient = absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error);
-    co_return is_transient&& ReduceRequestLimit(request, source_disks) ? absl::OkStatus() : error;
+    if (!is_transient || !ReduceRequestLimit(request, source_disks)) co_return error;
+    // The error does not identify the source, but each shorter request has fewer candidates.
+    ReplaceSourceDisks(source_disks);
+    co_return absl::OkStatus();
   }
   request_limit_bytes_ = std::min(request_limit_bytes_ * 5 / 4, kMaxRequestBytes);
   if (reply->crc32cs_size() != request.pieces_size()) {
@@ -179,6 +187,24 @@ bool ChunkAssembler::ReduceRequestLimit(const proto::AssembleReplicaRequest& fai
   request_limit_bytes_ = length / kRetryLengthDivisor;
   const auto is_callable = [&](DiskIndex disk) { return context_.CheckCallable(disk).ok(); };
   return request_limit_bytes_ >= kMinRetryBytes && std::ranges::all_of(source_disks, is_callable);
+}
+
+void ChunkAssembler::ReplaceSourceDisks(const DiskList& suspect_disks) {
+  const auto get_server = [&](DiskIndex disk) {
+    return context_.GetServers().GetDisk(disk).server_index;
+  };
+  const auto is_suspect = [&](DiskIndex disk) {
+    return std::ranges::count(suspect_disks, get_server(disk), get_server) > 0;
+  };
+  const uint64_t salt = context_.runtime.GetRandom();
+  for (Source& source : std::span(sources_).subspan(source_index_)) {
+    if (!source.is_disk_replaceable || !is_suspect(source.disk)) continue;
+    const ChunkId chunk_id = source.extent.chunk_id();
+    DiskList disks;
+    std::ranges::remove_copy_if(ListSourceDisks(context_, chunk_id), std::back_inserter(disks),
+                                is_suspect);
+    source.disk = SelectDisk(disks, chunk_id, salt).value_or(source.disk);
+  }
 }
 
 void ChunkAssembler::RecordPiece(uint64_t length, uint32_t crc32c) {

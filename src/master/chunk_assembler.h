@@ -33,6 +33,8 @@ class ChunkAssembler {
     DiskIndex disk = 0;
     // If set, the replica is read only if its stored checksums yield this length and CRC.
     std::optional<proto::ChunkSummary> required_chunk;
+    // If true, another disk of ListSourceDisks() may replace `disk` after a failed request.
+    bool is_disk_replaceable = false;
   };
 
   ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex destination,
@@ -58,13 +60,16 @@ class ChunkAssembler {
   // Returns false if no request shorter than `failed_request` can be expected to succeed.
   bool ReduceRequestLimit(const proto::AssembleReplicaRequest& failed_request,
                           const DiskList& source_disks);
+
+  // Moves the remaining sources off the servers of `suspect_disks` where another replica exists.
+  void ReplaceSourceDisks(const DiskList& suspect_disks);
   void RecordPiece(uint64_t length, uint32_t crc32c);
 
   LeaderTerm& term_;
   LeaderContext& context_;
   const ChunkId chunk_id_;
   const DiskIndex destination_;
-  const std::vector<Source> sources_;
+  std::vector<Source> sources_;
   std::vector<uint32_t> crc32cs_;
   // Decreases after a failed request, and increases after a successful one.
   uint64_t request_limit_bytes_;

@@ -131,6 +131,7 @@ Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(Dis
     for (const proto::Extent& extent : range.extents) {
       ChunkAssembler::Source& source = sources.emplace_back(
           extent, range.source_disk.value_or(*FindSourceDisk(context_, extent.chunk_id(), salt)));
+      source.is_disk_replaceable = !range.source_disk;
       if (extent.has_crc32c()) continue;
       google::protobuf::RepeatedPtrField<proto::ChunkSummary> chunks;
       context_.AddCommittedChunk(extent.chunk_id(), chunks);
