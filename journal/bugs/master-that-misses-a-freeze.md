@@ -16,6 +16,6 @@ unknown, and the current time is its upper bound. Removal, deletion, compaction 
 **Cost.** If the last acceptance was below level 3, a master that learns of it from a snapshot, such as one with an empty disk, starts the protection again:
 while it leads, for at most one lifetime, trash and uploads do not expire, and a removal can need a new backup.
 
-**Limit.** After a freeze without a restore, a master that starts from a stored snapshot with the acceptance still has no time. Only level 3 stores it.
+**Limit.** After a freeze without a restore, a master that starts from a stored snapshot with the acceptance still had no time: see [the later fix](restart-ends-backup-protection.md).
 
 **Tests.** The four cases of `MissedFreezeTest` failed before the fix.

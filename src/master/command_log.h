@@ -39,8 +39,11 @@ class CommandLog : public MasterContext {
   // True if neither the log nor NotePendingRollback() has recorded a time of the last restore.
   bool IsRestoreTimeUnknown() const;
 
-  // Called once the stored state is loaded. Its epoch does not count as a recent acceptance.
-  void RecordInitialEpoch() { noted_epoch_ = GetClusterState().GetEpoch(); }
+  // Called once the stored state is loaded. Its epoch counts as a recent acceptance only if the
+  // state has no time of the rollback.
+  void RecordInitialEpoch() {
+    if (!GetClusterState().IsRollbackTimeMissing()) noted_epoch_ = GetClusterState().GetEpoch();
+  }
 
   // Called periodically while IsRollbackPending() or IsRestoreTimeUnknown().
   void NotePendingRollback();
@@ -98,7 +101,7 @@ class CommandLog : public MasterContext {
   const Duration trash_lifetime_;
 
   int64_t pending_rollback_unix_ms_ = 0;
-  // The epoch at `pending_rollback_unix_ms_`, or at the start of this master if that is zero.
+  // The epoch at `pending_rollback_unix_ms_`, or from RecordInitialEpoch() if that is zero.
   uint32_t noted_epoch_ = 0;
   mutable uint64_t client_request_count_ = 0;
   uint64_t waiting_request_count_ = 0;

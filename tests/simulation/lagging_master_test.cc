@@ -72,6 +72,12 @@ class MissedFreezeTest : public RestoreTest, public testing::WithParamInterface<
     ASSERT_EQ(cluster_->FindLeader(), &master);
   }
 
+  void RestartAllMasters() {
+    CutPower(SelectNodes("master"));
+    StartNodes(SelectNodes("master"));
+    GetWorld().RunFor(10s);
+  }
+
   absl::Status RemoveHolder() {
     return Administer(
         [&](auto& request) { request.mutable_remove_server()->set_name(holder_name_); });
@@ -93,6 +99,29 @@ TEST_P(MissedFreezeTest, TrashOutlastsTheAcceptanceByItsLifetime) {
   EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 1);
   GetWorld().RunFor(options_.master.trash_lifetime);
   EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 0);
+}
+
+TEST_P(MissedFreezeTest, RestartedMastersProtectTheLatestBackupAndTheTrash) {
+  RestartAllMasters();
+  ASSERT_OK(Drain(holder_name_));
+  GetWorld().RunFor(20s);
+  EXPECT_EQ(client_.RunTask(client_.core->ListTrash("/")).value().entries.size(), 1);
+  ASSERT_THAT(RemoveHolder().ToString(), HasSubstr("a backup from before the restore"));
+  CreateBackup("new");
+  EXPECT_OK(RemoveHolder());
+}
+
+TEST_P(MissedFreezeTest, RestartAtLevel3NeitherEndsNorRenewsTheProtection) {
+  ASSERT_OK(Administer([](auto& request) {
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+  }));
+  RestartAllMasters();
+  ASSERT_OK(Drain(holder_name_));
+  GetWorld().RunFor(20s);
+  ASSERT_THAT(RemoveHolder().ToString(), HasSubstr("a backup from before the restore"));
+  CreateBackup("new");
+  RestartAllMasters();
+  EXPECT_OK(RemoveHolder());
 }
 
 INSTANTIATE_TEST_SUITE_P(CatchUp, MissedFreezeTest, testing::Bool(),

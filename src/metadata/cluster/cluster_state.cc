@@ -51,6 +51,9 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return absl::OkStatus();
     case proto::ClusterCommand::kRaiseFeatureLevel:
       feature_level_ = std::max(feature_level_, command.raise_feature_level().feature_level());
+      if (HasFeatureLevel(kFeatureLevel3) && IsRollbackTimeMissing()) {
+        epoch_start_unix_ms_ = latest_time_unix_ms_;
+      }
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
       freeze_reason_ = command.freeze_cluster().reason();

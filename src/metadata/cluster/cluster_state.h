@@ -111,8 +111,14 @@ class ClusterState {
   uint64_t GetHistoryId() const { return history_id_; }
   uint32_t GetEpoch() const { return epoch_; }
   uint64_t GetRestoreEpoch() const { return restore_epoch_; }
-  // Zero unless a rollback has been accepted at feature level 3.
+  // Zero unless a rollback has been accepted at feature level 3, or the raise to that level found
+  // IsRollbackTimeMissing() and recorded its own time as an upper bound.
   int64_t GetEpochStartUnixMs() const { return epoch_start_unix_ms_; }
+  // True if the state may have no time of the last accepted rollback. The restore epoch dates only
+  // epoch 1, because a freeze without a restore can have started any later one.
+  bool IsRollbackTimeMissing() const {
+    return epoch_start_unix_ms_ == 0 && epoch_ > (restore_epoch_ != 0 ? 1 : 0);
+  }
   // Of the last command since the state was loaded, or zero.
   LogIndex GetLogIndex() const { return log_index_; }
   // A restore repeats log indexes, so placements and deletions are ordered by their epoch first.
