@@ -37,7 +37,8 @@ class FileWriter {
 
   // Like Close() for a new file, but `target` replaces its PublishOptions. After
   // ErrorReason::kFileChanged the writer keeps its content, and the call can be repeated. If
-  // another call has returned that error, the result is FailedPrecondition.
+  // another call has returned that error, the result is FailedPrecondition. Kept content moves to a
+  // staging file for `target.path` after 0.5 s, and an error of that step is final.
   Future<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) const;
 
  private:

@@ -40,6 +40,42 @@ class ClusterScenario : public ControlTest {
   }
 };
 
+class RefusedPublicationScenario : public ClusterScenario {
+ protected:
+  // Returns a writer whose 1,000 bytes were refused as the replacement of 1,000 others.
+  std::shared_ptr<StreamWriter> CreateRefusedWriter() {
+    StartCluster(1);
+    CreateTeam("team");
+    EXPECT_OK(client_.RunTask(client_.core->SetQuota("team", {.max_bytes = 1500})));
+    const Buffer content = Buffer::AllocateZeroed(1000);
+    EXPECT_OK(client_.RunTask(client_.core->WriteFile({.path = "/team/file"}, content)));
+    auto writer = client_.core->CreateFile({.path = "/team/file", .overwrite = true});
+    EXPECT_OK(client_.RunTask(writer->Write(content)));
+    const auto refusal = client_.RunTask(
+        writer->PublishFile({.path = "/team/file", .overwrite = true, .expected_file_id = 0}));
+    EXPECT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+    return writer;
+  }
+
+  void RecordRepetition(StreamWriter& writer, const std::string& path) {
+    GetWorld().RunFor(2s);
+    const auto file = client_.RunTask(writer.PublishFile({.path = path, .overwrite = true}));
+    RecordProperty("published_count", file.ok() ? 1 : 0);
+  }
+};
+
+TEST_F(RefusedPublicationScenario, RepetitionNearTheQuotaAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  RecordRepetition(*CreateRefusedWriter(), "/team/file");
+}
+
+TEST_F(RefusedPublicationScenario, RepetitionAfterThePathBecameADirectory) {
+  const auto writer = CreateRefusedWriter();
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/team/file")));
+  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/team/file")));
+  RecordRepetition(*writer, "/team/other");
+}
+
 TEST_F(ClusterScenario, RollbackWithOneRunningRack) {
   StartCluster(1);
   GetWorld().RunFor(1min);

@@ -39,6 +39,13 @@ def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, opera
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+@pytest.mark.parametrize("trigger", ["NearTheQuotaAtLevel2", "AfterThePathBecameADirectory"])
+def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenario, trigger):
+    published_count = measure_scenario(f"Repetition{trigger}", "published_count")
+    check_promise(published_count == 1, "the repetition of PublishFile failed")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
     check_promise(measure_scenario("ChargeOfACompactedChunk", "chunk_count") > 0,
                   "the team is charged for no chunk, although its file occupies one")

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
+#include <string>
 
 #include "client/proto_conversion.h"
 #include "client/read/extent_cache.h"
@@ -83,7 +85,7 @@ class FileStreamWriter : public StreamWriter,
   Task<absl::StatusOr<FileInfo>> PublishFile(PublishOptions target) override {
     const Semaphore::Permit turn = co_await call_order_.Acquire();
     if (!IsNewFile()) co_return absl::InvalidArgumentError("only a new file can be published");
-    absl::StatusOr<FileInfo> result = co_await Publish(std::move(target));
+    absl::StatusOr<FileInfo> result = co_await Publish(target);
     is_publishing_ = false;
     // After a restore of the masters, no other condition would succeed either.
     if (GetReason(result.status()) == ErrorReason::kFileChanged &&
@@ -98,7 +100,7 @@ class FileStreamWriter : public StreamWriter,
       Fail(result.ok() ? absl::FailedPreconditionError("the writer is closed") : result.status());
     } else if (status_.ok()) {
       // The repetition may never come, so the committer must release the memory of the content.
-      has_refused_publication_ = true;
+      refused_path_ = std::move(target.path);
       commit_time_ = GetTime() + kCommitDelay;
       WakeCommitter();
     }
@@ -344,7 +346,11 @@ class FileStreamWriter : public StreamWriter,
 
   Task<absl::StatusOr<proto::MutationResponse>> SendStagingRequest(PublishOptions target) {
     proto::MutationRequest request;
-    *request.mutable_create_staging_file()->mutable_target() = EncodePublishOptions(target);
+    proto::CreateStagingFile& creation = *request.mutable_create_staging_file();
+    *creation.mutable_target() = EncodePublishOptions(target);
+    // Refused content is charged as trash, so that it needs no more quota than its publication.
+    creation.set_is_part(refused_path_.has_value());
+    creation.set_is_duplicate(refused_path_.has_value());
     // A staging file whose reply is lost is empty, and is discarded with the session.
     co_return co_await context_.session.ApplyMutation(std::move(request),
                                                       {.is_continuation = true});
@@ -353,9 +359,8 @@ class FileStreamWriter : public StreamWriter,
   Task<absl::Status> CreateStagingFile() {
     const PublishOptions& target = std::get<NewFileTarget>(target_).options;
     const PublishOptions unconditional_target = {
-        .path = target.path, .overwrite = true, .create_parents = true};
-    auto response =
-        co_await SendStagingRequest(has_refused_publication_ ? unconditional_target : target);
+        .path = refused_path_.value_or(target.path), .overwrite = true, .create_parents = true};
+    auto response = co_await SendStagingRequest(refused_path_ ? unconditional_target : target);
     if (GetReason(response.status()) == ErrorReason::kFileChanged) {
       condition_status_ = response.status();
       response = co_await SendStagingRequest(unconditional_target);
@@ -403,8 +408,8 @@ class FileStreamWriter : public StreamWriter,
   // others.
   absl::Status condition_status_;
   bool has_reported_condition_ = false;
-  // PublishFile() has replaced the conditions of `target_`, so a staging file need not meet them.
-  bool has_refused_publication_ = false;
+  // Of the last refused PublishFile(), which has replaced the path and conditions of `target_`.
+  std::optional<std::string> refused_path_;
 
   // The file as of the last commit. For a new file it is the staging file.
   FileInfo file_;

@@ -166,6 +166,40 @@ TEST_F(FileStreamWriterTest, RefusedPublicationsReleaseTheirMemoryAndKeepTheirCo
   }
 }
 
+TEST_F(FileStreamWriterTest, RefusedPublicationReplacesTheInitialPath) {
+  WriteRandomFile("/file", 10);
+  const Buffer content = GenerateData(1000);
+  const auto writer = core_.CreateFile({.path = ""});
+  ASSERT_OK(RunTask(writer->Write(content)));
+  const auto refusal =
+      RunTask(writer->PublishFile({.path = "/file", .overwrite = true, .expected_file_id = 0}));
+  ASSERT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+  world_.RunFor(2s);
+
+  ASSERT_OK(RunTask(writer->PublishFile({.path = "/file", .overwrite = true})));
+  ExpectContent("/file", content.GetView());
+}
+
+TEST_F(FileStreamWriterTest, RepeatedPublicationNeedsOnlyTheQuotaOfItsResult) {
+  ASSERT_OK(RunTask(core_.CreateTeam("team")));
+  ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = 1500})));
+  WriteRandomFile("/team/file", 1000);
+  const Buffer content = GenerateData(1000);
+  const auto publish_after_refusal = [&](const std::string& path) {
+    const auto writer = core_.CreateFile({.path = "/team/file", .overwrite = true});
+    EXPECT_OK(RunTask(writer->Write(content)));
+    const auto refusal = RunTask(
+        writer->PublishFile({.path = "/team/file", .overwrite = true, .expected_file_id = 0}));
+    EXPECT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+    world_.RunFor(2s);
+    return RunTask(writer->PublishFile({.path = path, .overwrite = true})).status();
+  };
+
+  EXPECT_EQ(GetReason(publish_after_refusal("/team/other")), ErrorReason::kQuotaExceeded);
+  ASSERT_OK(publish_after_refusal("/team/file"));
+  ExpectContent("/team/file", content.GetView());
+}
+
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
   std::set<ChunkId> chunk_ids;
   for (int index = 0; index < 20; ++index) {
