@@ -1,0 +1,83 @@
+"""Extents that compaction cannot move."""
+
+import contextlib
+import itertools
+import subprocess
+import time
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import KIB, MIB, generate_bytes
+from replica_damage import overwrite_bytes
+
+# Not strict, because a stall can change how files are divided into chunks.
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
+
+CHUNK_BYTES = 4 * MIB
+COMPACTION_TIMEOUT_SECONDS = 15
+
+
+def check_command_succeeds(cluster, *arguments, **options):
+    """Repeats the command until it succeeds, for at most COMPACTION_TIMEOUT_SECONDS."""
+    deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
+    while (result := cluster.try_command(*arguments, **options)).returncode != 0:
+        check_promise(time.monotonic() < deadline, (result.stdout + result.stderr).decode())
+        time.sleep(1)
+
+
+def fill_cluster(cluster, prefix, content):
+    """Writes files with `content` until one is refused, and returns the paths of the others."""
+    return list(itertools.takewhile(
+        lambda path: cluster.try_command("put", "-", path, stdin=content).returncode == 0,
+        (f"{prefix}{index}" for index in itertools.count())))
+
+
+@pytest.fixture
+def small_disk_cluster(cluster):
+    """The cluster, not yet started, with a 128 MiB tmpfs for each of three chunkservers."""
+    with contextlib.ExitStack() as stack:
+        for number in (1, 2, 3):
+            path = cluster.directory / f"rack{number}/chunkserver{number}"
+            path.mkdir(parents=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "disk", path], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+        yield cluster
+        cluster.stop_nodes()
+
+
+def test_truncated_file_leaves_a_chunk_with_a_lost_header(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=16MiB",
+                        settings={"compaction.interval": "1s"})
+    content = generate_bytes(6 * MIB)
+    cluster.write_file("/file", content)
+    path, *other_paths = cluster.wait_for_sealed_replicas("/file", 0)
+    cluster.stop_nodes()
+    for other_path in other_paths:
+        other_path.unlink()
+    # Zeros replace the headers of the later records, and the index.
+    overwrite_bytes(path, MIB, bytes(path.stat().st_size - MIB))
+    cluster.start_nodes()
+    cluster.run_command("truncate", "/file", "--size", 100 * KIB)
+    cluster.try_command("fsck", "--deep")
+    assert cluster.read_file("/file") == content[:100 * KIB]
+
+    check_command_succeeds(cluster, "fsck", "/file")
+
+
+@pytest.mark.root
+def test_full_cluster_compacts_an_extent_larger_than_the_reserve(small_disk_cluster):
+    cluster = small_disk_cluster
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size", CHUNK_BYTES,
+                        settings={"chunkserver.disk_reserve": "1MiB", "compaction.interval": "1s",
+                                  "gc.deletion_delay": "500ms"})
+    content = generate_bytes(CHUNK_BYTES)
+    paths = fill_cluster(cluster, "/large", content)
+    # The chunks of the refused file are deleted meanwhile.
+    time.sleep(3)
+    fill_cluster(cluster, "/small", content[:200 * KIB])
+
+    for path in paths:
+        cluster.run_command("truncate", path, "--size", CHUNK_BYTES * 2 // 5)
+
+    check_command_succeeds(cluster, "put", "-", "/new", stdin=content)
