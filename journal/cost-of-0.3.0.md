@@ -46,6 +46,27 @@ All ranges overlap. The medians of small writes, one writer and `stat` are 6%, 1
 the third run of cc707c7 waited 12 s for its host's CPUs. In three earlier runs of cc707c7 on a noisier machine, one had 29 small writes a second,
 with a median latency of 1.08 s. These seven did not repeat that.
 
+## With two syncs for each commit
+
+The same method, with three runs each and commit 7b5585a, whose masters [sync each log record twice](bugs/t8-core-1-unreadable-last-record.md):
+
+| Operation | 0.2.0 | 7b5585a |
+|---|---|---|
+| One writer, MB/s | 1,044 (1,031–1,159) | 969 (944–1,188) |
+| 16 writers, MB/s | 1,140 (1,134–1,392) | 1,200 (1,165–1,384) |
+| One reader, MB/s | 2,753 (2,719–3,102) | 2,899 (2,888–3,136) |
+| 16 readers, MB/s | 2,972 (2,853–3,375) | 3,381 (3,092–3,484) |
+| Appends of 64 KiB a second | 602 (589–609) | 483 (456–510) |
+| Range reads of 4 KiB a second | 1,757 (1,638–1,789) | 1,675 (1,658–1,778) |
+| Small writes a second | 5,522 (5,262–5,528) | 4,341 (4,282–4,412) |
+| Small reads a second | 28,422 (26,598–35,889) | 35,574 (33,561–37,451) |
+| Creates a second | 16,529 (16,120–16,814) | 14,560 (13,532–14,867) |
+| `stat` calls a second | 138,637 (130,871–141,951) | 128,144 (123,576–146,529) |
+| 90% `stat`, 10% create, a second | 73,620 (63,961–78,296) | 62,380 (59,897–67,390) |
+
+Appends, small writes and creates each wait for a commit. They are 20%, 21% and 12% slower, with disjoint ranges; the other ranges overlap. In three runs of 1158a98,
+creates were 13% and the mix 27% slower, both with disjoint ranges.
+
 ## The main job
 
 Release 0.2.0 and commit f80e79f ran `bench/main_job/run.py . --file-mib 768 --degraded 520` alternately, three times each, with seed 1 on 32 idle cores.
