@@ -1,6 +1,7 @@
 // Wrong clocks on a minority of the masters, while the others are not all running.
 #include "client/client_context.h"
 #include "protocol/chunkserver_methods.h"
+#include "simulation/backup_clock_fixture.h"
 #include "simulation/control_fixture.h"
 
 namespace rackfs {
@@ -167,6 +168,30 @@ TEST_F(WrongClockTest, MasterThatKnowsOnlyItsOwnClockSignsNoToken) {
 
   EXPECT_OK(reader.RunTask(reader.core->GetFileInfo("/data/file")));
   EXPECT_TRUE(IsRetryable(reader.RunTask(reader.core->ReadFile("/data/file")).status()));
+}
+
+TEST_F(BackupClockTest, RestoredBackupWithAFutureTimeDoesNotEndTheProtection) {
+  AcceptBackupWithFutureTime();
+  RestartMastersFromSnapshot();
+  EXPECT_TRUE(IsLatestBackupIntactAfterPurge());
+}
+
+TEST_F(BackupClockTest, RestoredBackupWithAFutureTimeDoesNotEndTheProtectionAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  AcceptBackupWithFutureTime();
+  EXPECT_TRUE(IsLatestBackupIntactAfterPurge());
+}
+
+TEST_F(BackupClockTest, NewBackupEndsTheProtectionOfAnAcceptanceWithAFutureTime) {
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  RunWithFastClock([&] { ASSERT_OK(AcceptRestore()); });
+  PurgeFile();
+  ASSERT_EQ(ListReplicas(SelectNodes()).size(), 3);
+  CreateBackup("new");
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       feature_level_ = std::max(feature_level_, command.raise_feature_level().feature_level());
       if (HasFeatureLevel(kFeatureLevel3) && IsRollbackTimeMissing()) {
         epoch_start_unix_ms_ = latest_time_unix_ms_;
+        epoch_start_log_index_ = log_index_;
       }
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
@@ -238,6 +239,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   epoch_ = command.epoch();
   restore_epoch_ = command.restore_epoch();
   if (HasFeatureLevel(kFeatureLevel3)) epoch_start_unix_ms_ = latest_time_unix_ms_;
+  epoch_start_log_index_ = log_index_;
   freeze_reason_.clear();
   while (!open_chunks_.empty()) SealChunk(open_chunks_.begin()->first);
   // The lost history may have committed more of these chunks and may have repaired replicas onto

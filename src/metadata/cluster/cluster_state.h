@@ -114,6 +114,9 @@ class ClusterState {
   // Zero unless a rollback has been accepted at feature level 3, or the raise to that level found
   // IsRollbackTimeMissing() and recorded its own time as an upper bound.
   int64_t GetEpochStartUnixMs() const { return epoch_start_unix_ms_; }
+  // The index of that command. Without GetEpochStartUnixMs(), that of the last acceptance since the
+  // state was loaded, or zero: it then differs among the masters, so no command may depend on it.
+  LogIndex GetEpochStartLogIndex() const { return epoch_start_log_index_; }
   // True if the state may have no time of the last accepted rollback. The restore epoch dates only
   // epoch 1, because a freeze without a restore can have started any later one.
   bool IsRollbackTimeMissing() const {
@@ -211,6 +214,7 @@ class ClusterState {
   uint32_t epoch_ = 0;
   uint64_t restore_epoch_ = 0;
   int64_t epoch_start_unix_ms_ = 0;
+  LogIndex epoch_start_log_index_ = 0;
   FeatureLevel feature_level_ = kFeatureLevel1;
   std::string freeze_reason_;
   proto::BackgroundPolicy background_policy_;

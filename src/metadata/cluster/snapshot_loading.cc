@@ -109,6 +109,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     epoch_ = record.header().epoch();
     restore_epoch_ = record.header().restore_epoch();
     epoch_start_unix_ms_ = record.header().epoch_start_unix_ms();
+    epoch_start_log_index_ = record.header().epoch_start_log_index();
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
