@@ -142,6 +142,17 @@ TEST_F(InterruptedCopyTest, KeepsNoPrefixOfAChunkThatAnotherJobHasInstalled) {
   EXPECT_EQ(CountTemporaryFiles(), 0);
 }
 
+TEST_F(InterruptedCopyTest, KeepsNoPrefixOfAReplicaThatIsDeletedDuringItsRepair) {
+  const TestChunk prefix = WriteChunk({&third_}, {chunk_.id, chunk_.data.substr(0, 1000)});
+  ASSERT_EQ(Await(Seal(third_, prefix)), kOk);
+  const auto request = StartJob(/*placement_index=*/11);
+  ASSERT_EQ(Await(Delete(third_, chunk_)), kOk);
+  ASSERT_EQ(CountTemporaryFiles(), 1);
+
+  CancelJob(request);
+  EXPECT_EQ(CountTemporaryFiles(), 0);
+}
+
 TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {
   // A source serves a short replica without comparing it with the committed CRC.
   const TestChunk other = WriteChunk({&second_}, {chunk_.id, MakeChunk(kMiB / 2).data});

@@ -177,8 +177,8 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     size.set_chunk_id(name.chunk_id);
     size.set_file_bytes(file_bytes);
   }
-  // No attempt follows if an overlapping job has installed the chunk.
-  if (disk_.store.FindGeneration(name.chunk_id) > initial_generation) temporary.records.clear();
+  // No attempt follows if an overlapping job has installed the chunk, or the replica was deleted.
+  if (disk_.store.FindGeneration(name.chunk_id) != initial_generation) temporary.records.clear();
   co_await disk_.interrupted_copies.KeepOrRemoveCopy(content, std::move(temporary));
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());

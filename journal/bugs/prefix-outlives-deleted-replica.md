@@ -1,0 +1,15 @@
+# A repair kept its prefix after its replica was deleted
+
+**Found by** a model that fixed [the log's loader](r8-log-1-failed-write-counts-as-damage.md), whose change altered the schedule of simulation seed 10.
+
+**How it showed.** A `.partial` file remained after all files were purged. It would have expired after an hour.
+
+**Cause.** A replica was deleted during its repair in place. A deletion removes only the prefix of an attempt that has ended. This attempt failed later,
+and kept its prefix for a retry that never came.
+
+**Fix.** A failed attempt keeps no prefix if the replica that it began with is gone. If the disk had no replica, a deletion that precedes the end of the attempt
+still leaves the prefix until it expires.
+
+**Cost.** A later copy of that chunk to the same disk starts at its first byte, as after any other deletion.
+
+**Test.** `InterruptedCopyTest.KeepsNoPrefixOfAReplicaThatIsDeletedDuringItsRepair` and the seed failed before the fix.
