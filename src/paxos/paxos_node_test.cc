@@ -77,9 +77,19 @@ TEST_F(PaxosNodeTest, LoneCommitTakesTwoSyncsAndOneRoundTrip) {
   StartGroup(1);
   for (SimulatedMaster& master : masters_) master.disk.GetConditions().sync_latency = 10ms;
   world_.RunFor(1s);
+  std::vector<uint64_t> sync_counts;
+  sync_counts.reserve(masters_.size());
+  for (const SimulatedMaster& master : masters_) {
+    sync_counts.push_back(master.disk.GetCounters().sync_count);
+  }
   const TimePoint start = world_.GetTime();
   group_.CommitCommands(1);
+  // A sync takes 5 to 15 ms, so this limit alone would admit a third one.
   EXPECT_LT(world_.GetTime() - start, 31ms);
+  world_.RunFor(50ms);
+  for (size_t index = 0; index < masters_.size(); ++index) {
+    EXPECT_EQ(masters_[index].disk.GetCounters().sync_count - sync_counts[index], 2U);
+  }
 }
 
 TEST_F(PaxosNodeTest, ReadsWaitForNoTimerAndNoDisk) {

@@ -15,10 +15,10 @@ namespace rackfs::paxos {
 namespace {
 
 // An I/O error is treated as damage, which discards state, only after it has outlasted both these
-// attempts and this time since the first error of the load.
-constexpr int kReadAttemptCount = 4;
-constexpr Duration kReadRetryTimeout = 1min;
-constexpr Duration kReadRetryDelay = 200ms;
+// attempts and this time since the first error of the load. Each write has the same limits.
+constexpr int kMinAttemptCount = 4;
+constexpr Duration kRetryTimeout = 1min;
+constexpr Duration kRetryDelay = 200ms;
 
 class StateLoader {
  public:
@@ -37,15 +37,23 @@ class StateLoader {
   // an error if loading must stop.
   Task<absl::StatusOr<bool>> RunStep(Step step, Step fallback = nullptr);
 
+  // Runs `step`, which writes or syncs `path`. Its failure is no evidence of damage, so a
+  // persistent one returns Unavailable, which stops the load.
+  Task<absl::Status> RunWriteStep(std::string path, Step step);
+  // Repeats `step` after an I/O error or ENOSPC. The first error sets `deadline`, unless it is set.
+  Task<absl::Status> RetryStep(Step step, TimePoint& deadline);
+
   Task<absl::StatusOr<StoredState>> LoadFiles();
   Task<absl::Status> LoadManifest();
   Task<absl::Status> LoadSnapshotFile(uint64_t file_id);
   Task<absl::Status> LoadSegments();
   Task<absl::Status> LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy);
-  // Extends `bytes`, the content of the open segment `file`, with the records that only TailCopies
-  // still have, and writes those to the file.
-  Task<ParsedSegment> ParseOpenSegment(uint64_t file_id, File& file, std::string& bytes,
-                                       uint64_t start_offset);
+  // Extends `bytes`, the content of the open segment `file_id`, with the records that only
+  // TailCopies still have, and writes those to the file.
+  Task<absl::StatusOr<ParsedSegment>> ParseOpenSegment(uint64_t file_id, std::string& bytes,
+                                                       uint64_t start_offset);
+  // After ENOSPC, removes one dispensable file for the next attempt.
+  Task<absl::Status> RestoreRecord(std::string path, TailCopies::Copy copy);
   // Returns the offset of the next valid record after the damage at `offset`, if the snapshot has
   // all entries before that record. Each record repeats the promise, so nothing is then lost.
   std::optional<uint64_t> SkipObsoleteRecords(uint64_t file_id, std::string_view bytes,
@@ -105,14 +113,27 @@ Task<absl::StatusOr<StoredState>> StateLoader::LoadFiles() {
   co_return std::move(state_);
 }
 
-Task<absl::StatusOr<bool>> StateLoader::RunStep(Step step, Step fallback) {
-  absl::Status status = co_await step();
-  for (int attempt = 1; absl::IsInternal(status); ++attempt) {
-    retry_deadline_ = std::min(retry_deadline_, runtime_.GetTime() + kReadRetryTimeout);
-    if (attempt >= kReadAttemptCount && runtime_.GetTime() >= retry_deadline_) break;
-    co_await runtime_.Sleep(kReadRetryDelay);
-    status = co_await step();
+Task<absl::Status> StateLoader::RetryStep(Step step, TimePoint& deadline) {
+  for (int attempt = 1;; ++attempt) {
+    const absl::Status status = co_await step();
+    if (!absl::IsInternal(status) && GetReason(status) != ErrorReason::kNoSpace) co_return status;
+    deadline = std::min(deadline, runtime_.GetTime() + kRetryTimeout);
+    if (attempt >= kMinAttemptCount && runtime_.GetTime() >= deadline) co_return status;
+    co_await runtime_.Sleep(kRetryDelay);
   }
+}
+
+Task<absl::Status> StateLoader::RunWriteStep(std::string path, Step step) {
+  TimePoint deadline = kNoDeadline;
+  const absl::Status status = co_await RetryStep(std::move(step), deadline);
+  if (status.ok()) co_return status;
+  co_return absl::UnavailableError(absl::StrFormat(
+      "log segment is not writable; free space or repair the disk: path=%s cause=%s", path,
+      status.message()));
+}
+
+Task<absl::StatusOr<bool>> StateLoader::RunStep(Step step, Step fallback) {
+  absl::Status status = co_await RetryStep(std::move(step), retry_deadline_);
   if (absl::IsInternal(status) && fallback) {
     spdlog::error("continuing without the unreadable blocks: name={} cause={}",
                   state_.manifest.member_name, status.ToString());
@@ -163,12 +184,11 @@ Task<absl::Status> StateLoader::LoadSegments() {
 Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy) {
   // The page cache can hold a record whose sync failed, so the read bypasses it.
   const std::string path = GetSegmentPath(segment.file_id);
-  CO_ASSIGN_OR_RETURN(const auto file, co_await disk_.OpenFile(path, {.mode = OpenMode::kReadWrite,
-                                                                      .use_direct_io = true}));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await disk_.OpenFile(path, {.use_direct_io = true}));
   // The previous process may have stopped before it synced its last record.
-  absl::Status sync_status;
-  if (!segment.length) sync_status = co_await file->Sync();
-  if (policy == ReadErrorPolicy::kFail) CO_RETURN_IF_ERROR(sync_status);
+  if (!segment.length) {
+    CO_RETURN_IF_ERROR(co_await RunWriteStep(path, [&] { return file->Sync(); }));
+  }
   CO_ASSIGN_OR_RETURN(std::string bytes, co_await ReadSegment(*file, segment.length, policy));
 
   const std::optional<uint64_t> expected_length = std::exchange(segment.length, 0);
@@ -177,7 +197,7 @@ Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErro
     if (expected_length) {
       parsed = ParseLogSegment(segment.file_id, bytes, *offset);
     } else {
-      parsed = co_await ParseOpenSegment(segment.file_id, *file, bytes, *offset);
+      CO_ASSIGN_OR_RETURN(parsed, co_await ParseOpenSegment(segment.file_id, bytes, *offset));
     }
     for (const std::string& record : parsed.records) {
       if (!ReplayRecord(record)) {
@@ -189,7 +209,7 @@ Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErro
       segment.last_index = std::max(segment.last_index, state_.acceptor.log.GetLastIndex());
     }
     // A segment enters the manifest after its first record is durable.
-    if (sync_status.ok() && !parsed.is_damaged && !parsed.records.empty() &&
+    if (!parsed.is_damaged && !parsed.records.empty() &&
         parsed.valid_length == expected_length.value_or(parsed.valid_length)) {
       co_return absl::OkStatus();
     }
@@ -214,25 +234,37 @@ std::optional<uint64_t> StateLoader::SkipObsoleteRecords(uint64_t file_id, std::
   return std::nullopt;
 }
 
-Task<ParsedSegment> StateLoader::ParseOpenSegment(uint64_t file_id, File& file, std::string& bytes,
-                                                  uint64_t start_offset) {
+Task<absl::StatusOr<ParsedSegment>> StateLoader::ParseOpenSegment(uint64_t file_id,
+                                                                  std::string& bytes,
+                                                                  uint64_t start_offset) {
+  const std::string path = GetSegmentPath(file_id);
   TailCopies copies(disk_);
   while (true) {
     ParsedSegment parsed = ParseLogSegment(file_id, bytes, start_offset);
     const std::optional<TailCopies::Copy> copy =
         co_await copies.FindRecord(file_id, parsed.valid_length);
     if (!copy) co_return parsed;
-    std::vector<Buffer> parts = {Buffer::CopyFrom(copy->encoded_record)};
     // A copy of a later record proves that the missing one was durable.
-    if (copy->offset > parsed.valid_length ||
-        !(co_await file.WriteAndSync(parsed.valid_length, std::move(parts))).ok()) {
+    if (copy->offset > parsed.valid_length) {
       parsed.is_damaged = true;
       co_return parsed;
     }
-    spdlog::warn("log record restored from its copy: path={} offset={}", GetSegmentPath(file_id),
-                 parsed.valid_length);
+    CO_RETURN_IF_ERROR(co_await RunWriteStep(path, [&] { return RestoreRecord(path, *copy); }));
+    spdlog::warn("log record restored from its copy: path={} offset={}", path, parsed.valid_length);
     bytes.replace(parsed.valid_length, copy->encoded_record.size(), copy->encoded_record);
   }
+}
+
+Task<absl::Status> StateLoader::RestoreRecord(std::string path, TailCopies::Copy copy) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await disk_.OpenFile(path, {.mode = OpenMode::kReadWrite,
+                                                                      .use_direct_io = true}));
+  std::vector<Buffer> parts = {Buffer::CopyFrom(copy.encoded_record)};
+  const absl::Status status = co_await file->WriteAndSync(copy.offset, std::move(parts));
+  if (GetReason(status) == ErrorReason::kNoSpace) {
+    const absl::Status removal_status = co_await disk_.RemoveFile(kIncomingSnapshotPath);
+    if (!removal_status.ok()) (co_await disk_.RemoveFile(kReservePath)).IgnoreError();
+  }
+  co_return status;
 }
 
 bool StateLoader::ReplayRecord(const std::string& bytes) {

@@ -26,6 +26,7 @@ struct StoredState {
 // Reads the directory of master `name`. An absent one is empty. If a file is damaged, the result
 // is the valid prefix of the history with INTEGRITY_DAMAGED, and the file stays as it is. Returns
 // FailedPrecondition for the directory of another cluster or master. `state_machine` may be null.
+// Returns Unavailable if the log cannot be synced, or a record restored, for a minute.
 // Reference and pointer parameters must outlive the call.
 Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
                                                   std::string cluster_id, std::string name,

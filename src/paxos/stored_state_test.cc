@@ -1,5 +1,6 @@
 // What a master makes of files that a crash or its disk has left behind.
 #include "paxos/backup.h"
+#include "paxos/storage_layout.h"
 #include "paxos/testing/group_test_fixture.h"
 #include "runtime/file_utilities.h"
 
@@ -162,6 +163,105 @@ TEST_F(StoredStateTest, IdleMastersReplaceADamagedSegment) {
   group_.StartAll();
   ASSERT_TRUE(ElectsLeader());
   EXPECT_EQ(GetLeaderCommandCount(), 5U);
+}
+
+// The last record of each stopped master is acknowledged and exists only as a copy.
+class LoaderWriteFailureTest : public StoredStateTest {
+ protected:
+  static constexpr uint64_t kCommandCount = 5;
+
+  void SetUp() override {
+    StartGroup(kCommandCount);
+    world_.RunFor(1s);
+    CutAllPower();
+    for (SimulatedMaster& master : masters_) {
+      ASSERT_OK(master.disk.TruncateFile(FindFiles(master.disk, ".log").at(0),
+                                         FindLogEnd(master) - kBlockBytes));
+    }
+  }
+
+  void SetDiskConditions(const DiskConditions& conditions) {
+    for (SimulatedMaster& master : masters_) master.disk.GetConditions() = conditions;
+  }
+
+  // Starts the masters, and fails the syncs that follow the first write of each.
+  void StartWithFailingWrites(uint64_t failing_sync_count) {
+    for (SimulatedMaster& master : masters_) {
+      const uint64_t written_bytes = master.disk.GetCounters().written_bytes;
+      group_.Start(master);
+      ASSERT_TRUE(world_.RunUntil(
+          [&] { return master.disk.GetCounters().written_bytes > written_bytes; }, 2min));
+      master.disk.GetConditions().failing_sync_count = failing_sync_count;
+    }
+  }
+
+  void ExpectAllCommands() {
+    ASSERT_TRUE(ElectsLeader());
+    EXPECT_EQ(GetLeaderCommandCount(), kCommandCount);
+  }
+
+  void ExpectFailedStartAndIntactRestart() {
+    world_.RunFor(70s);
+    for (const SimulatedMaster& master : masters_) {
+      EXPECT_TRUE(absl::IsUnavailable(master.start_status.value_or(absl::OkStatus())));
+    }
+    SetDiskConditions({});
+    world_.RunFor(5s);
+    group_.StartAll();
+    ExpectAllCommands();
+  }
+};
+
+TEST_F(LoaderWriteFailureTest, FullDiskDelaysTheStart) {
+  SetDiskConditions({.is_full = true});
+  group_.StartAll();
+  world_.RunFor(5s);
+  SetDiskConditions({});
+  ExpectAllCommands();
+}
+
+TEST_F(LoaderWriteFailureTest, FullDiskReleasesTheReserveOrTheIncomingSnapshot) {
+  for (size_t index = 0; index < masters_.size(); ++index) {
+    SimulatedDisk& disk = masters_[index].disk;
+    CreateFile(masters_[index], index % 2 == 0 ? kReservePath : kIncomingSnapshotPath, kMiB);
+    disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+  }
+  group_.StartAll();
+  ExpectAllCommands();
+  EXPECT_TRUE(group_.WaitUntilConverged());
+}
+
+TEST_F(LoaderWriteFailureTest, TransientErrorIsRetried) {
+  StartWithFailingWrites(/*failing_sync_count=*/1);
+  ExpectAllCommands();
+}
+
+TEST_F(LoaderWriteFailureTest, TransientErrorAfterTheReadTimeoutIsRetried) {
+  for (SimulatedMaster& master : masters_) {
+    const uint64_t end_offset = FindLogEnd(master);
+    ASSERT_OK(
+        master.disk.TruncateFile(FindFiles(master.disk, ".log").at(0), end_offset + kBlockBytes));
+    MakeLogUnreadable(master, end_offset);
+  }
+  StartWithFailingWrites(/*failing_sync_count=*/10);
+  ExpectAllCommands();
+}
+
+TEST_F(LoaderWriteFailureTest, PersistentWriteErrorFailsTheStart) {
+  StartWithFailingWrites(/*failing_sync_count=*/UINT64_MAX);
+  ExpectFailedStartAndIntactRestart();
+}
+
+TEST_F(LoaderWriteFailureTest, PersistentSyncErrorFailsTheStart) {
+  SetDiskConditions({.failing_sync_count = UINT64_MAX});
+  group_.StartAll();
+  ExpectFailedStartAndIntactRestart();
+}
+
+TEST_F(LoaderWriteFailureTest, ReadOnlyDiskFailsTheStart) {
+  SetDiskConditions({.is_read_only = true});
+  group_.StartAll();
+  ExpectFailedStartAndIntactRestart();
 }
 
 }  // namespace
