@@ -28,13 +28,8 @@ absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get();
 }
 
-// Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
-absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target) {
-  if (!target.overwrite || target.expected_file_id) {
-    return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
-  }
-  Client& client = context.client;
-  const absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
+absl::StatusOr<std::optional<uint64_t>> FetchDirectoryVersion(Client& client) {
+  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
   // At feature level 1 a removal cannot require a directory without a marker, so the deletion of
   // the last object in a directory could undo the put of its key.
   if (absl::IsInvalidArgument(version.status())) {
@@ -43,11 +38,20 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
         R"(a key that ends in "/" needs feature level 2: upgrade all servers, and run )"
         "`rackfs raise-feature-level 2`");
   }
-  RETURN_IF_ERROR(version.status());
+  return version;
+}
+
+// Returns ErrorReason::kFileChanged if another request has put or deleted the key since `version`.
+absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target,
+                                          std::optional<uint64_t> version) {
+  if (!target.overwrite || target.expected_file_id) {
+    return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
+  }
+  Client& client = context.client;
   // A later deletion of the bucket fails the condition on `version`.
   RETURN_IF_ERROR(CheckBucket(client, context.request.object.bucket));
   CreateDirectoryOptions options{.create_parents = true,
-                                 .unchanged_since_version = *version,
+                                 .unchanged_since_version = version,
                                  .attributes = target.attributes,
                                  .replaced_attribute_prefix = std::string(kHeaderAttributePrefix)};
   options.attributes[kDirectoryMarkerAttribute] = "1";
@@ -64,7 +68,7 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
     }
     RETURN_IF_ERROR(directory.status());
     if (has_feature_level_3) return directory;
-    directory = MarkDirectory(client, *directory, options.attributes, *version);
+    directory = MarkDirectory(client, *directory, options.attributes, version);
     if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
     // A concurrent deletion of its key, or of the last object below it, can remove the directory.
     if (!absl::IsNotFound(directory.status())) break;
@@ -76,8 +80,10 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
 absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
   ASSIGN_OR_RETURN(ContentDigest digest,
                    ReadPayload(context, [](const Buffer&) { return MakeDirectoryContentError(); }));
-  RETURN_IF_ERROR(
-      RepeatWhileChanged(context, [&] { return PublishDirectory(context, target).status(); }));
+  RETURN_IF_ERROR(RepeatWhileChanged(context, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const auto version, FetchDirectoryVersion(context.client));
+    return PublishDirectory(context, target, version).status();
+  }));
   return digest;
 }
 
@@ -173,6 +179,11 @@ Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions 
 // Returns the copy, or ErrorReason::kFileChanged if either key has changed since its lookup.
 absl::StatusOr<FileInfo> CopyContent(Context& context, bool copies_metadata) {
   RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
+  // Precedes the lookup of the source, so that a self-copy detects each change after that lookup.
+  std::optional<uint64_t> directory_version;
+  if (context.request.object.IsDirectory()) {
+    ASSIGN_OR_RETURN(directory_version, FetchDirectoryVersion(context.client));
+  }
   ASSIGN_OR_RETURN(const CopySource source, FindCopySource(context));
   const FileInfo& file = source.file;
   ASSIGN_OR_RETURN(Attributes attributes, EncodeHeaders(context.request));
@@ -180,7 +191,7 @@ absl::StatusOr<FileInfo> CopyContent(Context& context, bool copies_metadata) {
   ASSIGN_OR_RETURN(PublishOptions target, PlanPublication(context, std::move(attributes)));
   if (context.request.object.IsDirectory()) {
     if (file.size > 0) return MakeDirectoryContentError();
-    return PublishDirectory(context, target);
+    return PublishDirectory(context, target, directory_version);
   }
   ASSIGN_OR_RETURN(const auto algorithm, FindRequestedAlgorithm(context.request));
   ASSIGN_OR_RETURN(const ContentDigest digest,

@@ -248,3 +248,26 @@ def test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object(clus
             assert read_response(connection)[0] == 204
             has_object = gateway.send_request("HEAD", "/bucket/a/b/key")[0] == 200
             assert cluster.list_names("/bucket") == (["a"] if has_object else [])
+
+
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_self_copy_of_a_directory_key_undoes_no_concurrent_request(cluster, method):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    target, key = "/bucket/key/", {"Bucket": "bucket", "Key": "key/"}
+    with Gateway(cluster) as first, Gateway(cluster) as second:
+        s3 = first.create_client()
+        for step_count in range(1, 5):
+            assert second.send_request("PUT", target, b"")[0] == 200
+            with pause_process(second.process):
+                copy = second.start_request("PUT", target, b"", {"x-amz-copy-source": target})
+                for _ in range(step_count):
+                    advance_gateways(cluster, second)
+                status = first.send_request(method, target, b"", {"x-amz-meta-state": "new"})[0]
+                assert status in (200, 204)
+            if method == "PUT":
+                assert read_response(copy)[0] == 200
+                assert s3.head_object(**key)["Metadata"] == {"state": "new"}
+            else:
+                assert read_response(copy)[0] in (200, 404)
+                assert first.send_request("HEAD", target)[0] == 404
