@@ -105,8 +105,20 @@ std::optional<uint64_t> GetFilePosition(pid_t thread_id, int descriptor, FileIde
   return fields >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
 }
 
+// An overlay reports the inode number of the lower file, with the layer in the high bits if it has
+// the option xino. The link of a pipe, socket or anonymous inode is not an absolute path.
+bool HasLowerInodeNumber(pid_t thread_id, int descriptor, FileIdentity lower_file) {
+  constexpr uint64_t kLowerInodeMask = (uint64_t{1} << 48) - 1;
+  const std::string link_name = "fd/" + std::to_string(descriptor);
+  const std::optional<FileIdentity> target = IdentifyTarget(thread_id, link_name);
+  if (!target || ((target->inode ^ lower_file.inode) & kLowerInodeMask) != 0) return false;
+  const std::string link_path = GetThreadFilePath(thread_id, link_name);
+  std::error_code error;
+  return std::filesystem::read_symlink(link_path, error).is_absolute();
+}
+
 // Avoids statfs(), which an overlay can forward to this mount.
-bool IsOverlayDescriptor(pid_t thread_id, int descriptor) {
+bool IsOverlayDescriptor(pid_t thread_id, int descriptor, FileIdentity lower_file) {
   std::istringstream fields(ReadThreadFile(thread_id, "fdinfo/" + std::to_string(descriptor)));
   std::string mount_id;
   for (std::string key; mount_id.empty() && fields >> key;) {
@@ -117,7 +129,8 @@ bool IsOverlayDescriptor(pid_t thread_id, int descriptor) {
   for (std::string line; std::getline(mounts, line);) {
     if (line.starts_with(prefix)) return absl::StrContains(line, " - overlay ");
   }
-  return false;
+  // mountinfo omits a mount that is detached, in another namespace, or above the thread's root.
+  return HasLowerInodeNumber(thread_id, descriptor, lower_file);
 }
 
 std::vector<int> ListAllDescriptors(pid_t thread_id) {
@@ -255,7 +268,7 @@ TransferCall GetTransferCall(pid_t thread_id, FileIdentity file, bool has_descri
   // A descriptor that was opened through an overlay does not show the identity of `file`.
   const bool is_call_on_file = has_descriptor
                                    ? IsDescriptorOf(thread_id, call.GetDescriptor(), file)
-                                   : IsOverlayDescriptor(thread_id, call.GetDescriptor());
+                                   : IsOverlayDescriptor(thread_id, call.GetDescriptor(), file);
   if (!is_call_on_file) return TransferCall::kAsynchronous;
   return has_offset && static_cast<int64_t>(call.arguments[3]) != -1 ? TransferCall::kAtOffset
                                                                      : TransferCall::kAtPosition;

@@ -47,6 +47,21 @@ def test_overlay_repeats_a_nonblocking_read(mount, tmp_path):
     assert run_program("unshare", "--mount", "sh", "-c", script, cwd=tmp_path) == b"content" * 2
 
 
+@pytest.mark.root
+@pytest.mark.parametrize("xino", ["on", "off"])
+def test_overlay_outside_mountinfo_repeats_a_nonblocking_read(mount, tmp_path, xino):
+    (mount / "root").mkdir()
+    (mount / "root/file").write_bytes(b"content")
+    for name in ("empty", "overlay"):
+        (tmp_path / name).mkdir()
+    program = ("import os; os.chroot('overlay/root'); "
+               "descriptor = os.open('/file', os.O_NONBLOCK); "
+               "os.write(1, os.pread(descriptor, 7, 0) + os.pread(descriptor, 7, 0))")
+    script = (f"mount -t overlay overlay -o xino={xino},lowerdir=empty:{mount} overlay && "
+              f'{sys.executable} -c "{program}"')
+    assert run_program("unshare", "--mount", "sh", "-c", script, cwd=tmp_path) == b"content" * 2
+
+
 def test_mount_follows_the_rename_of_its_parent(shared_cluster, directory, tmp_path):
     shared_cluster.write_file(f"{directory}/file", b"first,")
     (tmp_path / "old").mkdir()
