@@ -183,7 +183,12 @@ absl::Status ValidateReplacement(const std::string& path, const BackupOrigin& pr
 Task<absl::Status> PublishFile(Disk& disk, std::string temporary_path, std::string path) {
   CO_RETURN_IF_ERROR(co_await disk.RenameFile(std::move(temporary_path), path));
   const std::string directory = std::filesystem::path(path).parent_path();
-  co_return co_await disk.SyncDirectory(directory.empty() ? "." : directory);
+  const absl::Status status = co_await disk.SyncDirectory(directory.empty() ? "." : directory);
+  if (status.ok()) co_return status;
+  // A retryable code would imply that `path` is unchanged.
+  co_return absl::UnknownError(
+      absl::StrFormat("the file was replaced, but the replacement may not be durable: path=%s: %s",
+                      path, status.message()));
 }
 
 Task<absl::Status> UndoReplacement(Runtime& runtime, Disk& disk,

@@ -65,6 +65,16 @@ def test_failure_after_the_replacement_is_not_retryable(cluster, backup_command,
     assert process.returncode == 1 and b"the file has the new state" in error
 
 
+def test_failed_sync_of_the_replacement_is_not_retryable(cluster, backup_command, tmp_path):
+    with TracedCommands(cluster, tmp_path / "trace") as commands:
+        process = commands.start_command(["fsync,fdatasync:error=ENOMEM"], *backup_command,
+                                         traced_path=tmp_path, stderr=subprocess.PIPE)
+        error = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
+
+    assert (tmp_path / "backup").exists()
+    assert process.returncode == 1 and b"the file was replaced" in error
+
+
 def test_backup_does_not_replace_another_file(cluster, backup_command, tmp_path):
     (tmp_path / "backup").write_text("other content")
 
