@@ -5,6 +5,10 @@ import re
 import shutil
 from pathlib import Path
 
+import pytest
+
+from local_cluster import MIB
+
 
 def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_path):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
@@ -86,3 +90,26 @@ def test_restore_after_one_with_a_later_epoch_needs_the_named_option(cluster, tm
     cluster.stop_nodes()
     assert "too large" in cluster.get_error("master-state", "recover", "--min-restore-epoch",
                                             2**32, *master_config)
+
+
+@pytest.mark.root
+def test_recovery_on_a_full_disk_names_the_data_directory(cluster, create_file_system, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    survivor = cluster.get_leader()
+    data_directory = Path(survivor.data_directory)
+    cluster.stop_nodes()
+    shutil.move(data_directory, tmp_path / "state")
+    create_file_system(data_directory, 200 * MIB)
+    shutil.copytree(tmp_path / "state", data_directory, dirs_exist_ok=True)
+    filler = data_directory / "filler"
+    with filler.open("wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
+        while True:
+            file.write(bytes(1024))
+    command = ("master-state", "recover", "--config", survivor.config_file)
+
+    error = cluster.get_error(*command)
+
+    assert "No space" in error and str(data_directory) in error
+    assert "trash purge" not in error
+    filler.unlink()
+    cluster.run_command(*command)

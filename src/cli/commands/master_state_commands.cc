@@ -84,7 +84,7 @@ class MasterStateTool {
     RETURN_IF_ERROR(CheckMasterDirectory(data_directory_));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     ASSIGN_OR_RETURN(const MasterDirectoryInfo state,
-                     runtime_.RunUntilComplete(InspectMasterDirectory(runtime_, *disk, options_)));
+                     RunOfflineTask(InspectMasterDirectory(runtime_, *disk, options_)));
     const Json report = {{"ballot_round", std::to_string(state.last_ballot.round)},
                          {"ballot_boot_id", FormatIdentifier(state.last_ballot.boot_id)},
                          {"last_log_index", state.last_log_index},
@@ -169,8 +169,18 @@ class MasterStateTool {
     return runtime_.OpenDiskWithoutLock(fs::absolute(path).parent_path());
   }
 
+  // Converts the errors of local disks that would get the corrective action for a cluster.
+  template <typename T>
+  absl::StatusOr<T> RunOfflineTask(Task<absl::StatusOr<T>> task) {
+    absl::StatusOr<T> result = runtime_.RunUntilComplete(std::move(task));
+    const absl::Status& status = result.status();
+    if (!IsRetryable(status) && GetReason(status) != ErrorReason::kNoSpace) return result;
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s data_directory=%s", status.message(), data_directory_));
+  }
+
   absl::Status FinishRestore(Task<absl::StatusOr<uint64_t>> restore) {
-    RETURN_IF_ERROR(runtime_.RunUntilComplete(std::move(restore)).status());
+    RETURN_IF_ERROR(RunOfflineTask(std::move(restore)).status());
     PrintLine(options_.name + " now holds the state of a new master group. Next:");
     PrintLine("  1. Stop the other masters, empty their data directories and run `rackfs format`.");
     PrintLine("  2. Start all masters.");
