@@ -119,6 +119,10 @@ Task<absl::Status> ServerRegistrar::RegisterServer(std::string name) {
   if (registration->name() != name) {
     co_return absl::UnavailableError("another chunkserver answers at the address of " + name);
   }
+  // A boot that started after the request needs its own heartbeat, which has its feature level.
+  if (registration->boot_id() != sender.boot_id && registration->boot_id() != record.boot_id) {
+    co_return absl::OkStatus();
+  }
   co_return co_await LogRegistration(*std::move(registration));
 }
 
