@@ -14,4 +14,4 @@
 
 **Wrong guess.** Killing or pausing the chunkservers does not reproduce it, even with a long `liveness.suspect_timeout`: the masters soon call their replicas suspect. The test fails the client's `connect` calls instead.
 
-**Cost and limits.** No cost. A file whose own check times out is not in the report, even if an earlier range of it was found lost.
+**Cost and limits.** No cost. A file whose own check timed out needed [another fix](fsck-omits-a-file-that-times-out.md).

@@ -19,6 +19,11 @@ Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
 Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
                                                          proto::ListMovedFiles listing);
 
+// Like Client::CheckFile(), but after an error `check` has the findings of the ranges that were
+// verified. `check` must outlive the operation. Needs no particular key.
+Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,
+                                   FileCheck& check);
+
 // Returns the members that a master last reported, or the configured ones. Needs no particular key,
 // and does not block.
 std::vector<std::string> GetMasterAddresses(Client& client);

@@ -259,6 +259,12 @@ Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
   return loop.StartOperation(loop.GetCore().ListMovedFiles(std::move(listing)));
 }
 
+Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,
+                                   FileCheck& check) {
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  return loop.StartOperation(loop.GetCore().FillFileCheck(std::move(file), options, check));
+}
+
 std::vector<std::string> GetMasterAddresses(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetMasterAddresses();
 }

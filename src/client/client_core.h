@@ -143,6 +143,8 @@ class ClientCore {
   Task<absl::StatusOr<FileGaps>> FindFileGaps(uint64_t file_id);
   Task<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
   Task<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
+  // See administration.h.
+  Task<absl::Status> FillFileCheck(FileReference file, CheckOptions options, FileCheck& check);
 
   Task<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
   Task<absl::Status> RemoveTeam(std::string name);

@@ -221,6 +221,11 @@ void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& p
   problems.push_back(problem);
 }
 
+void AddPartCheck(const ExtentPart& part, const PartCheck& result, FileCheck& check) {
+  ClassifyRanges(part, result.problems, check);
+  for (const ReplicaProblem& problem : result.problems) AppendProblem(problem, check.problems);
+}
+
 }  // namespace
 
 Task<absl::StatusOr<FileChecksum>> ClientCore::ComputeChecksum(FileReference file,
@@ -294,9 +299,16 @@ Task<absl::StatusOr<FileLayout>> ClientCore::LocateFile(FileReference file, File
 }
 
 Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckOptions options) {
+  FileCheck check;
+  CO_RETURN_IF_ERROR(co_await FillFileCheck(std::move(file), options, check));
+  co_return check;
+}
+
+Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions options,
+                                             FileCheck& check) {
   CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, file, {},
                                                                /*include_replica_details=*/true));
-  FileCheck check{.file = extents->GetFileInfo()};
+  check = {.file = extents->GetFileInfo()};
   const uint64_t max_length = options.verify_data ? kMaxVerifiedBytes : kToEndOfFile;
   // A batch with missing answers is repeated with the masters' current knowledge. They are reported
   // as problems only if two reportable attempts in a row have some.
@@ -320,6 +332,9 @@ Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckO
       had_reportable_attempt = error.ok();
       if (!deadline) deadline = context_->GetDeadline();
       if (!error.ok() && !co_await backoff.WaitForRetry(context_->runtime, error, *deadline)) {
+        for (size_t index = 0; index < parts.size(); ++index) {
+          if (results[index].missing_answer.ok()) AddPartCheck(parts[index], results[index], check);
+        }
         co_return MakeTimeoutError(context_->config.timeout,
                                    AddContext(error, "a replica could not be verified"));
       }
@@ -330,14 +345,12 @@ Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckO
     had_reportable_attempt = false;
     deadline.reset();
     for (size_t index = 0; index < parts.size(); ++index) {
-      const std::vector<ReplicaProblem>& problems = results[index].problems;
-      ClassifyRanges(parts[index], problems, check);
-      for (const ReplicaProblem& problem : problems) AppendProblem(problem, check.problems);
+      AddPartCheck(parts[index], results[index], check);
     }
     // Verification is slow enough for tokens and locations to become stale.
     if (options.verify_data) extents->InvalidateExtent(parts.back().extent);
   }
-  co_return check;
+  co_return absl::OkStatus();
 }
 
 }  // namespace rackfs

@@ -53,6 +53,25 @@ bool IsReadable(const Tables& tables, TeamId caller, FileId file_id) {
   return file.ok() && file->state != InodeState::kStaged;
 }
 
+// Ignores the targets of the uploads, which a grantee must not learn.
+bool MayHaveHiddenUploads(const Tables& tables, TeamId caller, const PathComponents& components) {
+  if (caller == kAdministratorTeamId) return false;
+  const auto& uploads = tables.inodes.GetIndexes().visible_staging;
+  size_t visited_count = 0;
+  for (const TeamId team_id : tables.teams.GetGrantors(caller)) {
+    if (team_id == caller ||
+        (!components.empty() && tables.teams[team_id].name != components.front()))
+      continue;
+    for (auto upload = uploads.lower_bound({team_id, 0});
+         upload != uploads.end() && upload->first == team_id; ++upload) {
+      const Detachment& staging = *tables.inodes[upload->second].detachment;
+      if (staging.team_id == team_id && staging.creator_team_id != caller) return true;
+      if (++visited_count > kMaxVisitedInodeCount) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::Status ListMovedFiles(const Tables& tables, TeamId caller,
@@ -60,9 +79,11 @@ absl::Status ListMovedFiles(const Tables& tables, TeamId caller,
   ASSIGN_OR_RETURN(const PathComponents components, SplitPath(request.path()));
   const std::string prefix = components.empty() ? "/" : JoinPath(components) + "/";
   page.set_current_version(tables.last_sequence);
-  if (!request.has_after_version() || request.after_version() == tables.last_sequence) {
+  if (!request.has_after_version()) {
+    page.set_may_have_hidden_uploads(MayHaveHiddenUploads(tables, caller, components));
     return absl::OkStatus();
   }
+  if (request.after_version() == tables.last_sequence) return absl::OkStatus();
   const InodeTable& inodes = tables.inodes;
   // The scan descends, so that it ends however fast files are created.
   uint64_t cursor = inodes.GetSlotCount();

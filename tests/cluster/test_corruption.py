@@ -137,6 +137,15 @@ def test_fsck_reports_a_loss_although_other_files_time_out(cluster, tmp_path, un
     assert check_without_chunkservers("/unreachable", "1s") == (RETRYABLE_EXIT_STATUS, b"")
     assert json.loads(cluster.try_command("fsck", "--json").stdout)["is_complete"]
 
+    # One file has both kinds of ranges.
+    cluster.run_command("append", tmp_path / "tree" / "0", "/lost")
+    exit_status, output = check_without_chunkservers("/lost", "4s")
+
+    assert exit_status == 1
+    report = json.loads(output)
+    assert (report["checked_files"], report["is_complete"]) == (0, False)
+    assert report["affected_files"][0]["lost_ranges"] == [{"offset": 0, "length": 7}]
+
 
 def test_audit_names_damaged_replica_of_stopped_server(cluster, replica_files):
     wait_until(lambda: all(replica["is_sealed"] for _, replica in cluster.audit_disks()))

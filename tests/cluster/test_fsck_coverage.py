@@ -24,6 +24,38 @@ def test_upload_to_an_absent_path_is_checked(cluster):
         assert "no such file" in cluster.get_error("fsck", "/fil")
 
 
+def test_check_by_a_grantee_is_incomplete_beside_a_hidden_upload(add_team):
+    owner_name, owner = add_team()
+    reader_name, reader = add_team()
+    owner.run_command("team", "grant", owner_name, reader_name, "read")
+    directory = f"/{owner_name}"
+    owner.write_file(f"{directory}/file", b"content")
+    assert reader.get_report("fsck", directory)["is_complete"]
+
+    with owner.start_command("put", "-", f"{directory}/new", stdin=subprocess.PIPE) as upload:
+        upload.stdin.write(generate_bytes(20 * MIB))
+        wait_until(lambda: owner.get_report("uploads", "list"))
+
+        for path in "/", directory:
+            result = reader.try_command("fsck", "--json", path)
+
+            report = json.loads(result.stdout)
+            assert result.returncode == 1 and not report["is_complete"]
+            assert report["checked_files"] == 1
+        assert reader.get_report("fsck", f"/{reader_name}")["is_complete"]
+        assert owner.get_report("fsck", directory)["checked_files"] == 2
+
+
+def test_check_of_the_root_covers_the_trash_of_a_grantor(add_team):
+    owner_name, owner = add_team()
+    reader_name, reader = add_team()
+    owner.run_command("team", "grant", owner_name, reader_name, "read")
+    owner.write_file(f"/{owner_name}/file", b"content")
+    owner.run_command("rm", f"/{owner_name}/file")
+
+    assert reader.get_report("fsck")["checked_files"] == 1
+
+
 @pytest.mark.upgrade
 def test_check_under_masters_of_0_1_0_is_incomplete(cluster):
     cluster.program = [get_release_binary("0.1.0")]

@@ -1,5 +1,7 @@
 #include "cli/commands/file_traversal.h"
 
+#include <vector>
+
 #include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
@@ -22,6 +24,9 @@ class FileTraversal {
     request.set_path(path_);
     const absl::StatusOr<proto::MovedFiles> start = ListMovedFiles(client_, request).Get();
     if (!absl::IsUnimplemented(start.status())) RETURN_IF_ERROR(start.status());
+    ASSIGN_OR_RETURN(grantor_names_, ListGrantors());
+    may_have_hidden_uploads_ =
+        start.ok() ? start->may_have_hidden_uploads() : !grantor_names_.empty();
     ASSIGN_OR_RETURN(const size_t digest, WalkPath());
     if (root_.ok() && !root_->is_directory) return FinishTraversal(/*may_miss_moves=*/false);
     if (start.ok()) {
@@ -43,7 +48,38 @@ class FileTraversal {
   absl::StatusOr<TraversalResult> FinishTraversal(bool may_miss_moves) const {
     if (!is_found_) return root_.status();
     if (may_miss_moves) return TraversalResult::kNamespaceChanged;
-    return has_unlisted_files_ ? TraversalResult::kListingUnsupported : TraversalResult::kComplete;
+    if (has_unlisted_files_) return TraversalResult::kListingUnsupported;
+    return may_have_hidden_uploads_ ? TraversalResult::kUploadsHidden : TraversalResult::kComplete;
+  }
+
+  // Returns the teams whose files at or below `path_` the caller can read only through a grant.
+  absl::StatusOr<std::vector<std::string>> ListGrantors() {
+    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path_));
+    std::vector<std::string> names;
+    size_t own_count = 0;
+    const auto add_name = [&](const std::string& name) {
+      const absl::Status status = client_.ListTeams(name).Get().status();
+      if (absl::IsPermissionDenied(status)) {
+        names.push_back(name);
+        return absl::OkStatus();
+      }
+      ++own_count;
+      return absl::IsNotFound(status) ? absl::OkStatus() : status;
+    };
+    if (!components.empty()) {
+      RETURN_IF_ERROR(add_name(std::string(components.front())));
+      return names;
+    }
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      ASSIGN_OR_RETURN(const ListPage page, client_.ListDirectory("/", {*start_after}).Get());
+      for (const FileInfo& entry : page.entries) {
+        RETURN_IF_ERROR(add_name(entry.name));
+        // Only the administrator owns several entries of the root.
+        if (own_count > 1) return names;
+      }
+      start_after = page.next_start_after;
+    }
+    return names;
   }
 
   // Returns a hash of the entries, and of the modification times of the directories.
@@ -52,15 +88,25 @@ class FileTraversal {
     root_ = client_.GetFileInfo(path_).Get();
     if (!absl::IsNotFound(root_.status())) RETURN_IF_ERROR(root_.status());
     if (root_.ok()) RETURN_IF_ERROR(WalkTree({.path = path_}, *root_));
+    RETURN_IF_ERROR(WalkTrash(path_));
+    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path_));
+    if (components.empty()) {
+      // For a team, the trash of the root is only its own.
+      for (const std::string& name : grantor_names_) RETURN_IF_ERROR(WalkTrash("/" + name));
+    }
+    if (is_first_walk_) RETURN_IF_ERROR(VisitUploads());
+    return digest_;
+  }
+
+  absl::Status WalkTrash(const std::string& path) {
     for (std::optional<std::string> page_token = ""; page_token;) {
-      ASSIGN_OR_RETURN(const TrashPage page, client_.ListTrash(path_, *page_token).Get());
+      ASSIGN_OR_RETURN(const TrashPage page, client_.ListTrash(path, *page_token).Get());
       for (const TrashEntry& entry : page.entries) {
         RETURN_IF_ERROR(WalkTree({entry.path, entry.trash_id}, entry.file));
       }
       page_token = page.next_page_token;
     }
-    if (is_first_walk_) RETURN_IF_ERROR(VisitUploads());
-    return digest_;
+    return absl::OkStatus();
   }
 
   absl::Status WalkTree(const FileName& name, const FileInfo& root) {
@@ -137,7 +183,9 @@ class FileTraversal {
   const FileVisitor& visit_file_;
   absl::StatusOr<FileInfo> root_;
   absl::flat_hash_set<uint64_t> visited_ids_;
+  std::vector<std::string> grantor_names_;
   size_t digest_ = 0;
+  bool may_have_hidden_uploads_ = false;
   bool is_found_ = false;
   bool has_unlisted_files_ = false;
   bool is_first_walk_ = true;

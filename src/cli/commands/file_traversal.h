@@ -31,6 +31,8 @@ enum class TraversalResult {
   kNamespaceChanged,
   // A master of release 0.1.0 lists neither uploads nor the entries of a directory in the trash.
   kListingUnsupported,
+  // A team that has granted access may have uploads, which its grantees cannot read.
+  kUploadsHidden,
 };
 
 // Calls `visit_file` once for each file that is at or below `path`, was deleted there, or is being

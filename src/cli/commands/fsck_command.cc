@@ -7,6 +7,7 @@
 #include "cli/commands/file_traversal.h"
 #include "cli/commands/replica_report.h"
 #include "cli/parallel_jobs.h"
+#include "client/administration.h"
 #include "common/mutex.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -80,11 +81,13 @@ class FsckReport {
  public:
   explicit FsckReport(bool is_json) : is_json_(is_json) {}
 
-  void AddCheck(const FileName& name, FileCheck check) {
+  void AddCheck(const FileName& name, FileCheck check, bool is_complete) {
     RemoveReplacedReplicas(check);
     const MutexLock lock(mutex_);
-    ++file_count_;
-    total_bytes_ += check.file.size;
+    if (is_complete) {
+      ++file_count_;
+      total_bytes_ += check.file.size;
+    }
     lost_count_ += check.lost_ranges.empty() ? 0 : 1;
     under_replicated_count_ += check.under_replicated_ranges.empty() ? 0 : 1;
     if (!is_json_) {
@@ -134,11 +137,13 @@ class FsckReport {
 
 absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
                        const FileName& name, uint64_t file_id) {
-  const auto check = client.CheckFile(FileReference::FromId(file_id), options).Get();
-  if (check.ok()) report.AddCheck(name, *check);
+  FileCheck check;
+  const absl::Status status =
+      FillFileCheck(client, FileReference::FromId(file_id), options, check).Get();
   // A file can be purged after it was listed.
-  if (absl::IsNotFound(check.status())) return absl::OkStatus();
-  return AddContext(check.status(), FormatFileName(name));
+  if (absl::IsNotFound(status)) return absl::OkStatus();
+  if (status.ok() || !check.lost_ranges.empty()) report.AddCheck(name, check, status.ok());
+  return AddContext(status, FormatFileName(name));
 }
 
 absl::Status CheckPath(Client& client, const std::string& path, CheckOptions options,
@@ -162,6 +167,11 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
   } else if (omission.ok() && *traversal == TraversalResult::kListingUnsupported) {
     omission = absl::FailedPreconditionError(absl::StrFormat(
         "the check of %s is incomplete; repeat it after upgrading the masters of 0.1.0", path));
+  } else if (omission.ok() && *traversal == TraversalResult::kUploadsHidden) {
+    omission = absl::FailedPreconditionError(absl::StrFormat(
+        "the check of %s is incomplete, because a grant does not cover the unfinished uploads of "
+        "other teams; repeat it with a key of the owner or the administrator",
+        path));
   }
   absl::Status loss = report.FinishReport(omission.ok());
   if (loss.ok()) return omission;
