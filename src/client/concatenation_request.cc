@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -67,15 +68,20 @@ absl::StatusOr<proto::MutationRequest> ReplacePaths(proto::MutationRequest reque
   return request;
 }
 
-// Returns the step for up to `max_source_count` sources from `first_index` on.
+// Returns the step for up to `max_source_count` sources from `first_index` on. Moves their ids from
+// `discarded_ids` to it, so that each offsets the quota once.
 proto::MutationRequest MakeStepRequest(const proto::Concatenate& concatenation, int first_index,
-                                       int max_source_count) {
+                                       int max_source_count, std::set<FileId>& discarded_ids) {
   proto::MutationRequest request;
   proto::Concatenate& operation = *request.mutable_concatenate();
   const auto& sources = concatenation.sources();
   operation.mutable_sources()->Add(
       sources.begin() + first_index,
       sources.begin() + std::min(first_index + max_source_count, sources.size()));
+  for (const proto::Concatenate::Source& source : operation.sources()) {
+    const FileId file_id = source.file().file_id();
+    if (discarded_ids.erase(file_id) > 0) operation.add_discarded_file_ids(file_id);
+  }
   *operation.mutable_step() = concatenation.step();
   if (concatenation.has_target()) {
     operation.mutable_target()->set_path(concatenation.target().path());
@@ -99,20 +105,31 @@ Task<absl::StatusOr<proto::MutationResponse>> ApplyInSteps(ClientContext& contex
   proto::Concatenate::Step& step = *concatenation.mutable_step();
   const MasterCallOptions step_options = {.is_continuation = true,
                                           .rollback_count = options.rollback_count};
-  for (int index = 0; index < concatenation.sources_size(); index += max_source_count) {
+  const SessionId session_id = context.session.GetSessionId();
+  std::set<FileId> discarded_ids(concatenation.discarded_file_ids().begin(),
+                                 concatenation.discarded_file_ids().end());
+  // The first step has no source, so a file whose id is lost with the reply is empty.
+  response = co_await context.session.ApplyMutation(
+      MakeStepRequest(concatenation, 0, 0, discarded_ids), step_options);
+  if (!response.ok()) co_return response;
+  step.set_prepared_file_id(response->file().file_id());
+  step.set_start_version(response->file().version());
+  for (int index = 0; response.ok() && index < concatenation.sources_size();
+       index += max_source_count) {
     response = co_await context.session.ApplyMutation(
-        MakeStepRequest(concatenation, index, max_source_count), step_options);
-    if (!response.ok()) break;
-    step.set_prepared_file_id(response->file().file_id());
-    if (index == 0) step.set_start_version(response->file().version());
+        MakeStepRequest(concatenation, index, max_source_count, discarded_ids), step_options);
   }
   if (response.ok()) {
     step.set_is_final(true);
     options.is_continuation = true;
     response = co_await context.session.ApplyMutation(request, options);
   }
-  if (!response.ok() && step.prepared_file_id() != 0) {
-    context.runtime.Spawn(context.session.DiscardStagingFile(step.prepared_file_id()));
+  if (response.ok()) co_return response;
+  context.runtime.Spawn(context.session.DiscardStagingFile(step.prepared_file_id()));
+  if (GetReason(response.status()) == ErrorReason::kFileChanged &&
+      context.session.GetSessionId() != session_id) {
+    co_return absl::UnavailableError(absl::StrFormat(
+        "the session expired between the steps of the concatenation: session_id=%d", session_id));
   }
   co_return response;
 }

@@ -95,6 +95,21 @@ class FragmentedConcatenationTest : public ClientCoreTest {
     return WaitForResult(result).status();
   }
 
+  // Returns once the leader has applied the first step with content, before `client_` has its
+  // reply.
+  Promise<absl::StatusOr<FileInfo>> StartSteps() {
+    const auto result = StartInBackground(core_.Concatenate(sources_, {.path = "/joined"}));
+    proto::QueryRequest query;
+    query.mutable_list_uploads();
+    const auto has_content = [&] {
+      const auto page =
+          cluster_.FindLeader()->master->GetState()->Query({.is_server = true}, query);
+      return page->uploads_size() > 0 && page->uploads(0).file().size() > 0;
+    };
+    EXPECT_TRUE(world_.RunUntil(has_content, 10s));
+    return result;
+  }
+
   const ClientNode second_client_ = cluster_.StartClient("second-client");
   std::string content_;
   std::vector<ConcatenationSource> sources_;
@@ -140,6 +155,59 @@ TEST_F(FragmentedConcatenationTest, ReportsAnInvalidTargetBeforeTheQuota) {
   EXPECT_TRUE(absl::IsAlreadyExists(concatenate_to({.path = "/team/existing"})));
   EXPECT_TRUE(absl::IsNotFound(concatenate_to({.path = "/team/missing/new"})));
   EXPECT_EQ(GetReason(concatenate_to({.path = "/team/new"})), ErrorReason::kQuotaExceeded);
+}
+
+TEST_F(FragmentedConcatenationTest, DiscardsTheContentOfAStepThatTimesOut) {
+  const auto result = StartSteps();
+  // Without a leader, the session does not expire.
+  world_.GetNetwork().IsolateHost("client");
+  world_.GetHost("client").ResetConnections();
+  for (ServerNode* master : cluster_.GetRunningMasters()) {
+    world_.GetNetwork().IsolateHost(master->GetName());
+  }
+
+  EXPECT_TRUE(IsRetryable(WaitForResult(result).status()));
+  world_.RunFor(2min);
+  world_.GetNetwork().HealPartitions();
+  world_.RunFor(2min);
+
+  EXPECT_EQ(CountUploads(), 0U);
+}
+
+TEST_F(FragmentedConcatenationTest, IsRetryableIfTheSessionExpiresBetweenSteps) {
+  const auto result = StartSteps();
+  client_.process->Pause();
+  world_.RunFor(cluster_.GetOptions().master.session_timeout + 10s);
+  client_.process->Resume();
+
+  const absl::Status status = WaitForResult(result).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_OK(RunTask(core_.Concatenate(sources_, {.path = "/joined"})));
+}
+
+TEST_F(FragmentedConcatenationTest, NeedsNoQuotaBeyondItsDiscardedParts) {
+  const uint64_t total_bytes = sources_.size() * kRangeBytes;
+  ASSERT_OK(RunTask(core_.CreateTeam("team")));
+  ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = total_bytes})));
+  WriteRandomFile("/team/deleted", 0);
+  ASSERT_OK(RunTask(core_.Truncate("/team/deleted", total_bytes)));
+  ASSERT_OK(RunTask(core_.Remove("/team/deleted")));
+  const PublishOptions target = {.path = "/team/joined"};
+  std::vector<ConcatenationSource> parts;
+  std::vector<uint64_t> part_ids;
+  for (const ConcatenationSource& source : sources_) {
+    part_ids.push_back(RunTask(core_.CreateStagingFile({.target = target})).value().file_id);
+    ASSERT_OK(RunTask(core_.ConcatenateIntoStagingFile({source}, part_ids.back())));
+    parts.push_back({FileReference::FromId(part_ids.back()), {1, kRangeBytes - 1}});
+  }
+
+  EXPECT_EQ(GetReason(RunTask(core_.Concatenate(parts, target)).status()),
+            ErrorReason::kQuotaExceeded);
+  ASSERT_OK_AND_ASSIGN(const FileInfo file, RunTask(core_.Concatenate(parts, target, part_ids)));
+
+  EXPECT_EQ(file.size, total_bytes - parts.size());
+  EXPECT_EQ(CountUploads(), 0U);
 }
 
 TEST_F(FragmentedConcatenationTest, HasNoEffectIfASourceIsRewrittenBetweenSteps) {

@@ -1,5 +1,6 @@
 // The operations of Mutation that change the extents or the properties of a file.
 #include <algorithm>
+#include <set>
 
 #include "common/crc32c.h"
 #include "common/status.h"
@@ -83,11 +84,14 @@ absl::Status CheckResolvedPath(const Tables& tables, const ResolvedFile& file,
   return MakeStalePathError(path.file_id());
 }
 
-absl::StatusOr<InodeSlot> ResolvePreparedFile(const Tables& tables, TeamId caller, FileId file_id) {
+absl::StatusOr<InodeSlot> ResolvePreparedFile(const Tables& tables, TeamId caller,
+                                              SessionId session_id, FileId file_id) {
   const absl::StatusOr<ResolvedFile> file = ResolveStagingFile(tables, caller, file_id);
-  if (file.ok()) return file->slot;
+  // Another session could apply a step a second time.
+  if (file.ok() && tables.inodes[file->slot].detachment->session_id == session_id)
+    return file->slot;
   // NotFound would tell the application that a source is missing.
-  if (!absl::IsNotFound(file.status())) return file.status();
+  if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
   return MakeFileChangedError(absl::StrFormat(
       "the previous step of the concatenation has expired or was discarded: prepared_file_id=%d",
       file_id));
@@ -251,7 +255,7 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
 absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
   std::optional<InodeSlot> prepared_slot;
   if (const FileId file_id = request.step().prepared_file_id(); file_id != 0) {
-    ASSIGN_OR_RETURN(prepared_slot, ResolvePreparedFile(tables_, caller_, file_id));
+    ASSIGN_OR_RETURN(prepared_slot, ResolvePreparedFile(tables_, caller_, session_id_, file_id));
   }
   const ExtentList empty_list;
   ASSIGN_OR_RETURN(
@@ -260,14 +264,17 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
           request, prepared_slot ? tables_.inodes[*prepared_slot].GetFile().extents : empty_list));
   ASSIGN_OR_RETURN(std::vector<InodeSlot> discarded_slots,
                    ResolveDiscardedFiles(request.discarded_file_ids()));
+  if (request.has_step() && !request.step().is_final()) {
+    return prepared_slot
+               ? ExtendPreparedFile(request, plan, *prepared_slot, std::move(discarded_slots))
+               : StageConcatenation(request, plan);
+  }
   if (prepared_slot && !std::ranges::binary_search(discarded_slots, *prepared_slot)) {
     discarded_slots.insert(std::ranges::lower_bound(discarded_slots, *prepared_slot),
                            *prepared_slot);
   }
   // Discarded parts offset the new file, so completing an upload needs no quota beyond them.
-  if (request.has_step() && !request.step().is_final()) {
-    RETURN_IF_ERROR(StageConcatenation(request, plan, discarded_slots));
-  } else if (request.has_target()) {
+  if (request.has_target()) {
     ASSIGN_OR_RETURN(const Publication publication, PlanPublication(request.target()));
     const Destination& destination = publication.destination;
     const StagingCharge discarded = SumStagingCharges(discarded_slots, destination.path.team_id);
@@ -285,14 +292,38 @@ absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
     const StagingCharge growth = GetGrowthCharge(tables_.inodes[file.slot], plan.size);
     RETURN_IF_ERROR(tables_.teams.CheckQuota(file.team_id, growth.active - discarded.active,
                                              growth.trashed - discarded.trashed));
-    tree_.ModifyContent(file.slot, /*is_rewrite=*/true, [&](ExtentList& list) {
-      ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
-      tables_.extents.ClearList(old_list);
-    });
-    SetResultFile(file.slot);
+    ReplaceContent(file.slot, plan);
   }
   for (const InodeSlot slot : discarded_slots) tree_.ReleaseInode(slot);
   return absl::OkStatus();
+}
+
+absl::Status Mutation::ExtendPreparedFile(const proto::Concatenate& request,
+                                          const ConcatenationPlan& plan, InodeSlot slot,
+                                          std::vector<InodeSlot> part_slots) {
+  std::set<FileId> source_ids;
+  for (const auto& source : request.sources()) source_ids.insert(source.file().file_id());
+  std::erase_if(part_slots, [&](InodeSlot part_slot) {
+    return part_slot == slot || !source_ids.contains(tables_.inodes.GetFileId(part_slot));
+  });
+  const Detachment& staging = *tables_.inodes[slot].detachment;
+  if (staging.staging_role != StagingRole::kDuplicatePart) {
+    return absl::InvalidArgumentError("prepared_file_id is not the result of a step");
+  }
+  const StagingCharge parts = SumStagingCharges(part_slots, staging.team_id);
+  const StagingCharge growth = GetGrowthCharge(tables_.inodes[slot], plan.size);
+  RETURN_IF_ERROR(
+      tables_.teams.CheckQuota(staging.team_id, -parts.active, growth.trashed - parts.trashed));
+  ReplaceContent(slot, plan);
+  return absl::OkStatus();
+}
+
+void Mutation::ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan) {
+  tree_.ModifyContent(slot, /*is_rewrite=*/true, [&](ExtentList& list) {
+    ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
+    tables_.extents.ClearList(old_list);
+  });
+  SetResultFile(slot);
 }
 
 absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(const proto::Concatenate& request,

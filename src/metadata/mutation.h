@@ -86,9 +86,12 @@ class Mutation {
   // `prepared` is the result of the previous step, or empty.
   absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request,
                                                       const ExtentList& prepared) const;
-  // Stores the result of a step that is not final.
-  absl::Status StageConcatenation(const proto::Concatenate& request, const ConcatenationPlan& plan,
-                                  const std::vector<InodeSlot>& discarded_slots);
+  // Stores the result of the first step.
+  absl::Status StageConcatenation(const proto::Concatenate& request, const ConcatenationPlan& plan);
+  // Stores that of a later one. The final step will discard `part_slots`.
+  absl::Status ExtendPreparedFile(const proto::Concatenate& request, const ConcatenationPlan& plan,
+                                  InodeSlot slot, std::vector<InodeSlot> part_slots);
+  void ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan);
   absl::Status CheckSessionStagingCount() const;
   absl::Status UpdateFile(const proto::UpdateFile& request);
 

@@ -83,8 +83,7 @@ absl::Status Mutation::CheckSessionStagingCount() const {
 }
 
 absl::Status Mutation::StageConcatenation(const proto::Concatenate& request,
-                                          const ConcatenationPlan& plan,
-                                          const std::vector<InodeSlot>& discarded_slots) {
+                                          const ConcatenationPlan& plan) {
   Detachment staging{.creator_team_id = caller_,
                      .session_id = session_id_,
                      .staging_role = StagingRole::kDuplicatePart};
@@ -100,12 +99,10 @@ absl::Status Mutation::StageConcatenation(const proto::Concatenate& request,
     staging.path = tables_.inodes[file.slot].detachment->path;
   }
   RETURN_IF_ERROR(CheckSessionStagingCount());
-  const StagingCharge discarded = SumStagingCharges(discarded_slots, staging.team_id);
   const StagingCharge charge =
       GetStagingCharge(staging.staging_role, {.byte_count = static_cast<int64_t>(plan.size)});
   RETURN_IF_ERROR(tables_.teams.CheckEntryCount(1));
-  RETURN_IF_ERROR(tables_.teams.CheckQuota(staging.team_id, charge.active - discarded.active,
-                                           charge.trashed - discarded.trashed));
+  RETURN_IF_ERROR(tables_.teams.CheckQuota(staging.team_id, charge.active, charge.trashed));
   tables_.extents.SetOwner(staging.team_id);
   const InodeSlot slot = tree_.CreateFile(tables_.extents.BuildList(plan));
   tree_.StageFile(slot, /*key=*/"", std::move(staging));

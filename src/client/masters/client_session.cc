@@ -13,6 +13,8 @@ constexpr uint64_t kMaxSequenceSpan = 4096;
 // Applies until the first reply has supplied the timeout of the session.
 constexpr Duration kInitialKeepAliveInterval = 250ms;
 
+constexpr Duration kDiscardRetryDelay = 1s;
+
 }  // namespace
 
 Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyMutation(
@@ -49,7 +51,13 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
 Task<> ClientSession::DiscardStagingFile(FileId file_id) {
   proto::MutationRequest request;
   request.mutable_discard_staging_files()->add_file_ids(file_id);
-  (co_await ApplyMutation(std::move(request), {})).IgnoreError();
+  const SessionId session_id = session_id_;
+  // A session outlasts an outage of the masters.
+  while (true) {
+    const auto response = co_await ApplyMutation(request, {});
+    if (!IsRetryable(response.status()) || session_id == 0 || session_id_ != session_id) co_return;
+    co_await runtime_.Sleep(kDiscardRetryDelay);
+  }
 }
 
 Task<absl::Status> ClientSession::Close(TimePoint deadline) {

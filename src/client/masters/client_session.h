@@ -35,7 +35,7 @@ class ClientSession {
                                                               MasterCallOptions options = {
                                                                   .has_effect = true});
 
-  // For a staging file without a key. If this fails, the file is discarded with the session.
+  // For a staging file without a key. Retries until the session ends, which also discards the file.
   Task<> DiscardStagingFile(FileId file_id);
 
   // Later mutations fail with Cancelled.
