@@ -19,7 +19,7 @@ of a sweep among its waiters, so a rename waited for the holder of another direc
 and meanwhile also the renames and removals of its files.
 
 **Regression,** found by a model that tested this fix. The sweep before the proposal covered all teams, so 600,000 unrelated delegations delayed a purge or a revocation by 9 to 31 s.
-It now covers only the teams with access, which take turns. `DelegationsOfOtherTeamsDoNotDelayAPurge` failed before that. The reply still waits for a sweep of all delegations.
+It now covers only the teams with access, which take turns. `DelegationsOfOtherTeamsDoNotDelayAPurge` failed before that. The reply needed [another fix](purge-reply-waits-for-other-teams.md).
 That sweep first marked its start with the file id zero, which the administrator's root has too, so it never ended beside a mount of `/`. Another model found that
 (`PurgeEndsBesideADelegationOfTheRoot`).
 

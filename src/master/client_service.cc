@@ -151,6 +151,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   // Below level 3 it changes no replicated state, and informs metadata::EmptiedDirectories.
   if (removes_empty_parents) mutation.mutable_remove()->set_removes_empty_parents(true);
   const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
+  auto purged_scopes = delegations_.ListPurgedScopes(caller, mutation);
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(principal, mutation, permit));
   if (condition) {
@@ -197,7 +198,9 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
         log_.GetState().FindLockBlocker(caller, session_id, *lock_request);
   }
   co_await delegations_.RecallDelegations(session_id, *response, permit);
-  if (changes_readability && result.ok()) co_await delegations_.RecallUnreadableFiles(permit);
+  if (changes_readability && result.ok()) {
+    co_await delegations_.RecallUnreadableFiles(std::move(purged_scopes), permit);
+  }
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());

@@ -158,9 +158,14 @@ TEST_F(DelegationRecallTest, DelegationsOfOtherTeamsDoNotDelayAPurge) {
     delegations.push_back(reader_.RunTask(acquisition.TakeValue())->value());
   }
 
-  StartInBackground(core_.Remove("/owner/tree", {.recursive = true, .purge = true}));
+  const TimePoint start_time = world_.GetTime();
+  const auto result =
+      StartInBackground(core_.Remove("/owner/tree", {.recursive = true, .purge = true}));
 
   ExpectNoUnreadableState(*holder, file_id, 200ms);
+  ASSERT_OK(WaitForResult(result));
+  ASSERT_OK(RunTask(core_.PurgeTrash("/owner")));
+  EXPECT_LT(GetSecondsSince(start_time), 0.2);
 }
 
 TEST_F(DelegationRecallTest, MoveIntoAWaitingPurgeEndsTheReadRight) {

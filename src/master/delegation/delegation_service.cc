@@ -430,12 +430,32 @@ bool DelegationService::ChangesReadability(TeamId caller,
           log_.GetState().IsMoveBetweenTeams(caller, mutation.rename()));
 }
 
-Task<> DelegationService::RecallUnreadableFiles(FairQueue::Permit& permit) {
+std::vector<metadata::ReadScope> DelegationService::ListPurgedScopes(
+    TeamId caller, const proto::MutationRequest& mutation) const {
+  const std::string& path =
+      mutation.remove().purge() ? mutation.remove().path() : mutation.purge_trash().path();
+  // The directory of a relative path can move to another team.
+  if (!path.starts_with('/')) return {};
+  return log_.GetState().FindReadScopeChange(caller, mutation).scopes;
+}
+
+Task<> DelegationService::RecallUnreadableFiles(std::vector<metadata::ReadScope> purged_scopes,
+                                                FairQueue::Permit& permit) {
   if (!HasGroups()) co_return;
   permit.reset();
-  const std::shared_ptr<const Sweep> sweep = RequestSweep();
-  while (!sweep->is_complete) co_await sweep_end_.Wait();
-  co_await WaitForConflicts(sweep->conflicts, permit);
+  std::vector<std::shared_ptr<const Sweep>> sweeps;
+  if (purged_scopes.empty()) {
+    sweeps.push_back(RequestSweep());
+  } else {
+    for (const TeamId team_id : ListHolderTeams(purged_scopes))
+      sweeps.push_back(RequestTeamSweep(team_id));
+  }
+  std::vector<DelegationTable::Conflict> conflicts;
+  for (const std::shared_ptr<const Sweep>& sweep : sweeps) {
+    while (!sweep->is_complete) co_await sweep_end_.Wait();
+    conflicts.insert(conflicts.end(), sweep->conflicts.begin(), sweep->conflicts.end());
+  }
+  co_await WaitForConflicts(conflicts, permit);
 }
 
 bool DelegationService::HasGroups() const {

@@ -51,7 +51,12 @@ class DelegationService {
   // Returns true if `mutation` can change which files a holder may read. Its result must then wait
   // for RecallUnreadableFiles(), which ends the read rights of such files.
   bool ChangesReadability(TeamId caller, const proto::MutationRequest& mutation) const;
-  Task<> RecallUnreadableFiles(FairQueue::Permit& permit);
+  // Visits only the holders of `purged_scopes`, unless that is empty.
+  Task<> RecallUnreadableFiles(std::vector<metadata::ReadScope> purged_scopes,
+                               FairQueue::Permit& permit);
+  // Returns none unless `mutation` is a purge whose team cannot change until it is applied.
+  std::vector<metadata::ReadScope> ListPurgedScopes(TeamId caller,
+                                                    const proto::MutationRequest& mutation) const;
 
  private:
   using HolderKey = DelegationTable::HolderKey;
