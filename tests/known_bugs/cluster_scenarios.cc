@@ -77,6 +77,12 @@ TEST_F(RefusedPublicationScenario, RepetitionAfterThePathBecameADirectory) {
   RecordRepetition(*writer, "/team/other");
 }
 
+TEST_F(RefusedPublicationScenario, RepetitionOutsideAFullTeam) {
+  const auto writer = CreateRefusedWriter();
+  ASSERT_OK(client_.RunTask(client_.core->SetQuota("team", {.max_bytes = 900})));
+  RecordRepetition(*writer, "/other");
+}
+
 TEST_F(ClusterScenario, RollbackWithOneRunningRack) {
   StartCluster(1);
   GetWorld().RunFor(1min);

@@ -200,6 +200,26 @@ TEST_F(FileStreamWriterTest, RepeatedPublicationNeedsOnlyTheQuotaOfItsResult) {
   ExpectContent("/team/file", content.GetView());
 }
 
+TEST_F(FileStreamWriterTest, RepeatedPublicationIsChargedToTheTeamOfItsPath) {
+  for (const char* team : {"first", "full", "last"}) ASSERT_OK(RunTask(core_.CreateTeam(team)));
+  ASSERT_OK(RunTask(core_.SetQuota("full", {.max_bytes = 999})));
+  const auto publish_after_refusal = [&](const std::string& path) {
+    const auto writer = core_.CreateFile({.path = ""});
+    EXPECT_OK(RunTask(writer->Write(GenerateData(1000))));
+    const auto refusal = RunTask(
+        writer->PublishFile({.path = "/first/file", .overwrite = true, .expected_file_id = 1}));
+    EXPECT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+    world_.RunFor(2s);
+    return RunTask(writer->PublishFile({.path = path})).status();
+  };
+
+  EXPECT_EQ(GetReason(publish_after_refusal("/full/file")), ErrorReason::kQuotaExceeded);
+  ASSERT_OK(publish_after_refusal("/last/file"));
+
+  EXPECT_EQ(RunTask(core_.ListTeams("first")).value().at(0).trash_bytes, 0U);
+  EXPECT_EQ(RunTask(core_.ListTeams("last")).value().at(0).used_bytes, 1000U);
+}
+
 TEST_F(FileStreamWriterTest, SmallFilesShareAChunk) {
   std::set<ChunkId> chunk_ids;
   for (int index = 0; index < 20; ++index) {
