@@ -5,8 +5,13 @@
 **Cause.** Compaction allocates its chunks as the administrator. Their records, of 56 bytes each, count in the budget of the cluster but not in the team's share. From the code, bytes that the team later
 deletes from such a chunk do not count toward its quota either, until the next compaction frees them.
 
-**Status.** Open; no fix was built. A compacted chunk holds the ranges of several teams, so charging the team of its first range would charge that team for what the others delete. A fix needs one batch for
-each team, and an owner in the allocation command. From the code, such batches have two costs of their own. The files of different teams alternate in the inode table, so a pass would either write a chunk
-for nearly each file or keep a batch in memory for each team. While space is scarce, jobs follow the order of their source chunks, and a batch that waits for more ranges of its team would delay the release of those.
+**Open after two attempts.** A compacted chunk holds the ranges of several teams, so charging the team of its first range would charge that team for what the others delete. Two prototypes ran in the simulation:
+
+| Prototype | Result |
+|---|---|
+| One batch for each owner of the source chunks, who also owns the new chunk | The test's scenario passed. But after a file had moved to another team and been compacted, its former team was charged for the 150,000 bytes that were then cut from it, without an end. The small files of 100 teams took 100 chunks instead of one |
+| One batch for each team of the files, modelled by giving each file its own batch | The tests of full clusters passed. But `JobReplacesASourceThatItsPeersCannotReach` failed: beside one isolated chunkserver, its 100 files were no longer compacted in time |
+
+Both were withdrawn, since a wrong charge or a stalled compaction is worse than a missing charge. The second depends on a fix for the delay that an isolated chunkserver adds to each job.
 
 **Test.** `test_compacted_chunk_is_charged_to_its_team` is an expected failure.
