@@ -49,9 +49,9 @@ class StateLoader {
   Task<absl::Status> LoadSegments();
   Task<absl::Status> LoadSegment(Manifest::Segment& segment, ReadErrorPolicy policy);
   // Extends `bytes`, the content of the open segment `file_id`, with the records that only
-  // TailCopies still have, and writes those to the file.
-  Task<absl::StatusOr<ParsedSegment>> ParseOpenSegment(uint64_t file_id, std::string& bytes,
-                                                       uint64_t start_offset);
+  // `copies` still have, and writes those to the file.
+  Task<absl::StatusOr<ParsedSegment>> ParseOpenSegment(uint64_t file_id, const TailCopies& copies,
+                                                       std::string& bytes, uint64_t start_offset);
   // After ENOSPC, removes one dispensable file for the next attempt.
   Task<absl::Status> RestoreRecord(std::string path, TailCopies::Copy copy);
   // Returns the offset of the next valid record after the damage at `offset`, if the snapshot has
@@ -170,6 +170,9 @@ Task<absl::Status> StateLoader::LoadSnapshotFile(uint64_t file_id) {
 Task<absl::Status> StateLoader::LoadSegments() {
   std::vector<Manifest::Segment>& segments = state_.manifest.segments;
   for (Manifest::Segment& segment : segments) {
+    // An unreadable copy counts as an interrupted write, not as damage, so errors of earlier files
+    // must not shorten its retries.
+    if (!segment.length && !is_damaged_) retry_deadline_ = kNoDeadline;
     CO_ASSIGN_OR_RETURN(
         const bool is_valid,
         co_await RunStep([&] { return LoadSegment(segment, ReadErrorPolicy::kFail); },
@@ -190,14 +193,18 @@ Task<absl::Status> StateLoader::LoadSegment(Manifest::Segment& segment, ReadErro
     CO_RETURN_IF_ERROR(co_await RunWriteStep(path, [&] { return file->Sync(); }));
   }
   CO_ASSIGN_OR_RETURN(std::string bytes, co_await ReadSegment(*file, segment.length, policy));
+  TailCopies copies(disk_);
+  if (!segment.length) CO_RETURN_IF_ERROR(co_await copies.ReadCopies(policy));
 
+  // The rest changes `state_`, so it must return no error that RunStep() retries.
   const std::optional<uint64_t> expected_length = std::exchange(segment.length, 0);
   for (std::optional<uint64_t> offset = 0; offset;) {
     ParsedSegment parsed;
     if (expected_length) {
       parsed = ParseLogSegment(segment.file_id, bytes, *offset);
     } else {
-      CO_ASSIGN_OR_RETURN(parsed, co_await ParseOpenSegment(segment.file_id, bytes, *offset));
+      CO_ASSIGN_OR_RETURN(parsed,
+                          co_await ParseOpenSegment(segment.file_id, copies, bytes, *offset));
     }
     for (const std::string& record : parsed.records) {
       if (!ReplayRecord(record)) {
@@ -235,14 +242,13 @@ std::optional<uint64_t> StateLoader::SkipObsoleteRecords(uint64_t file_id, std::
 }
 
 Task<absl::StatusOr<ParsedSegment>> StateLoader::ParseOpenSegment(uint64_t file_id,
+                                                                  const TailCopies& copies,
                                                                   std::string& bytes,
                                                                   uint64_t start_offset) {
   const std::string path = GetSegmentPath(file_id);
-  TailCopies copies(disk_);
   while (true) {
     ParsedSegment parsed = ParseLogSegment(file_id, bytes, start_offset);
-    const std::optional<TailCopies::Copy> copy =
-        co_await copies.FindRecord(file_id, parsed.valid_length);
+    const std::optional<TailCopies::Copy> copy = copies.FindRecord(file_id, parsed.valid_length);
     if (!copy) co_return parsed;
     // A copy of a later record proves that the missing one was durable.
     if (copy->offset > parsed.valid_length) {

@@ -264,5 +264,54 @@ TEST_F(LoaderWriteFailureTest, ReadOnlyDiskFailsTheStart) {
   ExpectFailedStartAndIntactRestart();
 }
 
+class CopyReadFailureTest : public LoaderWriteFailureTest {
+ protected:
+  void SetCopyFaults(const SimulatedInode::Faults& faults) {
+    for (SimulatedMaster& master : masters_) {
+      for (const char* path : {"paxos/tail0", "paxos/tail1"}) {
+        ASSERT_OK(master.disk.SetFileFaults(path, faults));
+      }
+    }
+  }
+
+  void StartWithTransientCopyFaults(const SimulatedInode::Faults& faults) {
+    SetCopyFaults(faults);
+    group_.StartAll();
+    world_.RunFor(5s);
+    SetCopyFaults({});
+  }
+};
+
+TEST_F(CopyReadFailureTest, TransientReadErrorLosesNoRecord) {
+  StartWithTransientCopyFaults({.unreadable_offset = 0});
+  ExpectAllCommands();
+}
+
+TEST_F(CopyReadFailureTest, TransientOpenErrorLosesNoRecord) {
+  StartWithTransientCopyFaults({.is_unopenable = true});
+  ExpectAllCommands();
+}
+
+TEST_F(CopyReadFailureTest, ErrorOfAnEarlierFileDoesNotShortenTheRetries) {
+  for (SimulatedMaster& master : masters_) {
+    ASSERT_OK(master.disk.SetFileFaults("paxos/manifest", {.unreadable_offset = 0}));
+  }
+  SetCopyFaults({.unreadable_offset = 0});
+  group_.StartAll();
+  world_.RunFor(55s);
+  for (SimulatedMaster& master : masters_)
+    ASSERT_OK(master.disk.SetFileFaults("paxos/manifest", {}));
+  world_.RunFor(15s);
+  SetCopyFaults({});
+  ExpectAllCommands();
+}
+
+TEST_F(CopyReadFailureTest, ExhaustedDescriptorsFailTheStart) {
+  // The segment is open while the loader opens a copy.
+  SetDiskConditions({.descriptor_limit = 1});
+  group_.StartAll();
+  ExpectFailedStartAndIntactRestart();
+}
+
 }  // namespace
 }  // namespace rackfs::paxos

@@ -2,7 +2,6 @@
 
 #include "common/status.h"
 #include "paxos/log_format.h"
-#include "paxos/segment_reader.h"
 #include "paxos/storage_layout.h"
 
 namespace rackfs::paxos {
@@ -26,24 +25,30 @@ Task<absl::Status> TailCopies::WriteCopy(Buffer record) {
   co_return status;
 }
 
-Task<std::optional<TailCopies::Copy>> TailCopies::FindRecord(uint64_t file_id,
-                                                             uint64_t min_offset) {
-  std::vector<std::string> contents;
+Task<absl::Status> TailCopies::ReadCopies(ReadErrorPolicy policy) {
+  contents_.clear();
   for (size_t index = 0; index < files_.size(); ++index) {
     const auto file = co_await disk_.OpenFile(GetCopyPath(index), {.use_direct_io = true});
-    if (!file.ok()) continue;
-    auto bytes = co_await ReadSegment(**file, std::nullopt, ReadErrorPolicy::kSubstitute);
-    if (bytes.ok()) contents.push_back(*std::move(bytes));
+    if (absl::IsNotFound(file.status())) continue;
+    if (absl::IsInternal(file.status()) && policy == ReadErrorPolicy::kSubstitute) continue;
+    CO_RETURN_IF_ERROR(file.status());
+    CO_ASSIGN_OR_RETURN(std::string bytes, co_await ReadSegment(**file, std::nullopt, policy));
+    contents_.push_back(std::move(bytes));
   }
+  co_return absl::OkStatus();
+}
+
+std::optional<TailCopies::Copy> TailCopies::FindRecord(uint64_t file_id,
+                                                       uint64_t min_offset) const {
   // Only the checksums contain the offset. Every record begins below the limit of a segment.
   for (uint64_t offset = min_offset; offset < kMaxSegmentBytes; offset += Buffer::kAlignment) {
-    for (const std::string& bytes : contents) {
+    for (const std::string& bytes : contents_) {
       if (const std::optional<std::string> payload = ParseLogRecord(file_id, offset, bytes)) {
-        co_return Copy{offset, bytes.substr(0, GetLogRecordBytes(payload->size()))};
+        return Copy{offset, bytes.substr(0, GetLogRecordBytes(payload->size()))};
       }
     }
   }
-  co_return std::nullopt;
+  return std::nullopt;
 }
 
 Task<absl::Status> TailCopies::TryWriteCopy(Buffer record) {

@@ -5,7 +5,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "paxos/segment_reader.h"
 #include "runtime/disk.h"
 
 namespace rackfs::paxos {
@@ -29,8 +31,11 @@ class TailCopies {
     std::string encoded_record;
   };
 
+  // Reads the copies for FindRecord(). Under kSubstitute, an I/O error makes a copy invalid.
+  Task<absl::Status> ReadCopies(ReadErrorPolicy policy);
+
   // Returns the first valid copy of a record at or after `min_offset` of the segment `file_id`.
-  Task<std::optional<Copy>> FindRecord(uint64_t file_id, uint64_t min_offset);
+  std::optional<Copy> FindRecord(uint64_t file_id, uint64_t min_offset) const;
 
  private:
   Task<absl::Status> TryWriteCopy(Buffer record);
@@ -38,6 +43,8 @@ class TailCopies {
   Disk& disk_;
   std::array<std::shared_ptr<File>, 2> files_;
   size_t next_index_ = 0;
+  // The result of ReadCopies().
+  std::vector<std::string> contents_;
 };
 
 }  // namespace rackfs::paxos
