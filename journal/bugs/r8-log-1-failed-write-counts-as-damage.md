@@ -15,6 +15,7 @@ After ENOSPC it removes an incomplete snapshot and then the log's reserve, which
 
 **Cost.** A master whose open segment stays unwritable exits instead of fetching its state from a peer, and the recovery commands refuse its directory. The operator
 must repair the disk, copy the directory to another one, or replace the master. The systemd unit restarts a master whose disk was full for more than a minute.
+[A later fix](unwritable-log-sector-blocks-the-start.md) removed this cost for an unwritable sector.
 
 **Test.** The seven cases of `LoaderWriteFailureTest` failed before the fix. The script passes with three and five masters.
 `LoneCommitTakesTwoSyncsAndOneRoundTrip` now also counts the syncs, since its time limit admits a third.

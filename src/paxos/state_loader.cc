@@ -20,6 +20,9 @@ constexpr int kMinAttemptCount = 4;
 constexpr Duration kRetryTimeout = 1min;
 constexpr Duration kRetryDelay = 200ms;
 
+// The suffix makes LogStore remove the file that an interrupted replacement has left.
+constexpr const char* kReplacementSegmentPath = "paxos/replacement.log";
+
 class StateLoader {
  public:
   StateLoader(Runtime& runtime, Disk& disk, StateMachine* state_machine)
@@ -52,8 +55,12 @@ class StateLoader {
   // `copies` still have, and writes those to the file.
   Task<absl::StatusOr<ParsedSegment>> ParseOpenSegment(uint64_t file_id, const TailCopies& copies,
                                                        std::string& bytes, uint64_t start_offset);
-  // After ENOSPC, removes one dispensable file for the next attempt.
-  Task<absl::Status> RestoreRecord(std::string path, TailCopies::Copy copy);
+  // Stores `copy`, which `segment_bytes` already contain. After an I/O error, further attempts
+  // replace the file. After ENOSPC, removes one dispensable file for the next attempt.
+  Task<absl::Status> RestoreRecord(std::string path, TailCopies::Copy copy,
+                                   const std::string& segment_bytes);
+  Task<absl::Status> ReplaceSegment(std::string path, const std::string& segment_bytes);
+  Task<absl::Status> WriteDurably(std::string path, OpenMode mode, uint64_t offset, Buffer bytes);
   // Returns the offset of the next valid record after the damage at `offset`, if the snapshot has
   // all entries before that record. Each record repeats the promise, so nothing is then lost.
   std::optional<uint64_t> SkipObsoleteRecords(uint64_t file_id, std::string_view bytes,
@@ -65,6 +72,7 @@ class StateLoader {
   StateMachine* state_machine_;
   StoredState state_;
   bool is_damaged_ = false;
+  bool has_unwritable_sector_ = false;
   TimePoint retry_deadline_ = kNoDeadline;
 };
 
@@ -117,6 +125,10 @@ Task<absl::Status> StateLoader::RetryStep(Step step, TimePoint& deadline) {
   for (int attempt = 1;; ++attempt) {
     const absl::Status status = co_await step();
     if (!absl::IsInternal(status) && GetReason(status) != ErrorReason::kNoSpace) co_return status;
+    if (attempt == 1) {
+      spdlog::warn("retrying a disk operation for up to a minute: name={} cause={}",
+                   state_.manifest.member_name, status.ToString());
+    }
     deadline = std::min(deadline, runtime_.GetTime() + kRetryTimeout);
     if (attempt >= kMinAttemptCount && runtime_.GetTime() >= deadline) co_return status;
     co_await runtime_.Sleep(kRetryDelay);
@@ -255,22 +267,49 @@ Task<absl::StatusOr<ParsedSegment>> StateLoader::ParseOpenSegment(uint64_t file_
       parsed.is_damaged = true;
       co_return parsed;
     }
-    CO_RETURN_IF_ERROR(co_await RunWriteStep(path, [&] { return RestoreRecord(path, *copy); }));
-    spdlog::warn("log record restored from its copy: path={} offset={}", path, parsed.valid_length);
     bytes.replace(parsed.valid_length, copy->encoded_record.size(), copy->encoded_record);
+    CO_RETURN_IF_ERROR(
+        co_await RunWriteStep(path, [&] { return RestoreRecord(path, *copy, bytes); }));
+    spdlog::warn("log record restored from its copy: path={} offset={}", path, parsed.valid_length);
   }
 }
 
-Task<absl::Status> StateLoader::RestoreRecord(std::string path, TailCopies::Copy copy) {
-  CO_ASSIGN_OR_RETURN(const auto file, co_await disk_.OpenFile(path, {.mode = OpenMode::kReadWrite,
-                                                                      .use_direct_io = true}));
-  std::vector<Buffer> parts = {Buffer::CopyFrom(copy.encoded_record)};
-  const absl::Status status = co_await file->WriteAndSync(copy.offset, std::move(parts));
+Task<absl::Status> StateLoader::RestoreRecord(std::string path, TailCopies::Copy copy,
+                                              const std::string& segment_bytes) {
+  absl::Status status;
+  if (has_unwritable_sector_) {
+    status = co_await ReplaceSegment(path, segment_bytes);
+  } else {
+    status = co_await WriteDurably(path, OpenMode::kReadWrite, copy.offset,
+                                   Buffer::CopyFrom(copy.encoded_record));
+    has_unwritable_sector_ = absl::IsInternal(status);
+  }
   if (GetReason(status) == ErrorReason::kNoSpace) {
     const absl::Status removal_status = co_await disk_.RemoveFile(kIncomingSnapshotPath);
     if (!removal_status.ok()) (co_await disk_.RemoveFile(kReservePath)).IgnoreError();
   }
   co_return status;
+}
+
+Task<absl::Status> StateLoader::ReplaceSegment(std::string path, const std::string& segment_bytes) {
+  // Direct I/O needs whole blocks.
+  Buffer bytes =
+      Buffer::AllocateZeroed((segment_bytes.size() / Buffer::kAlignment + 1) * Buffer::kAlignment);
+  std::ranges::copy(segment_bytes, bytes.data());
+  absl::Status status = co_await WriteDurably(kReplacementSegmentPath, OpenMode::kCreateOrTruncate,
+                                              0, std::move(bytes));
+  if (status.ok()) status = co_await disk_.RenameFile(kReplacementSegmentPath, path);
+  if (status.ok()) co_return co_await disk_.SyncDirectory(kDirectoryPath);
+  (co_await disk_.RemoveFile(kReplacementSegmentPath)).IgnoreError();
+  co_return status;
+}
+
+Task<absl::Status> StateLoader::WriteDurably(std::string path, OpenMode mode, uint64_t offset,
+                                             Buffer bytes) {
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await disk_.OpenFile(path, {.mode = mode, .use_direct_io = true}));
+  std::vector<Buffer> parts = {std::move(bytes)};
+  co_return co_await file->WriteAndSync(offset, std::move(parts));
 }
 
 bool StateLoader::ReplayRecord(const std::string& bytes) {

@@ -1,4 +1,8 @@
 // What a master makes of files that a crash or its disk has left behind.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "paxos/backup.h"
 #include "paxos/storage_layout.h"
 #include "paxos/testing/group_test_fixture.h"
@@ -262,6 +266,62 @@ TEST_F(LoaderWriteFailureTest, ReadOnlyDiskFailsTheStart) {
   SetDiskConditions({.is_read_only = true});
   group_.StartAll();
   ExpectFailedStartAndIntactRestart();
+}
+
+TEST_F(LoaderWriteFailureTest, RetriesAreLoggedOnce) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  SetDiskConditions({.is_full = true});
+  StartMasters({0});
+  world_.RunFor(5s);
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(sink->last_formatted(), testing::Contains(testing::HasSubstr("retrying")).Times(1));
+}
+
+// The sector of each master's last record can be neither read nor written.
+class UnwritableSectorTest : public LoaderWriteFailureTest {
+ protected:
+  void SetUp() override {
+    LoaderWriteFailureTest::SetUp();
+    for (SimulatedMaster& master : masters_) {
+      const std::string path = FindFiles(master.disk, ".log").at(0);
+      const uint64_t offset = FindLogEnd(master);
+      ASSERT_OK(master.disk.TruncateFile(path, offset + 4 * kBlockBytes));
+      ASSERT_OK(master.disk.SetFileFaults(
+          path, {.unreadable_offset = offset, .unwritable_offset = offset}));
+      master.disk.GetConditions().survival_probability = 0;
+    }
+  }
+
+  absl::StatusOr<MasterDirectoryInfo> InspectFirstMaster() {
+    return RunOffline(masters_[0], InspectMasterDirectory);
+  }
+};
+
+TEST_F(UnwritableSectorTest, MastersStartAndKeepTheRecord) {
+  group_.StartAll();
+  world_.RunFor(1min);
+  ASSERT_NO_FATAL_FAILURE(ExpectAllCommands());
+  // The records of the election have replaced the copies.
+  CutAllPower();
+  group_.StartAll();
+  ExpectAllCommands();
+}
+
+TEST_F(UnwritableSectorTest, RecoveryKeepsTheRecord) {
+  EXPECT_EQ(CountSalvagedCommands(masters_[0]), kCommandCount);
+}
+
+TEST_F(UnwritableSectorTest, ReplacedSegmentKeepsTheDamageOfTheNextRecord) {
+  const uint64_t offset = FindLogEnd(masters_[0]);
+  ASSERT_OK(masters_[0].disk.SetFileFaults(
+      FindFiles(masters_[0].disk, ".log").at(0),
+      {.unreadable_offset = offset + kBlockBytes, .unwritable_offset = offset}));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK_AND_ASSIGN(const MasterDirectoryInfo info, InspectFirstMaster());
+    EXPECT_TRUE(info.is_damaged);
+  }
 }
 
 class CopyReadFailureTest : public LoaderWriteFailureTest {

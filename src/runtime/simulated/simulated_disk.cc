@@ -54,6 +54,11 @@ class SimulatedDisk::FileHandle final : public File,
     disk_.SeekToRange(node_.get(), offset, length);
     CO_RETURN_IF_ERROR(co_await AccessDevice(length));
     CO_RETURN_IF_ERROR(ValidateModification(offset + length));
+    if (const std::optional<uint64_t> unwritable_offset =
+            node_->inode.GetFaults().unwritable_offset;
+        unwritable_offset && offset <= *unwritable_offset && *unwritable_offset < offset + length) {
+      co_return MakeSimulatedDiskError(EIO, path_);
+    }
     if (length > 0 && offset + length > node_->inode.GetSize()) {
       disk_.file_system_.ResizeFile(*node_, offset + length);
     }

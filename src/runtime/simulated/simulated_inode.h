@@ -27,6 +27,8 @@ class SimulatedInode {
     std::optional<uint64_t> unreadable_offset;
     uint64_t unreadable_length = 1;
     Duration failure_delay{0};
+    // Writes that include this offset fail with EIO.
+    std::optional<uint64_t> unwritable_offset;
   };
 
   Faults& GetFaults() { return faults_; }
