@@ -16,6 +16,6 @@ acknowledged file as absent, and acknowledged a `mkdir` after a failover.
 also receives verifications. That weakness is independent of the confirmation, and is not fixed.
 
 **Limit,** from the code only. A follower whose old disk dates from the creation of the cluster, after the first registration and before the first
-reconciliation, still accepts an empty stamp.
+reconciliation, accepted an empty stamp until [a later fix](formatted-server-confirms-by-its-name.md).
 
 **Test.** `FormattedServerDoesNotConfirmAMasterThatAppliesLevel3Late` failed before the fix.

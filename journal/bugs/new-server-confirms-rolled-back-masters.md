@@ -16,7 +16,7 @@ registers no other server, which would confirm it after the next restart. A remo
 
 **What remains, and why.** A listed server that was down during all lost changes confirms the masters, also if one of these changes removed it. The masters and that server then have
 exactly the disks of a healthy cluster that lost power when the old disks were current. To tell them apart, masters must wait for more servers, which
-[was tried and withdrawn](tools-2-second-group-after-recovery.md). Below level 3, a formatted server with a listed name also confirms them.
+[was tried and withdrawn](tools-2-second-group-after-recovery.md). Below level 3, a formatted server with a listed name also confirmed them, until [a later fix](formatted-server-confirms-by-its-name.md).
 
 **Tests.** These of `RestoreOrderTest` failed before the fix: `FormattedServerDoesNotConfirmMastersWithOldDisks`, `RestartedRemovedServerDoesNotConfirmMastersWithOldDisks`,
 `RemovedServerFreezesMastersWhoseDisksPrecedeItsRemoval` and `AcceptanceConfirmsMastersAfterTheLossOfAllChunkserverDisks`.

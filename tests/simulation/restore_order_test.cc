@@ -92,10 +92,29 @@ class RestoreOrderTest : public RestoreTest {
     StartNodes({server});
   }
 
+  // Starts a cluster, and returns as soon as the leader has registered a chunkserver.
+  void RunUntilFirstRegistration() {
+    cluster_.emplace(1, options_);
+    log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
+    client_ = cluster_->StartClient("client");
+    CutPower(SelectNodes());
+    StartNodes({SelectNodes().front()});
+    ASSERT_TRUE(GetWorld().RunUntil(
+        [&] {
+          const ServerNode* leader = cluster_->FindLeader();
+          return leader != nullptr &&
+                 leader->master->GetState()->GetClusterState().GetServers().GetServerCount() > 0;
+        },
+        1min));
+  }
+
   // Rolls the masters back, and starts the stopped `server` before the other chunkservers.
   void ExpectRollbackIsNotConfirmedBy(ServerNode& server) {
     GetWorld().RunFor(5s);
     const auto old_images = SaveImages();
+    Nodes other_servers = SelectNodes();
+    std::erase(other_servers, &server);
+    StartNodes(other_servers);
     ASSERT_OK(WriteText("/new", "text"));
     GetWorld().RunFor(5s);
     CutPower(SelectNodes(""));
@@ -306,6 +325,52 @@ TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmMastersWithOldDisks) {
   WipeServers({formatted_server});
 
   ExpectRollbackIsNotConfirmedBy(*formatted_server);
+}
+
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmMastersWithOldDisksAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  WipeServers({SelectNodes().back()});
+
+  ExpectRollbackIsNotConfirmedBy(*SelectNodes().back());
+}
+
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmMastersWhoseDisksPrecedeAnyReconciliation) {
+  RunUntilFirstRegistration();
+  WipeServers({SelectNodes().front()});
+
+  ExpectRollbackIsNotConfirmedBy(*SelectNodes().front());
+}
+
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAFollowerThatAppliesTheReconciliationLate) {
+  RunUntilFirstRegistration();
+  CutPower(SelectNodes());
+  GetWorld().RunFor(1s);
+  // A record stores the commit index of the entries before it.
+  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/directory")));
+  const auto old_images = SaveImages();
+  StartNodes(SelectNodes());
+  ASSERT_OK(WriteText("/new", "text"));
+  CutPower(SelectNodes(""));
+  WipeServers({SelectNodes().front()});
+  ServerNode* follower = SelectNodes("master").back();
+  follower->disks.front()->RestoreImage(old_images.back());
+  StartNodes({SelectNodes().front(), follower});
+  GetWorld().RunFor(10s);
+
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(10s);
+
+  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+}
+
+TEST_F(RestoreOrderTest, ServerWithoutAStampConfirmsMastersAfterAPowerCutOfANewCluster) {
+  RunUntilFirstRegistration();
+  CutPower(SelectNodes(""));
+
+  StartNodes(SelectNodes(""));
+
+  EXPECT_OK(WriteText("/new", "text"));
 }
 
 TEST_F(RestoreOrderTest, AcceptanceConfirmsMastersAfterTheLossOfAllChunkserverDisks) {

@@ -193,8 +193,8 @@ std::optional<ServerIndex> ClusterController::FindConfirmingServer() const {
   if (!superseding_server_name_.empty()) return std::nullopt;
   const ClusterState& state = master_.GetClusterState();
   for (const auto& heartbeat : ListServerHeartbeats()) {
-    const std::optional<ServerIndex> index = FindKnownServer(state.GetServers(), *heartbeat);
-    if (index && CanConfirmHistory(heartbeat->highest_stamp(), state)) return index;
+    if (CanConfirmHistory(*heartbeat, state))
+      return FindKnownServer(state.GetServers(), *heartbeat);
   }
   return std::nullopt;
 }

@@ -80,8 +80,8 @@ Task<absl::StatusOr<proto::DiskRegistration>> InventoryReconciler::FetchDigest(D
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
   const auto report = std::ranges::find(registration.disks(), context_.GetDiskId(disk),
                                         &proto::DiskRegistration::disk_id);
-  if (!rollback_detector_.CheckStamp(server.name, registration.highest_stamp()) ||
-      registration.boot_id() != server.boot_id || report == registration.disks().end()) {
+  if (!rollback_detector_.CheckStamp(registration) || registration.boot_id() != server.boot_id ||
+      report == registration.disks().end()) {
     co_return absl::AbortedError("the registration is out of date: server=" + server.name);
   }
   co_return *report;

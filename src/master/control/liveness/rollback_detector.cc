@@ -65,15 +65,15 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                          stamp.applied_log_index(), ballot.boot_id, entry_ballot->boot_id);
 }
 
-bool CanConfirmHistory(const proto::LeaderStamp& stamp, const ClusterState& state) {
+bool HasStampedServer(const ClusterState& state) {
   // Leaders of earlier releases can have used every disk without sending a stamp.
-  if (stamp.history_id() != 0 || state.GetFeatureLevel() < kFeatureLevel3) return true;
+  if (state.GetFeatureLevel() < kFeatureLevel3) return false;
   const ServerTable& servers = state.GetServers();
   // A disk stores a stamp before it is reconciled, and receives chunks only afterwards.
   for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk) {
-    if (servers.GetDisk(disk).is_reconciled) return false;
+    if (servers.GetDisk(disk).is_reconciled) return true;
   }
-  return state.GetChunks().GetChunkCount() == 0;
+  return state.GetChunks().GetChunkCount() > 0;
 }
 
 RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
@@ -91,8 +91,6 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
   // A removed server takes no part in changes, so its stamp can reveal a rollback but exclude none.
   has_checked_stamp_ = has_checked_stamp_ || !IsServerRemoved(context_.GetServers(), server_name);
-  has_confirming_stamp_ = has_confirming_stamp_ || (IsServerKnown(server_name) &&
-                                                    CanConfirmHistory(stamp, context_.GetState()));
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
     highest_epoch_ = std::max(highest_epoch_, stamp.epoch());
@@ -150,12 +148,6 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
   command.mutable_start_epoch()->set_restore_epoch(context_.GetLeadership().restore_epoch);
   spdlog::warn("accepting the restored master state: epoch={}", command.start_epoch().epoch());
   co_return (co_await context_.Propose(std::move(command))).status();
-}
-
-bool RollbackDetector::IsServerKnown(const std::string& server_name) const {
-  if (context_.GetServers().FindServer(server_name)) return true;
-  const auto heartbeat = context_.liveness.FindRecentHeartbeat(server_name);
-  return heartbeat != nullptr && FindKnownServer(context_.GetServers(), *heartbeat);
 }
 
 absl::Status RollbackDetector::CheckServerHasReported() const {

@@ -15,11 +15,10 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                               const Leadership& leadership, LogIndex applied_log_index,
                               std::optional<Ballot> entry_ballot);
 
-// Returns the server, not a removed one, that has the name or else a disk of `report`, which is a
-// heartbeat or a registration. A renamed server cannot register until its previous name is dead.
+// Returns the server, not a removed one, that has a disk of `report`, which is a heartbeat or a
+// registration.
 template <typename Report>
-std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Report& report) {
-  if (const std::optional<ServerIndex> index = servers.FindServer(report.name())) return index;
+std::optional<ServerIndex> FindServerByDisk(const ServerTable& servers, const Report& report) {
   for (const auto& disk : report.disks()) {
     const std::optional<DiskIndex> index = servers.FindDisk(disk.disk_id());
     if (index && !servers.GetServerOfDisk(*index).is_removed) {
@@ -29,9 +28,27 @@ std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Rep
   return std::nullopt;
 }
 
-// False if the known server that reports `stamp` has never obeyed a leader, although `state`
-// shows that some server has. Such a server is new or formatted, and cannot reveal a rollback.
-bool CanConfirmHistory(const proto::LeaderStamp& stamp, const ClusterState& state);
+// Returns the server that has the name or else a disk of `report`. A renamed server cannot register
+// until its previous name is dead.
+template <typename Report>
+std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Report& report) {
+  if (const std::optional<ServerIndex> index = servers.FindServer(report.name())) return index;
+  return FindServerByDisk(servers, report);
+}
+
+// True if `state` shows that some chunkserver has stored a stamp.
+bool HasStampedServer(const ClusterState& state);
+
+// False if the sender of `report` is unknown, new or formatted, and so cannot reveal a rollback.
+template <typename Report>
+bool CanConfirmHistory(const Report& report, const ClusterState& state) {
+  const ServerTable& servers = state.GetServers();
+  if (!FindKnownServer(servers, report)) return false;
+  if (report.highest_stamp().history_id() != 0) return true;
+  // Formatting erases the stamp and changes the disk id.
+  return !HasStampedServer(state) &&
+         (FindServerByDisk(servers, report) || servers.GetDiskCount() == 0);
+}
 
 // Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
 // master has seen a state that the leader does not have.
@@ -41,10 +58,14 @@ class RollbackDetector {
 
   // Returns false if the leader must not command the server or trust its listings. Unless a newer
   // leader explains the stamp, the cluster is then frozen.
-  bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
+  template <typename Report>
+  bool CheckStamp(const Report& report) {
+    has_confirming_stamp_ = has_confirming_stamp_ || CanConfirmHistory(report, context_.GetState());
+    return CheckStamp(report.name(), report.highest_stamp());
+  }
 
   bool HasCheckedStamp() const { return has_checked_stamp_; }
-  // True once a known server has reported a stamp for which CanConfirmHistory() holds.
+  // True once a server has sent a report for which CanConfirmHistory() holds.
   bool HasConfirmingStamp() const { return has_confirming_stamp_; }
 
   // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
@@ -54,7 +75,7 @@ class RollbackDetector {
   Task<absl::Status> AcceptRestore(std::function<absl::Status()> check_precondition);
 
  private:
-  bool IsServerKnown(const std::string& server_name) const;
+  bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
   absl::Status CheckServerHasReported() const;
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
   Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);

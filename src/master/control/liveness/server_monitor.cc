@@ -128,7 +128,7 @@ Task<> ServerMonitor::RefreshAllServers() {
   if (!context_.GetState().GetRepairTasks().empty()) context_.liveness.AnnounceRepair();
 
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
-    rollback_detector_.CheckStamp(heartbeat->name(), heartbeat->highest_stamp());
+    rollback_detector_.CheckStamp(*heartbeat);
     registrar_.RequestRegistration(*heartbeat);
     if (!co_await PaceRefresh(++count)) co_return;
   }
@@ -210,7 +210,7 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
   std::shared_ptr<const proto::Heartbeat> heartbeat = context_.liveness.GetHeartbeat(server_index);
   // A frozen leader sends no commands, and the acceptance makes the stamps of its history valid.
   const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
-  const bool is_trusted = rollback_detector_.CheckStamp(record.name, stamp) ||
+  const bool is_trusted = rollback_detector_.CheckStamp(*heartbeat) ||
                           (!context_.GetState().GetFreezeReason().empty() &&
                            stamp.history_id() == context_.GetState().GetHistoryId());
   if (!MatchesRegistration(context_.GetServers(), server_index, *heartbeat)) {

@@ -140,7 +140,7 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   const std::string& name = registration.name();
   const Boot boot(name, registration.boot_id());
   // A server of this history is registered even while frozen, so that reads find its address.
-  if (!rollback_detector_.CheckStamp(name, registration.highest_stamp()) &&
+  if (!rollback_detector_.CheckStamp(registration) &&
       registration.highest_stamp().history_id() != context_.GetState().GetHistoryId()) {
     RecordRefusal(boot, /*is_clone=*/false, "it holds the data of another master group");
     co_return absl::OkStatus();
@@ -157,8 +157,7 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   // Once registered and stamped, a new server would confirm a history that may be rolled back.
   if (!context_.is_history_confirmed && !context_.IsFrozen() &&
       context_.GetServers().GetServerCount() > 0 &&
-      !(FindKnownServer(context_.GetServers(), registration) &&
-        CanConfirmHistory(registration.highest_stamp(), context_.GetState()))) {
+      !CanConfirmHistory(registration, context_.GetState())) {
     // RecordRefusal() would delay the registration by kRefusalInterval after the confirmation.
     if (!std::exchange(examinations_[boot].is_deferral_logged, true)) {
       spdlog::warn(
