@@ -11,3 +11,4 @@
 **Cost.** Such a repetition can wait up to 20 s instead of 5 s for a stalled disk. Hedges and the client's timeout are unchanged.
 
 **Test.** `SalvageTest.ShortReplicaWithOtherContentIsNotServedBesideAGoodOne` failed in that schedule before the fix.
+`ExtentReaderTest.ReadThatOutlastsTheInitialCallTimeoutSucceeds` fails without it, and needs no particular schedule.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `RestoreDataTest.MastersThatWereGivenUpServeNothingWithoutAChunkserver` failed in that schedule before the fix.
+`RestoreOrderTest.EveryUnconfirmedMasterNamesTheChunkserversInItsRefusalOfAMutation` calls each master directly, and fails without it.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "master/control/cluster_controller.h"
+#include "protocol/master_methods.h"
 #include "simulation/restore_fixture.h"
 
 namespace rackfs {
@@ -371,6 +372,23 @@ TEST_F(RestoreOrderTest, ServerWithoutAStampConfirmsMastersAfterAPowerCutOfANewC
   StartNodes(SelectNodes(""));
 
   EXPECT_OK(WriteText("/new", "text"));
+}
+
+TEST_F(RestoreOrderTest, EveryUnconfirmedMasterNamesTheChunkserversInItsRefusalOfAMutation) {
+  StartCluster(1);
+  CutPower(SelectNodes());
+  RestartMasters();
+  GetWorld().RunFor(10s);
+  auto& rpc_client = client_.process->CreateComponent<RpcClient>(
+      client_.process->GetRuntime(), cluster_->GetServerClientOptions());
+
+  for (const ServerNode* master : SelectNodes("master")) {
+    const auto response = client_.RunTask(
+        rpc_client.Call(kMutateMethod, SimulatedCluster::GetAddress(*master),
+                        proto::MutationRequest(), {.deadline = GetWorld().GetTime() + 5s}));
+    EXPECT_EQ(GetReason(response.status()), ErrorReason::kNotLeader);
+    EXPECT_THAT(response.status().ToString(), HasSubstr("start the chunkservers"));
+  }
 }
 
 TEST_F(RestoreOrderTest, AcceptanceConfirmsMastersAfterTheLossOfAllChunkserverDisks) {

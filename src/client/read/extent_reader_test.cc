@@ -96,6 +96,15 @@ TEST_F(ExtentReaderTest, SlowDiskIsHedged) {
   EXPECT_LT(MeasureSlowestRead(200), 0.02);
 }
 
+TEST_F(ExtentReaderTest, ReadThatOutlastsTheInitialCallTimeoutSucceeds) {
+  // Each access takes 5.5 to 16.5 s, and the first call expires after 5 s.
+  for (const auto& replica : replicas_) GetDisk(replica).GetConditions().access_latency = 11s;
+
+  ASSERT_OK_AND_ASSIGN(const Buffer bytes, RunTask(core_.ReadFile("/file", {0, 100})));
+
+  EXPECT_TRUE(bytes.GetView() == data_.GetView().substr(0, 100));
+}
+
 TEST_F(ExtentReaderTest, SlowReadsProbeTheReplicasAndAvoidThoseThatDoNotAnswer) {
   GetClientInterface().ingress.bytes_per_second = 10'000'000;
   const auto measure_read_seconds = [&] {
