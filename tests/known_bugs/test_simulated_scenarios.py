@@ -100,6 +100,18 @@ def test_rollback_is_detected_while_any_two_racks_are_down(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_rollback_to_before_the_first_registration_is_detected(measure_scenario):
+    count = measure_scenario("RollbackToBeforeTheFirstRegistration", "acknowledged_count")
+    check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_recovery_applies_no_refused_request(measure_scenario):
+    applied_count = measure_scenario("RecoveryFromALeaderThatMissedARefusal", "applied_count")
+    check_promise(applied_count == 0, "the recovery applied a rename that had been refused")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
     count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
     check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")
