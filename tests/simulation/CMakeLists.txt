@@ -21,7 +21,9 @@ target_link_libraries(spinning_disk_benchmark PRIVATE rackfs_simulation)
 if(NOT RACKFS_SANITIZERS)
   # Too slow under AddressSanitizer, and the seeds below append records too.
   add_test(NAME simulation_record_test COMMAND simulation_test --gtest_filter=${record_test})
-  set_tests_properties(simulation_record_test PROPERTIES LABELS long)
+  # Slowed operations on two disks outlast the faults, and the third replica is damaged.
+  add_test(NAME simulation_slowed_disks COMMAND rackfs_simulate --seed 924712)
+  set_tests_properties(simulation_record_test simulation_slowed_disks PROPERTIES LABELS long)
 endif()
 # ThreadSanitizer has nothing to find in a simulation, which uses one thread.
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")

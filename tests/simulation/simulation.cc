@@ -127,12 +127,8 @@ class Simulation {
       RETURN_IF_ERROR(CloseClient(client));
     }
     if (team_client_.core != nullptr) RETURN_IF_ERROR(CloseClient(team_client_));
-    // Beside a lost rack and a damaged one, the last replica can be on a server whose start still
-    // waits for a slowed operation.
-    if (!fault_record_.lost_servers.empty()) {
-      const TimePoint end_time = GetSlowdownEndTime();
-      if (end_time > world_.GetTime()) world_.RunFor(end_time - world_.GetTime());
-    }
+    const TimePoint start_time = GetRequiredReadStartTime();
+    if (start_time > world_.GetTime()) world_.RunFor(start_time - world_.GetTime());
     const ClientNode client = cluster_.StartClient("verifier");
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(RunStep(client, workload->VerifyFiles(*client.core), "verification failed"));
@@ -252,15 +248,26 @@ class Simulation {
     }
   }
 
-  // Returns when the masters have heard of the end of the chunkservers' last slowed operation.
-  TimePoint GetSlowdownEndTime() {
-    TimePoint end_time;
+  // A slowed operation outlasts its fault. Reads may fail while three racks are lost, damaged or in
+  // such an operation, and until the masters have heard of its end.
+  TimePoint GetRequiredReadStartTime() {
+    std::map<std::string, TimePoint> rack_end_times;
+    TimePoint last_end_time;
     for (const ServerNode& node : cluster_.GetNodes()) {
       if (node.is_master) continue;
-      for (const SimulatedDisk* disk : node.disks)
+      TimePoint& end_time = rack_end_times[node.host->GetRack()];
+      if (fault_record_.lost_servers.contains(node.GetName()) ||
+          fault_record_.damaged_servers.contains(node.GetName())) {
+        end_time = kNoDeadline;
+      }
+      for (const SimulatedDisk* disk : node.disks) {
         end_time = std::max(end_time, disk->GetSlowedOperationEndTime());
+        last_end_time = std::max(last_end_time, disk->GetSlowedOperationEndTime());
+      }
     }
-    return end_time + kHealthReportDelay;
+    const std::vector<TimePoint> end_times = SortEndTimes(rack_end_times);
+    return std::min(last_end_time, end_times.at(end_times.size() - kReplicaCount)) +
+           kHealthReportDelay;
   }
 
   // Writes must be refused until three racks have a disk that is not in a slowed operation.
@@ -273,11 +280,16 @@ class Simulation {
       for (const SimulatedDisk* disk : node.disks)
         end_time = std::min(end_time, disk->GetSlowedOperationEndTime());
     }
+    return SortEndTimes(rack_end_times).at(kReplicaCount - 1) + kHealthReportDelay;
+  }
+
+  static std::vector<TimePoint> SortEndTimes(
+      const std::map<std::string, TimePoint>& rack_end_times) {
     std::vector<TimePoint> end_times;
     end_times.reserve(rack_end_times.size());
     for (const auto& [rack, end_time] : rack_end_times) end_times.push_back(end_time);
     std::ranges::sort(end_times);
-    return end_times.at(kReplicaCount - 1) + kHealthReportDelay;
+    return end_times;
   }
 
   // The directory of a team cannot be removed.
