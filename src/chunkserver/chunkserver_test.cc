@@ -248,6 +248,33 @@ TEST_F(DiskFaultTest, StalledDiskDoesNotPreventStartUp) {
   ExpectNeighborUnaffected();
 }
 
+TEST_F(DiskFaultTest, StartsWithAllDisksIfEachLoadsSlowly) {
+  conditions_.is_stalled = true;
+  neighbor_.disk->GetConditions().is_stalled = true;
+  world_.GetEvents().ScheduleAfter(50s, [this] { neighbor_.disk->GetConditions() = {}; });
+  world_.GetEvents().ScheduleAfter(55s, [this] { conditions_ = {}; });
+  ASSERT_NO_FATAL_FAILURE(RestartNode(first_));
+  EXPECT_EQ(GetRegistration(first_).disks_size(), 2);
+}
+
+TEST_F(DiskFaultTest, StartsWithASlowDiskBesideAStalledOrFailedOne) {
+  for (const DiskConditions& fault :
+       {DiskConditions{.is_stalled = true}, DiskConditions{.error_probability = 1}}) {
+    conditions_ = fault;
+    neighbor_.disk->GetConditions().is_stalled = true;
+    world_.GetEvents().ScheduleAfter(50s, [this] { neighbor_.disk->GetConditions() = {}; });
+    ASSERT_NO_FATAL_FAILURE(RestartNode(first_));
+    EXPECT_EQ(first_.disk_id, neighbor_.disk_id);
+  }
+}
+
+TEST_F(DiskFaultTest, StartUpFailsIfEveryDiskFails) {
+  conditions_.error_probability = 1;
+  neighbor_.disk->GetConditions().error_probability = 1;
+  first_.process->Kill();
+  EXPECT_THAT(StartNode(first_).ToString(), HasSubstr("cannot use disk"));
+}
+
 TEST_F(DiskFaultTest, DiskThatWasStalledOrFailingAtStartUpIsAddedAfterRecovery) {
   for (const DiskConditions& fault :
        {DiskConditions{.is_stalled = true}, DiskConditions{.error_probability = 1}}) {

@@ -13,7 +13,7 @@ namespace {
 
 using LoadResult = absl::StatusOr<std::unique_ptr<ServedDisk>>;
 
-// One of several disks is omitted if it takes this multiple of the stall timeout to load.
+// A disk is omitted if it is still loading this multiple of the stall timeout after another one.
 constexpr int kLoadTimeoutFactor = 3;
 
 constexpr int kLoadAttemptCount = 3;
@@ -123,6 +123,23 @@ Task<LoadResult> LoadDiskWithRetries(ServerContext& server, std::string path) {
   }
 }
 
+// Shared by the loads of the start-up, which can outlive LoadDisks().
+struct LoadProgress {
+  ConditionVariable completion;
+  size_t pending_count = 0;
+  // A disk has loaded, or has shown that the configuration is wrong.
+  bool has_decisive_result = false;
+};
+
+Task<LoadResult> LoadInitialDisk(ServerContext& server, std::string path,
+                                 std::shared_ptr<LoadProgress> progress) {
+  LoadResult disk = co_await LoadDiskWithRetries(server, std::move(path));
+  --progress->pending_count;
+  progress->has_decisive_result |= disk.ok() || absl::IsFailedPrecondition(disk.status());
+  progress->completion.NotifyAll();
+  co_return disk;
+}
+
 Task<absl::Status> AddDisk(ServerContext& server, LoadResult load_result) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<ServedDisk> disk, std::move(load_result));
   const absl::StatusOr<ServedDisk*> known_disk = server.FindDisk(disk->id);
@@ -189,13 +206,18 @@ Task<absl::Status> LoadDisks(ServerContext& server) {
   const std::vector<std::string>& paths = server.options.disk_directories;
   std::vector<Promise<LoadResult>> loads;
   loads.reserve(paths.size());
+  const auto progress =
+      std::make_shared<LoadProgress>(ConditionVariable(server.runtime), paths.size());
   for (const std::string& path : paths) {
-    loads.push_back(StartTask(server.runtime, LoadDiskWithRetries(server, path)));
+    loads.push_back(StartTask(server.runtime, LoadInitialDisk(server, path, progress)));
   }
-  const TimePoint deadline =
-      paths.size() == 1
-          ? kNoDeadline
-          : server.runtime.GetTime() + kLoadTimeoutFactor * server.options.settings.stall_timeout;
+  const Duration timeout = kLoadTimeoutFactor * server.options.settings.stall_timeout;
+  while (!progress->has_decisive_result && progress->pending_count > 0) {
+    if (co_await progress->completion.Wait(server.runtime.GetTime() + timeout)) continue;
+    spdlog::warn("no disk has loaded yet: disk_count={} loading_count={}", paths.size(),
+                 progress->pending_count);
+  }
+  const TimePoint deadline = server.runtime.GetTime() + timeout;
   absl::Status last_error = absl::InvalidArgumentError("disk_directories is empty");
   std::vector<std::optional<Promise<LoadResult>>> pending_loads(paths.size());
   for (size_t index = 0; index < paths.size(); ++index) {
