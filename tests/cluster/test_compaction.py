@@ -2,7 +2,8 @@
 import time
 from pathlib import Path
 
-from local_cluster import generate_bytes, wait_until
+from local_cluster import BINARY, KIB, MIB, generate_bytes, wait_until
+from replica_damage import overwrite_bytes
 
 SETTINGS = {"compaction.interval": "500ms", "gc.deletion_delay": "500ms"}
 REPLICA_COUNT = 3
@@ -69,3 +70,32 @@ def test_appended_records_become_few_extents(cluster):
     assert cluster.read_file("/log") == b"".join(records)
     assert cluster.run_command("checksum", "/log") == checksum
     assert not cluster.find_underreplicated_chunks(["/log"])
+
+
+def truncate_file_before_a_lost_header(cluster, initial_binary):
+    """Leaves /file in the intact prefix of the last replica of a chunk. Returns its content."""
+    cluster.program = [initial_binary]
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=16MiB",
+                        settings={"compaction.interval": "1s"})
+    content = generate_bytes(6 * MIB)
+    cluster.write_file("/file", content)
+    path, *other_paths = cluster.wait_for_sealed_replicas("/file", 0)
+    cluster.stop_nodes()
+    for other_path in other_paths:
+        other_path.unlink()
+    # Zeros replace the headers of the later records, and the index.
+    overwrite_bytes(path, MIB, bytes(path.stat().st_size - MIB))
+    cluster.program = [BINARY]
+    cluster.start_nodes()
+    cluster.run_command("truncate", "/file", "--size", 100 * KIB)
+    cluster.try_command("fsck", "--deep")
+    assert cluster.read_file("/file") == content[:100 * KIB]
+    return content[:100 * KIB]
+
+
+def test_truncated_file_leaves_a_chunk_with_a_lost_header(cluster):
+    content = truncate_file_before_a_lost_header(cluster, BINARY)
+
+    wait_until(lambda: not cluster.find_underreplicated_chunks(["/file"]))
+    cluster.run_command("fsck", "--deep", "/file")
+    assert cluster.read_file("/file") == content

@@ -9,7 +9,8 @@ import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import KIB, MIB, generate_bytes
-from replica_damage import overwrite_bytes
+from test_compaction import truncate_file_before_a_lost_header
+from test_upgrade import get_release_binary
 
 # Not strict, because a stall can change how files are divided into chunks.
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
@@ -46,21 +47,8 @@ def small_disk_cluster(cluster):
         cluster.stop_nodes()
 
 
-def test_truncated_file_leaves_a_chunk_with_a_lost_header(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=16MiB",
-                        settings={"compaction.interval": "1s"})
-    content = generate_bytes(6 * MIB)
-    cluster.write_file("/file", content)
-    path, *other_paths = cluster.wait_for_sealed_replicas("/file", 0)
-    cluster.stop_nodes()
-    for other_path in other_paths:
-        other_path.unlink()
-    # Zeros replace the headers of the later records, and the index.
-    overwrite_bytes(path, MIB, bytes(path.stat().st_size - MIB))
-    cluster.start_nodes()
-    cluster.run_command("truncate", "/file", "--size", 100 * KIB)
-    cluster.try_command("fsck", "--deep")
-    assert cluster.read_file("/file") == content[:100 * KIB]
+def test_truncated_file_at_level_2_leaves_a_chunk_with_a_lost_header(cluster):
+    truncate_file_before_a_lost_header(cluster, get_release_binary("0.2.0"))
 
     check_command_succeeds(cluster, "fsck", "/file")
 

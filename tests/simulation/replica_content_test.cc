@@ -20,15 +20,21 @@ class ReplicaContentTest : public ControlTest {
 
   // Turns the first `replica_count` replicas of the first chunk into those of a chunk of zeros.
   void ReplaceReplicas(size_t replica_count) {
-    const ChunkId chunk_id =
-        client_.RunTask(client_.core->LocateFile("/data/file"))->extents[0].chunk_id;
+    const ChunkId chunk_id = GetChunkId();
     const Buffer data = Buffer::AllocateZeroed(kMiB);
     const std::vector<uint32_t> checksums = ComputeBlockChecksums(0, data.GetView());
     ReplicaIndex index;
     index.AddRecord({.length = kMiB}, checksums);
     std::vector<Buffer> parts = EncodeRecord(chunk_id, {.length = kMiB}, checksums, data);
     parts.push_back(EncodeIndex(chunk_id, index));
-    const Buffer bytes = Buffer::Concatenate(parts);
+    ReplaceFiles(replica_count, Buffer::Concatenate(parts));
+  }
+
+  ChunkId GetChunkId() {
+    return client_.RunTask(client_.core->LocateFile("/data/file"))->extents[0].chunk_id;
+  }
+
+  void ReplaceFiles(size_t replica_count, const Buffer& bytes) {
     auto files = FindReplicaFiles(0);
     files.resize(replica_count);
     CutPower(SelectNodes());
@@ -68,17 +74,28 @@ TEST_F(ReplicaContentTest, CompactionDoesNotCopyASplitExtentFromOtherContent) {
   EXPECT_TRUE(absl::IsDataLoss(ReadPrefix(kMiB / 4).status()));
 }
 
+TEST_F(ReplicaContentTest, CompactionAtLevel2DoesNotCopyASplitExtentThatItCannotCompare) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  const ChunkId chunk_id = GetChunkId();
+  // Another cluster's file, of which only the first record remains.
+  const Buffer data = Buffer::AllocateZeroed(kMiB / 2);
+  const Buffer bytes = Buffer::Concatenate(
+      EncodeRecord(chunk_id, {.length = kMiB / 2}, ComputeBlockChecksums(0, data.GetView()), data));
+  ReplaceFiles(kReplicaCount, bytes);
+  ASSERT_OK(client_.RunTask(client_.core->Truncate("/data/file", kMiB / 4)));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(GetChunkId(), chunk_id);
+}
+
 TEST_F(ReplicaContentTest, CompactionKeepsTheOldChunkIfADiskDamagesANewReplica) {
   StartCluster(1);
-  const auto get_chunk_id = [&] {
-    return client_.RunTask(client_.core->LocateFile("/data/file"))->extents[0].chunk_id;
-  };
-  const ChunkId chunk_id = get_chunk_id();
+  const ChunkId chunk_id = GetChunkId();
   // The disk is the last of some of the attempts.
   SelectNodes().front()->disks.front()->GetConditions().corrupted_path_prefix = "replicas/";
   ASSERT_OK(client_.RunTask(client_.core->Truncate("/data/file", kMiB / 4)));
   GetWorld().RunFor(30s);
-  EXPECT_EQ(get_chunk_id(), chunk_id);
+  EXPECT_EQ(GetChunkId(), chunk_id);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/service/client_handlers.h"
+#include "common/chunk_generation.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -51,9 +52,11 @@ Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
                         co_await MatchCommittedChunk(**replica, committed));
     const bool is_different = match == ContentMatch::kDifferent;
     if (is_different) disk.store.ReportDamage(**replica);
+    const bool may_be_foreign =
+        match == ContentMatch::kUnknown && !IsClusterSpecific(request.chunk_id());
     // A short replica may be a prefix, which the CRC of a complete copy can confirm.
     if ((is_different && ((*replica)->length >= committed.length() || !files.empty())) ||
-        (match != ContentMatch::kEqual && request.has_required_chunk())) {
+        ((is_different || may_be_foreign) && request.has_required_chunk())) {
       status = absl::NotFoundError(absl::StrFormat(
           "replica does not yield the committed CRC: chunk_id=%016x", request.chunk_id()));
     }

@@ -65,8 +65,8 @@ class RepairSources {
     return offset >= unreadable_offset_ && offset + length <= unreadable_end_;
   }
 
-  // From now on, ignores a suspect remote source unless its stored checksums yield the committed
-  // CRC.
+  // From now on, ignores a suspect remote source unless it satisfies
+  // FetchReplicaRequest.required_chunk.
   void RequireCommittedChecksums(const proto::ChunkSummary& committed) {
     committed_ = committed;
     requires_committed_checksums_ = true;
