@@ -69,21 +69,20 @@ bool CommandLog::HasClientState() const {
 }
 
 bool CommandLog::MayRestoreOtherBackup() const {
-  if (IsRestoreTimeUnknown()) return true;
+  if (IsRollbackPending() || IsRestoreTimeUnknown()) return true;
   const ClusterState& state = GetClusterState();
   const BackupHolds& holds = state.GetBackupHolds();
-  bool has_new_backup = holds.GetProgress().finished_log_index() > state.GetEpochStartLogIndex();
-  // Only level 3 stores the index and the time of the acceptance. The restore epoch is the second
-  // of the restore, unless it is in the future.
+  if (holds.GetProgress().finished_log_index() > state.GetEpochStartLogIndex()) return false;
+  // Only level 3 stores the time of the acceptance. The restore epoch is the second of the restore,
+  // unless it is in the future.
   int64_t rollback_unix_ms = state.GetEpochStartUnixMs();
   if (rollback_unix_ms == 0) {
     const int64_t restore_unix_ms =
         HasOnlyFutureRestoreTime() ? 0 : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
     rollback_unix_ms =
         std::max({restore_unix_ms, pending_rollback_unix_ms_, state_.GetAppliedAcceptanceUnixMs()});
-    has_new_backup = has_new_backup && holds.GetLastBackupUnixMs() >= rollback_unix_ms;
   }
-  return !has_new_backup && GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);
+  return GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);
 }
 
 uint64_t CommandLog::GetClientRequestCount() const {

@@ -182,6 +182,43 @@ TEST_F(BackupClockTest, RestoredBackupWithAFutureTimeDoesNotEndTheProtectionAtLe
   EXPECT_TRUE(IsLatestBackupIntactAfterPurge());
 }
 
+TEST_F(BackupClockTest, RestartAtLevel2DoesNotTakeARestoredBackupWithAFutureTimeForANewOne) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  AcceptBackupWithFutureTime();
+  RestartMastersFromSnapshot();
+  EXPECT_TRUE(IsLatestBackupIntactAfterPurge());
+}
+
+TEST_F(BackupClockTest, BackupAfterARestartAtLevel2EndsTheProtection) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  AcceptBackupWithFutureTime();
+  RestartMastersFromSnapshot();
+  PurgeFile();
+  ASSERT_EQ(ListReplicas(SelectNodes()).size(), 3);
+  CreateBackup("new");
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
+}
+
+TEST_F(BackupClockTest, NewBackupAtLevel2StillCountsWhenTheClockPassesTheRestoreEpoch) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  CreateBackup();
+  const auto shift_clocks = [&](Duration offset) {
+    for (ServerNode* master : SelectNodes("master")) master->host->ShiftWallClock(offset);
+    GetWorld().RunFor(10s);
+  };
+  shift_clocks(2h);
+  RestoreBackup();
+  shift_clocks(-2h);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(5s);
+  CreateBackup("new");
+  shift_clocks(2h);
+  PurgeFile();
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
+}
+
 TEST_F(BackupClockTest, NewBackupEndsTheProtectionOfAnAcceptanceWithAFutureTime) {
   StartCluster(1);
   CreateBackup();

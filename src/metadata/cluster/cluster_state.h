@@ -114,8 +114,8 @@ class ClusterState {
   // Zero unless a rollback has been accepted at feature level 3, or the raise to that level found
   // IsRollbackTimeMissing() and recorded its own time as an upper bound.
   int64_t GetEpochStartUnixMs() const { return epoch_start_unix_ms_; }
-  // The index of that command. Without GetEpochStartUnixMs(), that of the last acceptance since the
-  // state was loaded, or zero: it then differs among the masters, so no command may depend on it.
+  // A backup that started after this index follows the last acceptance. Without
+  // GetEpochStartUnixMs(), the index differs among the masters, so no command may depend on it.
   LogIndex GetEpochStartLogIndex() const { return epoch_start_log_index_; }
   // True if the state may have no time of the last accepted rollback. The restore epoch dates only
   // epoch 1, because a freeze without a restore can have started any later one.

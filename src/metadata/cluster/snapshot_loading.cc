@@ -109,7 +109,10 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     epoch_ = record.header().epoch();
     restore_epoch_ = record.header().restore_epoch();
     epoch_start_unix_ms_ = record.header().epoch_start_unix_ms();
-    epoch_start_log_index_ = record.header().epoch_start_log_index();
+    // An acceptance below level 3 stores no index, and finishes the last backup that has started.
+    epoch_start_log_index_ = epoch_start_unix_ms_ != 0
+                                 ? record.header().epoch_start_log_index()
+                                 : record.header().backup_progress().finished_log_index();
     freeze_reason_ = record.header().freeze_reason();
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
