@@ -95,6 +95,27 @@ TEST_F(DuplicateTest, BytesOfALaterBackupOutlastAShorterReplica) {
   EXPECT_TRUE(HasContent(first_, chunk_));
 }
 
+TEST_F(DuplicateTest, DeletionWithALengthLimitKeepsAnOpenFileOfUnknownLength) {
+  const std::vector<SimulatedInode::Faults> fault_cases = {
+      {.is_unopenable = true}, {.unreadable_offset = 0, .unreadable_length = 2 * kChunkBytes}};
+  for (const SimulatedInode::Faults& faults : fault_cases) {
+    const TestChunk chunk = WriteChunk({&second_}, MakeChunk(kChunkBytes));
+    const std::string path = second_.FindReplicaPath(chunk);
+    ASSERT_OK(second_.disk->SetFileFaults(path, faults));
+    auto request = MakeCommand<proto::DeleteReplicasRequest>(second_);
+    auto& deletion = *request.add_deletions();
+    deletion.set_chunk_id(chunk.id);
+    deletion.set_deletion_log_index(15);
+    deletion.set_max_length(kBlockBytes);
+
+    ASSERT_EQ(Await(Call(kDeleteReplicasMethod, second_, request))->header.outcomes(0), kOk);
+    EXPECT_OK(second_.disk->ReadFile(path));
+
+    EXPECT_EQ(Await(Delete(second_, chunk)), kOk);
+    EXPECT_THAT(second_.disk->ListFiles(), ElementsAre("fence", "identity"));
+  }
+}
+
 TEST_F(DuplicateTest, IsDeletedWithTheReplica) {
   AddFile(MakeDamagedBytes());
   EXPECT_EQ(Await(Delete(first_, chunk_)), kOk);

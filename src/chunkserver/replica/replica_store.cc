@@ -20,13 +20,17 @@ constexpr Duration kMaxReadDuration = 500ms;
 // Further obsolete files stay until the next start-up.
 constexpr size_t kMaxDeferredRemovalCount = 1024;
 
-// An open file that is absent or cannot be parsed counts as empty. `device` must outlive the call.
+// An absent file counts as empty, and an open one whose length an I/O error hides as longer.
+// `device` must outlive the call.
 Task<absl::StatusOr<bool>> ExceedsLength(Device& device, ReplicaName name, uint64_t max_length) {
   if (name.is_sealed || max_length == UINT64_MAX) co_return name.length > max_length;
+  const uint64_t initial_error_count = device.GetErrorCount();
   const auto file = co_await LoadReplica(device, name);
-  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) co_return false;
+  if (absl::IsNotFound(file.status())) co_return false;
+  if (absl::IsDataLoss(file.status())) co_return true;
   CO_RETURN_IF_ERROR(file.status());
-  co_return (*file)->length > max_length;
+  // The scan skips the records whose headers it cannot read.
+  co_return (*file)->length > max_length || device.GetErrorCount() != initial_error_count;
 }
 
 }  // namespace
