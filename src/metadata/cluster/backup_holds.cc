@@ -3,18 +3,40 @@
 #include <algorithm>
 
 namespace rackfs {
+namespace {
+
+// The end of a backup is ignored if more backups than this have started since its snapshot.
+constexpr int kMaxUnfinishedStartCount = 64;
+
+}  // namespace
 
 void BackupHolds::StartBackup(LogIndex log_index, int64_t time_unix_ms,
                               FeatureLevel feature_level) {
   if (feature_level >= kFeatureLevel2) progress_.set_previous_start_unix_ms(GetLastBackupUnixMs());
+  if (feature_level >= kFeatureLevel3 &&
+      progress_.start_log_index() != progress_.finished_log_index()) {
+    auto& starts = *progress_.mutable_unfinished_starts();
+    if (starts.size() >= kMaxUnfinishedStartCount) starts.erase(starts.begin());
+    proto::BackupProgress::Start& start = *starts.Add();
+    start.set_log_index(progress_.start_log_index());
+    start.set_unix_ms(progress_.start_unix_ms());
+  }
   progress_.set_start_log_index(log_index);
   progress_.set_start_unix_ms(time_unix_ms);
 }
 
 void BackupHolds::FinishBackup(LogIndex log_index) {
+  auto& starts = *progress_.mutable_unfinished_starts();
+  if (log_index >= progress_.start_log_index()) {
+    progress_.set_finished_log_index(progress_.start_log_index());
+    starts.Clear();
+  }
   // If another backup has started since `log_index`, the holds of both must stay.
-  if (log_index < progress_.start_log_index()) return;
-  progress_.set_finished_log_index(progress_.start_log_index());
+  while (!starts.empty() && starts[0].log_index() <= log_index) {
+    progress_.set_finished_log_index(starts[0].log_index());
+    progress_.set_previous_start_unix_ms(starts[0].unix_ms());
+    starts.erase(starts.begin());
+  }
 }
 
 void BackupHolds::RecordStoredIndex(LogIndex log_index) {
