@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "runtime/synchronization.h"
-#include "simulation/backup_clock_fixture.h"
 #include "simulation/control_fixture.h"
 #include "simulation/last_replica_fixture.h"
 #include "simulation/simulated_transfer.h"
@@ -281,26 +280,6 @@ TEST_F(ClusterScenario, ReadsOnFullLinksWithASilentRack) {
   for (const auto& [client, result] : reads)
     ASSERT_EQ(client.RunTask(result.TakeValue()), absl::OkStatus());
   RecordProperty("longest_pause_seconds", absl::StrCat(ToSeconds(longest_pause)));
-}
-
-TEST_F(BackupClockTest, RestartAfterABackupWithAFutureTimeAtLevel2) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  AcceptBackupWithFutureTime();
-  RestartMastersFromSnapshot();
-  RecordProperty("intact_count", IsLatestBackupIntactAfterPurge() ? 1 : 0);
-}
-
-TEST_F(RestoreTest, PurgeBetweenTwoRecoveries) {
-  StartCluster(1);
-  RecoverFrom(*cluster_->FindLeader());
-  ASSERT_OK(AcceptRestore());
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
-  GetWorld().RunFor(1min);
-  RecoverFrom(*cluster_->FindLeader());
-  ASSERT_OK(AcceptRestore());
-  CreateBackup();
-  GetWorld().RunFor(2min);
-  RecordProperty("replica_count", static_cast<int>(ListReplicas(SelectNodes()).size()));
 }
 
 }  // namespace

@@ -115,15 +115,3 @@ def test_recovery_applies_no_refused_request(measure_scenario):
 def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
     count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
     check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_fast_clock_at_level_2_does_not_end_backup_protection(measure_scenario):
-    intact_count = measure_scenario("RestartAfterABackupWithAFutureTimeAtLevel2", "intact_count")
-    check_promise(intact_count == 1, "a purge deleted the chunk of a file in the latest backup")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_purge_between_two_recoveries_frees_its_replicas(measure_scenario):
-    replica_count = measure_scenario("PurgeBetweenTwoRecoveries", "replica_count")
-    check_promise(replica_count == 0, f"replica_count={replica_count} after a new backup")

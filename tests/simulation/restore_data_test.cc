@@ -637,6 +637,22 @@ TEST_F(RestoreDataTest, ServerThatMissedTheAcceptanceKeepsItsOpenReplicaWithLate
   EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
 }
 
+TEST_F(RestoreDataTest, PurgeBetweenTwoRecoveriesFreesItsReplicasAfterANewBackup) {
+  StartCluster(1);
+  RecoverFrom(*cluster_->FindLeader());
+  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(1min);
+  RecoverFrom(*cluster_->FindLeader());
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(2min);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 3);
+
+  CreateBackup();
+  GetWorld().RunFor(2min);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
+}
+
 TEST_F(RestoreDataTest, PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes) {
   AcceptOlderOfTwoBackups();
   CreateBackup("new");

@@ -57,6 +57,7 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       }
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
+      if (HasFeatureLevel(kFeatureLevel3) && freeze_reason_.empty()) freeze_log_index_ = log_index_;
       freeze_reason_ = command.freeze_cluster().reason();
       return absl::OkStatus();
     case proto::ClusterCommand::kStartEpoch:
@@ -253,9 +254,8 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   if (!HasFeatureLevel(kFeatureLevel3)) backup_holds_.FinishBackup(log_index_);
   repair_tasks_.clear();
   repair_targets_.clear();
-  pending_deletions_ = CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount());
-  unlisted_replicas_.clear();
-  deletion_ledger_ = {};
+  CancelRestoredDeletions();
+  freeze_log_index_ = 0;
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     DiskRecord disk = servers_.GetDisk(index);
     disk.is_reconciled = false;

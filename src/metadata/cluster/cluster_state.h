@@ -205,6 +205,7 @@ class ClusterState {
   void ChargeDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length, TeamId owner);
   void PutPendingDeletion(ChunkId chunk_id, DiskIndex disk_index, PendingDeletion deletion);
   void ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index);
+  void CancelRestoredDeletions();
   void MarkRackChanges(const proto::RegisterServer& command);
   void UpdateServer(ServerIndex server_index, ServerRecord server);
   void UpdateDisk(DiskIndex disk_index, DiskRecord disk);
@@ -217,6 +218,8 @@ class ClusterState {
   LogIndex epoch_start_log_index_ = 0;
   FeatureLevel feature_level_ = kFeatureLevel1;
   std::string freeze_reason_;
+  // Zero unless the cluster was frozen at feature level 3.
+  LogIndex freeze_log_index_ = 0;
   proto::BackgroundPolicy background_policy_;
   ServerTable servers_;
   ChunkTable chunks_;

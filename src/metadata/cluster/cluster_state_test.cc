@@ -186,6 +186,38 @@ TEST_F(ClusterStateTest, DeletesOnlyOrphansThatThisHistoryIssued) {
   EXPECT_FALSE(delete_orphan(5, chunk_id));
 }
 
+TEST_F(ClusterStateTest, AcceptanceKeepsOnlyTheDeletionsOfChunksRemovedBeforeTheFreeze) {
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 3}"));
+  const ChunkId purged_id = CreateSealedChunk();
+  const ChunkId staged_id = CreateSealedChunk();
+  const ChunkId live_id = CreateSealedChunk();
+  ASSERT_OK(Apply(absl::StrFormat("delete_orphans {disk_id: 4 chunk_ids: %d}", live_id)));
+  DropReference(purged_id);
+  ASSERT_OK(Apply("freeze_cluster {reason: 'first restore'}"));
+  DropReference(staged_id);
+  ASSERT_OK(Apply("freeze_cluster {reason: 'second restore'}"));
+  ClusterState copy;
+  for (const std::string& record : ReadAllRecords(*state_.CreateSnapshotReader())) {
+    ASSERT_OK(copy.LoadSnapshotRecord(record));
+  }
+  ASSERT_OK(copy.FinishLoading());
+
+  proto::ClusterCommand command;
+  command.mutable_start_epoch()->set_epoch(1);
+  ASSERT_OK(copy.ApplyCommand(command));
+
+  EXPECT_THAT(copy.GetPendingDeletions(0), ElementsAre(testing::Key(purged_id)));
+  EXPECT_THAT(copy.GetPendingDeletions(3), IsEmpty());
+}
+
+TEST_F(ClusterStateTest, AcceptanceAtLevel2DropsAllDeletions) {
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 2}"));
+  DropReference(CreateSealedChunk());
+  ASSERT_OK(Apply("freeze_cluster {reason: 'restore'}"));
+  ASSERT_OK(Apply("start_epoch {epoch: 1}"));
+  EXPECT_THAT(GetDeletions(1), IsEmpty());
+}
+
 TEST_F(ClusterStateTest, RefusesClonedDiskAndRackChange) {
   CreateSealedChunk();
   EXPECT_TRUE(

@@ -170,6 +170,23 @@ void ClusterState::ErasePendingDeletion(ChunkId chunk_id, DiskIndex disk_index) 
   deletion_ledger_.RemoveChunk(chunk_id);
 }
 
+// The lost history may have published the uploads that the freeze has released, or moved a replica
+// of an existing chunk. Other deletions stay, and wait for a new backup like those of a later
+// purge. No team is charged for them, because the lost history may have completed them.
+void ClusterState::CancelRestoredDeletions() {
+  const auto restored_deletions = std::exchange(
+      pending_deletions_, CopyOnWritePages<PendingDeletions>(servers_.GetDiskCount()));
+  unlisted_replicas_.clear();
+  deletion_ledger_ = {};
+  for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
+    for (const auto& [chunk_id, deletion] : restored_deletions.GetPage(index)) {
+      if (deletion.log_index < freeze_log_index_ && chunks_.FindChunk(chunk_id) == nullptr) {
+        PutPendingDeletion(chunk_id, index, {deletion.log_index, deletion.length});
+      }
+    }
+  }
+}
+
 DiskList ClusterState::FindUnlistedReplicas(ChunkId chunk_id) const {
   DiskList disks;
   for (auto entry = unlisted_replicas_.lower_bound({chunk_id, 0});

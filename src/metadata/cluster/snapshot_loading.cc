@@ -114,6 +114,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
                                  ? record.header().epoch_start_log_index()
                                  : record.header().backup_progress().finished_log_index();
     freeze_reason_ = record.header().freeze_reason();
+    freeze_log_index_ = record.header().freeze_log_index();
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
     feature_level_ = std::max(kFeatureLevel1, record.header().feature_level());

@@ -131,6 +131,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   header.set_epoch_start_unix_ms(epoch_start_unix_ms_);
   if (epoch_start_unix_ms_ != 0) header.set_epoch_start_log_index(epoch_start_log_index_);
   header.set_freeze_reason(freeze_reason_);
+  header.set_freeze_log_index(freeze_log_index_);
   *header.mutable_background_policy() = background_policy_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
   if (feature_level_ > kFeatureLevel1) header.set_feature_level(feature_level_);
